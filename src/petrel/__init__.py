@@ -1,0 +1,1 @@
+"""Petrel: federated distillation without moving scans or weights."""

@@ -1,0 +1,5 @@
+"""Run the command line as `python -m petrel`."""
+
+from petrel.cli.main import main
+
+main(prog_name="petrel")

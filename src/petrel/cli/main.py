@@ -1,0 +1,40 @@
+"""The command group. Each command's module is imported on use, so that `--help` starts quickly."""
+
+import importlib
+from typing import Any
+
+import click
+
+from petrel.protocol.errors import PetrelError
+
+COMMANDS: dict[str, tuple[str, str]] = {}
+"""Command name -> (`module:attribute` under `petrel.cli`, summary)."""
+
+
+class LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        module_name, attribute = COMMANDS[cmd_name][0].split(":")
+        module = importlib.import_module(f"petrel.cli.{module_name}")
+        command: click.Command = getattr(module, attribute)
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl([(name, COMMANDS[name][1]) for name in sorted(COMMANDS)])
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except PetrelError as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=LazyGroup)
+@click.version_option(package_name="petrel-distill")
+def main() -> None:
+    """Train shared diagnostic models without moving scans or weights."""

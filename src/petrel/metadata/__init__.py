@@ -1,0 +1,1 @@
+"""Every cluster decision: etcd access, named transactions and member supervision."""

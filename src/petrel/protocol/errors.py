@@ -1,0 +1,94 @@
+"""Stable error codes and their RFC 9457 problem documents."""
+
+from enum import StrEnum
+from typing import Self
+
+import msgspec
+
+PROBLEM_MEDIA_TYPE = "application/problem+json"
+RETRYABLE_STATUSES = frozenset({408, 429, 503, 507})
+
+
+class ErrorCode(StrEnum):
+    """The `code` member of a problem document, with its HTTP status."""
+
+    status: int
+
+    def __new__(cls, code: str, status: int) -> Self:
+        member = str.__new__(cls, code)
+        member._value_ = code
+        member.status = status
+        return member
+
+    INVALID_REQUEST = "invalid_request", 400
+    TRUNCATED_BODY = "truncated_body", 400
+    DIGEST_MISMATCH = "digest_mismatch", 400
+    INVALID_TOKEN = "invalid_token", 401
+    FORBIDDEN = "forbidden", 403
+    NOT_FOUND = "not_found", 404
+    NO_RECEIPT = "no_receipt", 404
+    NO_TEACHER = "no_teacher", 404
+    UPLOAD_NOT_FOUND = "upload_not_found", 404
+    METHOD_NOT_ALLOWED = "method_not_allowed", 405
+    BODY_TIMEOUT = "body_timeout", 408
+    ALREADY_UPLOADED = "already_uploaded", 409
+    PROXY_SET_MISMATCH = "proxy_set_mismatch", 409
+    ROUND_NOT_OPEN = "round_not_open", 409
+    OFFSET_MISMATCH = "offset_mismatch", 409
+    TOO_FEW_UPLOADS = "too_few_uploads", 409
+    CONFLICT = "conflict", 409
+    ROUND_CLOSED = "round_closed", 410
+    TEACHER_PRUNED = "teacher_pruned", 410
+    BODY_TOO_LARGE = "body_too_large", 413
+    RANGE_NOT_SATISFIABLE = "range_not_satisfiable", 416
+    INVALID_FORMAT = "invalid_format", 422
+    INVALID_DTYPE = "invalid_dtype", 422
+    INVALID_SHAPE = "invalid_shape", 422
+    INVALID_VALUE = "invalid_value", 422
+    INVALID_SETTING = "invalid_setting", 422
+    IDEMPOTENCY_KEY_REUSED = "idempotency_key_reused", 422
+    RATE_LIMITED = "rate_limited", 429
+    INTERNAL_ERROR = "internal_error", 500
+    UNAVAILABLE = "unavailable", 503
+    NOT_DURABLE = "not_durable", 503
+    ATTEMPT_ABORTED = "attempt_aborted", 503
+    BACKLOG_FULL = "backlog_full", 503
+    OUTCOME_UNKNOWN = "outcome_unknown", 503
+    INSUFFICIENT_STORAGE = "insufficient_storage", 507
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """An RFC 9457 problem document."""
+
+    title: str
+    status: int
+    code: str
+    detail: str
+
+
+class PetrelError(Exception):
+    """Base class of every error that Petrel raises on purpose."""
+
+
+class ApiError(PetrelError):
+    """A refused request. `detail` names the cause and never contains a prediction value."""
+
+    def __init__(self, code: ErrorCode, detail: str) -> None:
+        super().__init__(detail)
+        self.code = code
+        self.detail = detail
+
+    def to_problem(self) -> Problem:
+        title = self.code.value.replace("_", " ").capitalize()
+        return Problem(title, self.code.status, self.code.value, self.detail)
+
+
+class UnavailableError(ApiError):
+    """A quorum, a peer or stored data is unreachable; the operation may succeed later."""
+
+    def __init__(self, detail: str) -> None:
+        super().__init__(ErrorCode.UNAVAILABLE, detail)
+
+
+class VerificationError(PetrelError):
+    """A signature or digest does not match the data that it covers."""

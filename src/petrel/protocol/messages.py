@@ -1,0 +1,105 @@
+"""JSON documents and header names of the site-facing API.
+
+Signed documents omit default values, so a field added with a default leaves stored signatures
+valid.
+"""
+
+from datetime import datetime
+from typing import Literal
+
+import msgspec
+
+IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
+PROXY_SET_HEADER = "Petrel-Proxy-Set"
+UPLOAD_LENGTH_HEADER = "Upload-Length"
+UPLOAD_OFFSET_HEADER = "Upload-Offset"
+MAX_IDEMPOTENCY_KEY_BYTES = 128
+
+RoundState = Literal["open", "closed", "published", "abandoned"]
+
+
+class ProxySetInfo(msgspec.Struct, frozen=True):
+    """The public proxy set. `image_ids_url` serves one image ID per line, in row order."""
+
+    id: str
+    image_count: int
+    findings: list[str]
+    image_ids_url: str
+
+
+class RoundInfo(msgspec.Struct, frozen=True):
+    """The open round or, if none is open, the next one."""
+
+    round: int
+    state: Literal["open", "scheduled"]
+    opens_at: datetime
+    deadline: datetime
+    server_time: datetime
+
+
+class SiteInfo(msgspec.Struct, frozen=True):
+    """The caller's enrolment. Votes on findings outside `findings` are ignored."""
+
+    site: str
+    cluster_id: str
+    findings: list[str]
+
+
+class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Proof that an upload is saved. `sha256` is the digest of the request body.
+
+    `round_state` and `teacher_version` are unsigned; only the receipt route sets them.
+    """
+
+    site: str
+    round: int
+    idempotency_key: str
+    proxy_set: str
+    sha256: str
+    saved_at: datetime
+    signature: str = ""
+    round_state: RoundState | None = None
+    teacher_version: int | None = None
+
+
+class UploadProgress(msgspec.Struct, frozen=True):
+    """A resumable upload. The next request must start at `offset`."""
+
+    upload_id: str
+    offset: int
+    length: int
+
+
+class PrivacyParameters(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The noise mechanism of one version, and the worst-case zCDP loss of one site's value.
+
+    `rho` is the loss of this version; `cumulative_rho` includes all earlier versions.
+    """
+
+    mechanism: str
+    parameters: dict[str, float]
+    rho: float
+    cumulative_rho: float
+
+
+class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One immutable teacher version.
+
+    `sha256` covers `labels.npy`, `codes_sha256` covers `codes`, and `delta_sha256` covers `delta`,
+    the difference from `parent_version`. `coverage` is the published share of each finding.
+    """
+
+    cluster_id: str
+    version: int
+    round: int
+    parent_version: int | None
+    proxy_set: str
+    image_count: int
+    findings: list[str]
+    sha256: str
+    codes_sha256: str
+    delta_sha256: str | None
+    coverage: list[float]
+    privacy: PrivacyParameters
+    published_at: datetime
+    signature: str = ""

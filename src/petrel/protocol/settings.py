@@ -1,0 +1,70 @@
+"""Cluster settings. A round keeps the settings that were current when it opened."""
+
+from collections.abc import Mapping
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.errors import ApiError, ErrorCode
+
+MAX_DURATION_SECONDS = 366 * 86400
+
+Redundancy = Literal["replicated", "coded"]
+Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
+
+
+class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    period_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_SECONDS)] = 3600
+    window_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_SECONDS)] = 600
+    min_uploads: Count | None = None
+    """None selects the quorum over all enrolled sites."""
+    max_backlog: Count = 3
+    """Uploads are refused while this many closed rounds await publication."""
+
+
+class StorageSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    redundancy: Redundancy = "replicated"
+    teacher_retention_days: Annotated[float, msgspec.Meta(gt=0, le=36600)] | None = None
+    """None keeps every version."""
+
+
+class LimitSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Each node applies these limits to each token."""
+
+    requests_per_second: Count = 100
+    concurrent_requests: Count = 16
+    attempts_per_minute: Count = 60
+    """The count restarts in each round."""
+    idle_timeout_seconds: Annotated[float, msgspec.Meta(gt=0, le=3600)] = 60
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    round: RoundSettings = RoundSettings()
+    aggregation: AggregationSettings = AggregationSettings()
+    storage: StorageSettings = StorageSettings()
+    limits: LimitSettings = LimitSettings()
+
+
+def flatten_settings(settings: Settings) -> dict[str, Any]:
+    """Return the values by dotted name, such as `round.period_seconds`."""
+    sections = msgspec.to_builtins(settings).items()
+    return {f"{name}.{key}": value for name, section in sections for key, value in section.items()}
+
+
+def override_settings(settings: Settings, overrides: Mapping[str, Any]) -> Settings:
+    """Apply values, or their command-line text, by dotted name; raise ApiError if invalid."""
+    known_names = flatten_settings(settings).keys()
+    sections = msgspec.to_builtins(settings)
+    for name, value in overrides.items():
+        if name not in known_names:
+            raise ApiError(
+                ErrorCode.INVALID_SETTING,
+                f"unknown setting {name!r}; expected one of {', '.join(known_names)}",
+            )
+        section_name, key = name.split(".")
+        sections[section_name][key] = value
+    try:
+        return msgspec.convert(sections, Settings, strict=False)
+    except msgspec.ValidationError as error:
+        raise ApiError(ErrorCode.INVALID_SETTING, f"invalid setting: {error}") from error

@@ -1,0 +1,48 @@
+"""Ed25519 signatures of receipts and manifests.
+
+The signed message is the document's type name, a newline, and its JSON with sorted keys, no
+whitespace, ASCII escapes and no unsigned members. Keys and signatures are hexadecimal.
+"""
+
+import json
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from petrel.protocol.errors import VerificationError
+from petrel.protocol.messages import Manifest, Receipt
+
+Signed = TypeVar("Signed", Receipt, Manifest)
+
+UNSIGNED_MEMBERS = frozenset({"signature", "round_state", "teacher_version"})
+
+
+def _build_message(document_type: type[Signed], members: dict[str, Any]) -> bytes:
+    signed_members = {name: members[name] for name in members.keys() - UNSIGNED_MEMBERS}
+    canonical_json = json.dumps(signed_members, sort_keys=True, separators=(",", ":"))
+    return f"{document_type.__name__}\n{canonical_json}".encode()
+
+
+def sign_document(document: Signed, private_key: Ed25519PrivateKey) -> Signed:
+    message = _build_message(type(document), msgspec.to_builtins(document))
+    return msgspec.structs.replace(document, signature=private_key.sign(message).hex())
+
+
+def decode_signed(body: bytes, document_type: type[Signed], public_keys: Iterable[str]) -> Signed:
+    """Decode `body`, or raise VerificationError unless one of `public_keys` signed it."""
+    name = document_type.__name__.lower()
+    try:
+        document = msgspec.json.decode(body, type=document_type)
+        signature = bytes.fromhex(document.signature)
+    except (msgspec.DecodeError, ValueError) as error:
+        raise VerificationError(f"the {name} is malformed: {error}") from error
+    message = _build_message(document_type, msgspec.json.decode(body))
+    for public_key in public_keys:
+        with suppress(InvalidSignature):
+            Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(signature, message)
+            return document
+    raise VerificationError(f"the {name}'s signature matches no key in signing_public_keys")

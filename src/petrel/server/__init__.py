@@ -1,0 +1,1 @@
+"""The node: public API, peer API, upload pipeline, coordinator and background work."""

@@ -1,0 +1,1 @@
+"""Shard layout, erasure coding, encryption and the on-disk stores."""
