@@ -1,14 +1,14 @@
 """A node directory, as `petrel cluster init` writes it.
 
-    node.toml           NodeConfig
-    secrets.toml        NodeSecrets
-    settings.json       the settings of the first round
-    image-ids.txt       the proxy set's image IDs
-    public.crt, .key    the certificate chain that sites see
-    peer.crt, .key      the server and client certificate for peers and etcd
-    peer-ca.crt         the authority of the peer certificates
-    bootstrap-token     permits the first start; deleted afterwards
-    data/               all state, unless --data-directory names another path
+node.toml           NodeConfig
+secrets.toml        NodeSecrets
+settings.json       the settings of the first round
+image-ids.txt       the proxy set's image IDs
+public.crt, .key    the certificate chain that sites see
+peer.crt, .key      the server and client certificate for peers and etcd
+peer-ca.crt         the authority of the peer certificates
+bootstrap-token     permits the first start; deleted afterwards
+data/               all state, unless --data-directory names another path
 """
 
 from pathlib import Path
