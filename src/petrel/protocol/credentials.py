@@ -21,6 +21,7 @@ class Credentials(msgspec.Struct, frozen=True, omit_defaults=True):
     ca_certificate: str
     signing_public_keys: list[str]
     name: str = ""
+    preferred_endpoint_index: int | None = None
 
 
 def generate_token() -> str:

@@ -1,0 +1,218 @@
+"""HTTPS requests to one node, directly or through the proxy that the environment names."""
+
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import unquote
+from urllib.request import getproxies, proxy_bypass
+
+import msgspec
+import urllib3
+
+from petrel.client.errors import ProblemError, TransportError
+from petrel.protocol.credentials import CredentialsError
+from petrel.protocol.errors import ErrorCode, Problem
+
+T = TypeVar("T")
+Body = bytes | Iterable[bytes] | None
+
+MAX_IDLE_SECONDS = 25
+"""Middleboxes drop idle connections without a reset, so older ones are not reused."""
+MAX_PROBLEM_BYTES = 2**20
+
+
+@dataclass(frozen=True)
+class Response:
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+
+    def decode(self, response_type: type[T]) -> T:
+        try:
+            return msgspec.json.decode(self.body, type=response_type)
+        except msgspec.DecodeError as error:
+            raise TransportError(
+                f"the response is not from a Petrel node: {error}", is_permanent=True
+            ) from error
+
+
+def create_tls_context(ca_certificate: str, ca_file: Path | None) -> ssl.SSLContext:
+    """Trust `ca_certificate` (the system's roots if it is empty) and `ca_file`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        if ca_certificate:
+            context.load_verify_locations(cadata=ca_certificate)
+        else:
+            context.load_default_certs()
+    except (ssl.SSLError, TypeError) as error:
+        raise CredentialsError(f"ca_certificate is not a PEM certificate: {error}") from error
+    if ca_file is not None:
+        try:
+            context.load_verify_locations(cafile=ca_file)
+        except OSError as error:
+            raise CredentialsError(f"cannot load the CA file {ca_file}: {error}") from error
+    return context
+
+
+def get_proxy_url(url: urllib3.util.Url) -> urllib3.util.Url | None:
+    """Return the proxy that HTTPS_PROXY and NO_PROXY select for `url`."""
+    proxy = getproxies().get("https")
+    if not proxy or proxy_bypass(url.netloc or ""):
+        return None
+    try:
+        return urllib3.util.parse_url(proxy if "://" in proxy else f"http://{proxy}")
+    except urllib3.exceptions.LocationParseError:
+        raise CredentialsError("HTTPS_PROXY is not a valid URL") from None
+
+
+def run_in_background(function: Callable[[], T]) -> Future[T]:
+    """Run `function` in a daemon thread: unlike an executor's, it never delays process exit."""
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(function())
+        except BaseException as error:  # Future.result raises it in the caller's thread.
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future
+
+
+class Endpoint:
+    """The connection pool of one node. `retry_at` and `failure_count` belong to Transport."""
+
+    def __init__(self, url: str, token: str, tls_context: ssl.SSLContext) -> None:
+        try:
+            self.address = urllib3.util.parse_url(url)
+        except urllib3.exceptions.LocationParseError as error:
+            raise CredentialsError(f"endpoint {url!r} is not a valid URL") from error
+        if self.address.scheme != "https" or not self.address.host:
+            raise CredentialsError(f"endpoint {url!r} must have the form https://HOST:PORT")
+        self.url = url.rstrip("/")
+        self.proxy_url = get_proxy_url(self.address)
+        self.retry_at = 0.0
+        self.failure_count = 0
+        self._token = token
+        self._last_used_at = 0.0
+        self._pool = _create_pool(self.proxy_url, tls_context)
+
+    def close_connections(self) -> None:
+        self._pool.clear()
+
+    @contextmanager
+    def open_response(
+        self,
+        method: str,
+        path: str,
+        *,
+        headers: Mapping[str, str] | None = None,
+        body: Body = None,
+        connect_timeout: float,
+        read_timeout: float,
+    ) -> Iterator[urllib3.BaseHTTPResponse]:
+        """Send one request and yield its unread 2xx response.
+
+        Raises ProblemError for a problem document and TransportError for any other failure, also
+        while the caller reads the body.
+        """
+        if time.monotonic() - self._last_used_at > MAX_IDLE_SECONDS:
+            self.close_connections()
+        self._last_used_at = time.monotonic()
+        try:
+            response = self._pool.urlopen(
+                method,
+                self.url + path,
+                headers={"Authorization": f"Bearer {self._token}", **(headers or {})},
+                body=body,
+                timeout=urllib3.Timeout(connect=connect_timeout, read=read_timeout),
+                retries=False,
+                redirect=False,
+                preload_content=False,
+            )
+            with response:
+                if response.status >= 300:
+                    raise self._build_error(response)
+                yield response
+        except urllib3.exceptions.HTTPError as error:
+            raise self._translate_error(error) from error
+        finally:
+            self._last_used_at = time.monotonic()
+
+    def fetch_response(
+        self,
+        method: str,
+        path: str,
+        *,
+        headers: Mapping[str, str] | None = None,
+        body: Body = None,
+        connect_timeout: float,
+        read_timeout: float,
+    ) -> Response:
+        """Like `open_response`, but read the whole body."""
+        with self.open_response(
+            method,
+            path,
+            headers=headers,
+            body=body,
+            connect_timeout=connect_timeout,
+            read_timeout=read_timeout,
+        ) as response:
+            return Response(response.status, response.headers, response.read())
+
+    def _build_error(self, response: urllib3.BaseHTTPResponse) -> ProblemError | TransportError:
+        status = response.status
+        try:
+            problem = msgspec.json.decode(response.read(MAX_PROBLEM_BYTES), type=Problem)
+        except msgspec.DecodeError:
+            return TransportError(
+                f"{self.url}: HTTP {status} {response.reason} without a problem document, "
+                "probably from a proxy",
+                is_permanent=status < 500 and status not in (408, 429),
+            )
+        try:
+            code = ErrorCode(problem.code)  # type: ignore[call-arg]
+        except ValueError:
+            code = ErrorCode.INVALID_REQUEST if status < 500 else ErrorCode.INTERNAL_ERROR
+        return ProblemError(code, problem.detail, status, response.headers)
+
+    def _translate_error(self, error: urllib3.exceptions.HTTPError) -> TransportError:
+        cause: BaseException = error
+        while (inner := cause.__cause__ or _get_wrapped_error(cause)) is not None:
+            cause = inner
+        route = f"{self.url} via proxy {self.proxy_url.netloc}" if self.proxy_url else self.url
+        if isinstance(cause, ssl.SSLCertVerificationError):
+            return TransportError(
+                f"{route}: the TLS certificate is not trusted ({cause.verify_message}); if a proxy "
+                "inspects TLS, pass its CA with --ca-file or PETREL_CA_FILE",
+                is_permanent=True,
+            )
+        return TransportError(
+            f"{route}: {cause}", is_permanent="Tunnel connection failed: 40" in str(cause)
+        )
+
+
+def _get_wrapped_error(error: BaseException) -> BaseException | None:
+    return next((value for value in error.args if isinstance(value, BaseException)), None)
+
+
+def _create_pool(
+    proxy_url: urllib3.util.Url | None, tls_context: ssl.SSLContext
+) -> urllib3.PoolManager:
+    if proxy_url is None:
+        return urllib3.PoolManager(ssl_context=tls_context, maxsize=4)
+    if proxy_url.scheme not in ("http", "https"):
+        raise CredentialsError(f"HTTPS_PROXY has scheme {proxy_url.scheme}; expected http or https")
+    return urllib3.ProxyManager(
+        proxy_url._replace(auth=None).url,
+        proxy_headers=urllib3.make_headers(proxy_basic_auth=unquote(proxy_url.auth or "") or None),
+        proxy_ssl_context=tls_context,
+        ssl_context=tls_context,
+        maxsize=4,
+    )

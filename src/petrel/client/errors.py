@@ -1,0 +1,39 @@
+"""The errors that the clients raise."""
+
+from collections.abc import Mapping
+
+from petrel.protocol.errors import RETRYABLE_STATUSES, ApiError, ErrorCode, PetrelError
+
+
+class TransportError(PetrelError):
+    """No node answered a request, so its effect is unknown.
+
+    `is_permanent` is true if a retry at the same endpoint cannot succeed.
+    """
+
+    def __init__(self, message: str, *, is_permanent: bool = False) -> None:
+        super().__init__(message)
+        self.is_permanent = is_permanent
+
+
+class ProblemError(ApiError):
+    """A node answered with a problem document."""
+
+    def __init__(
+        self, code: ErrorCode, detail: str, status: int, headers: Mapping[str, str]
+    ) -> None:
+        super().__init__(code, detail)
+        self.status = status
+        self.headers = headers
+
+    def __str__(self) -> str:
+        return f"{self.detail} ({self.code})"
+
+    @property
+    def is_retryable(self) -> bool:
+        return self.status in RETRYABLE_STATUSES or self.code is ErrorCode.INTERNAL_ERROR
+
+    @property
+    def retry_after_seconds(self) -> float:
+        value = self.headers.get("Retry-After", "")
+        return float(value) if value.isdecimal() else 0.0

@@ -1,0 +1,210 @@
+"""Retries and failover over the nodes of a cluster."""
+
+import os
+import random
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import FIRST_COMPLETED, wait
+from pathlib import Path
+from typing import Any, Self, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+
+from petrel.client.endpoint import Body, Endpoint, Response, create_tls_context, run_in_background
+from petrel.client.errors import ProblemError, TransportError
+from petrel.protocol.credentials import Credentials, hash_token
+from petrel.protocol.errors import ErrorCode
+
+T = TypeVar("T")
+
+CA_FILE_VARIABLE = "PETREL_CA_FILE"
+MIN_STALL_SECONDS = 2.0
+MAX_STALL_SECONDS = 30.0
+RESPONSE_TIMEOUT_SECONDS = 120.0
+"""The longest silence on a request to a node that answers its liveness probes."""
+MAX_BACKOFF_SECONDS = 5.0
+
+
+def order_endpoints(credentials: Credentials) -> list[str]:
+    """Return this token's order of preference.
+
+    The order is stable, so a site keeps its node, and differs between tokens, so the sites of a
+    failed node spread over all others.
+    """
+    urls = list(credentials.endpoints)
+    random.Random(hash_token(credentials.token)).shuffle(urls)
+    if credentials.preferred_endpoint_index is not None:
+        preferred_url = credentials.endpoints[credentials.preferred_endpoint_index % len(urls)]
+        urls.sort(key=lambda url: url != preferred_url)
+    return urls
+
+
+class Transport:
+    """Sends requests to the first node that can answer. Every request must be idempotent.
+
+    A call tries every endpoint at least once, and keeps retrying for `retry_seconds`. It raises
+    ProblemError for a problem document and TransportError if no node answered.
+    """
+
+    def __init__(
+        self, credentials: Credentials, *, retry_seconds: float = 10, ca_file: Path | None = None
+    ) -> None:
+        if ca_file is None and os.environ.get(CA_FILE_VARIABLE):
+            ca_file = Path(os.environ[CA_FILE_VARIABLE])
+        self.credentials = credentials
+        self.retry_seconds = retry_seconds
+        self.tls_context = create_tls_context(credentials.ca_certificate, ca_file)
+        self.endpoints = [
+            Endpoint(url, credentials.token, self.tls_context)
+            for url in order_endpoints(credentials)
+        ]
+        self.stall_seconds = MIN_STALL_SECONDS
+        """The silence after which a node is suspected. It grows while the network is slow."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        for endpoint in self.endpoints:
+            endpoint.close_connections()
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        *,
+        query: Mapping[str, Any] | None = None,
+        headers: Mapping[str, str] | None = None,
+        json: Any = None,
+        retry_seconds: float | None = None,
+    ) -> Response:
+        """Return the 2xx response. `json` is the body: anything that msgspec encodes."""
+        if query:
+            path = f"{path}?{urlencode(query)}"
+        body = None
+        if json is not None:
+            body = msgspec.json.encode(json)
+            headers = {"Content-Type": "application/json", **(headers or {})}
+        return self.call_with_retries(
+            lambda endpoint: self.send_once(endpoint, method, path, headers=headers, body=body),
+            retry_seconds=retry_seconds,
+        )
+
+    def send_once(
+        self,
+        endpoint: Endpoint,
+        method: str,
+        path: str,
+        *,
+        headers: Mapping[str, str] | None = None,
+        body: Body = None,
+    ) -> Response:
+        """Send one request. While it is pending, probes tell a busy node from a silent one."""
+        timeout = RESPONSE_TIMEOUT_SECONDS
+        pending = run_in_background(
+            lambda: endpoint.fetch_response(
+                method,
+                path,
+                headers=headers,
+                body=body,
+                connect_timeout=timeout,
+                read_timeout=timeout,
+            )
+        )
+        while not wait([pending], self.stall_seconds).done:
+            probe = run_in_background(lambda: self._probe_liveness(endpoint))
+            wait([pending, probe], return_when=FIRST_COMPLETED)
+            if not pending.done() and isinstance(probe.exception(), TransportError):
+                return probe.result()
+        return pending.result()
+
+    def call_with_retries(
+        self,
+        operation: Callable[[Endpoint], T],
+        *,
+        retry_seconds: float | None = None,
+        get_progress: Callable[[], int] = lambda: 0,
+    ) -> T:
+        """Call `operation` with one endpoint after another until it returns or fails for good.
+
+        The retry period restarts whenever `get_progress` returns a new maximum.
+        """
+        retry_seconds = self.retry_seconds if retry_seconds is None else retry_seconds
+        deadline = time.monotonic() + retry_seconds
+        progress = get_progress()
+        errors: dict[Endpoint, ProblemError | TransportError] = {}
+        while True:
+            now = time.monotonic()
+            candidates = [
+                endpoint
+                for endpoint in self.endpoints
+                if endpoint not in errors
+                or (max(now, endpoint.retry_at) < deadline and not _is_permanent(errors[endpoint]))
+            ]
+            if not candidates:
+                raise _summarize_errors(list(errors.values()))
+            endpoint = min(candidates, key=lambda candidate: max(now, candidate.retry_at))
+            time.sleep(max(0, min(endpoint.retry_at, deadline) - now))
+            started_at = time.monotonic()
+            try:
+                result = operation(endpoint)
+            except (ProblemError, TransportError) as error:
+                if isinstance(error, ProblemError) and not error.is_retryable:
+                    self.record_success(endpoint)
+                    raise
+                errors[endpoint] = error
+                if get_progress() > progress:
+                    progress, deadline = get_progress(), time.monotonic() + retry_seconds
+                    endpoint.failure_count = 0
+                elif time.monotonic() - started_at >= self.stall_seconds:
+                    self.stall_seconds = min(1.5 * self.stall_seconds, MAX_STALL_SECONDS)
+                self.record_failure(endpoint, error)
+            else:
+                self.record_success(endpoint)
+                self.stall_seconds = max(0.9 * self.stall_seconds, MIN_STALL_SECONDS)
+                return result
+
+    def record_success(self, endpoint: Endpoint) -> None:
+        """Prefer `endpoint`, which has an open connection, for the next request."""
+        endpoint.failure_count, endpoint.retry_at = 0, 0.0
+        self.endpoints = sorted(self.endpoints, key=lambda other: other is not endpoint)
+
+    def record_failure(self, endpoint: Endpoint, error: ProblemError | TransportError) -> None:
+        """Move `endpoint` to the end of the order, and delay its next use."""
+        delay = min(0.1 * 2 ** min(endpoint.failure_count, 10), MAX_BACKOFF_SECONDS)
+        delayed_endpoints = [endpoint]
+        if isinstance(error, ProblemError):
+            delay = max(delay, error.retry_after_seconds)
+            if error.code is ErrorCode.RATE_LIMITED:
+                delayed_endpoints = self.endpoints
+        else:
+            endpoint.close_connections()
+        for delayed_endpoint in delayed_endpoints:
+            delayed_endpoint.retry_at = time.monotonic() + delay * random.uniform(1, 1.25)
+        endpoint.failure_count += 1
+        self.endpoints = sorted(self.endpoints, key=lambda other: other is endpoint)
+
+    def _probe_liveness(self, endpoint: Endpoint) -> Response:
+        timeout = self.stall_seconds
+        return endpoint.fetch_response(
+            "GET", "/healthz", connect_timeout=timeout, read_timeout=timeout
+        )
+
+
+def _is_permanent(error: ProblemError | TransportError) -> bool:
+    return isinstance(error, TransportError) and error.is_permanent
+
+
+def _summarize_errors(errors: list[ProblemError | TransportError]) -> ProblemError | TransportError:
+    """Prefer a node's own explanation to the connection errors of the others."""
+    for error in errors:
+        if isinstance(error, ProblemError):
+            return error
+    return TransportError(
+        "no endpoint answered: " + "; ".join(map(str, errors)),
+        is_permanent=all(map(_is_permanent, errors)),
+    )
