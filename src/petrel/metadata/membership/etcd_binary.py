@@ -1,0 +1,72 @@
+"""Finding the etcd executable, and installing it when there is none."""
+
+import asyncio
+import fcntl
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import platformdirs
+import structlog
+
+from petrel.protocol.errors import PetrelError
+
+CONDA_ETCD_VERSION = "3.4.16"
+
+logger = structlog.get_logger()
+
+
+class EtcdBinaryError(PetrelError):
+    """There is no etcd executable, and none can be installed."""
+
+
+def find_etcd_binary(configured_binary: str | None) -> Path:
+    """Return the configured etcd, else the one on PATH, else conda-forge's in the user cache.
+
+    Blocks during the installation. Any number of processes may call it at once.
+    """
+    if path := shutil.which(configured_binary or "etcd"):
+        return Path(path)
+    if configured_binary:
+        raise EtcdBinaryError(f"etcd_binary {configured_binary!r} is not an executable file")
+    cache_directory = platformdirs.user_cache_path("petrel", ensure_exists=True)
+    prefix = cache_directory / f"etcd-{CONDA_ETCD_VERSION}"
+    with (cache_directory / "etcd.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not (prefix / "bin" / "etcd").exists():
+            _install_atomically(prefix)
+    return prefix / "bin" / "etcd"
+
+
+def _install_atomically(prefix: Path) -> None:
+    logger.info("installing_etcd", version=CONDA_ETCD_VERSION, prefix=str(prefix))
+    staging_prefix = prefix.with_name(f"{prefix.name}.partial")
+    for directory in (staging_prefix, prefix):
+        shutil.rmtree(directory, ignore_errors=True)
+    # A child process keeps the solver's memory and threads out of the long-lived node.
+    script = f"from {__name__} import install_etcd; import sys; install_etcd(sys.argv[1])"
+    result = subprocess.run(
+        [sys.executable, "-c", script, staging_prefix], capture_output=True, text=True
+    )
+    if not (staging_prefix / "bin" / "etcd").exists() or result.returncode != 0:
+        raise EtcdBinaryError(
+            "etcd is not on PATH, and its installation from conda-forge failed. Install etcd 3.4 "
+            f"or later, or set etcd_binary in node.toml. Cause: {result.stderr.strip()[-400:]}"
+        )
+    staging_prefix.rename(prefix)
+
+
+def install_etcd(prefix: str) -> None:
+    """Install conda-forge's etcd into `prefix`."""
+    import rattler
+
+    async def solve_and_install() -> None:
+        records = await rattler.solve(
+            ["conda-forge"],
+            [f"etcd=={CONDA_ETCD_VERSION}"],
+            virtual_packages=rattler.VirtualPackage.detect(),
+        )
+        await rattler.install(records, target_prefix=prefix, show_progress=False)
+
+    asyncio.run(solve_and_install())

@@ -1,0 +1,139 @@
+"""The etcd child process: its command line, its log and its lifetime."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import sys
+from collections import deque
+from dataclasses import dataclass
+from pathlib import Path
+
+import structlog
+
+from petrel.metadata.addresses import NodeAddress, PeerCertificates
+
+MAX_LOGGED_LINE_COUNT = 20
+RETAINED_LINE_COUNT = 200
+BACKEND_QUOTA_BYTES = 8 * 2**30
+# Runs between fork and exec, where preexec_fn could deadlock a process that has threads.
+# prctl(PR_SET_PDEATHSIG, SIGKILL) survives exec; the parent may have died before the call.
+LAUNCHER_SCRIPT = """
+import ctypes, os, sys
+ctypes.CDLL(None).prctl(1, 9)
+if os.getppid() == int(sys.argv[1]):
+    os.execv(sys.argv[2], sys.argv[2:])
+"""
+
+logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class EtcdOptions:
+    """What every start of one node's etcd has in common."""
+
+    node_index: int
+    nodes: list[NodeAddress]
+    bind_host: str
+    certificates: PeerCertificates
+
+    def format_arguments(
+        self, data_directory: Path, token: str, node_indices: list[int], is_new_cluster: bool
+    ) -> list[str]:
+        """`token`, `node_indices` and `is_new_cluster` matter only with an empty directory."""
+        node = self.nodes[self.node_index]
+        # etcd binds to IP addresses only.
+        bind_address = str(socket.getaddrinfo(self.bind_host, None)[0][4][0])
+        if ":" in bind_address:
+            bind_address = f"[{bind_address}]"
+        options = {
+            "name": f"node{self.node_index}",
+            "data-dir": data_directory,
+            "listen-client-urls": f"https://{bind_address}:{node.etcd_client_port}",
+            "listen-peer-urls": f"https://{bind_address}:{node.etcd_peer_port}",
+            "advertise-client-urls": node.etcd_client_url,
+            "initial-advertise-peer-urls": node.etcd_peer_url,
+            "initial-cluster": ",".join(
+                f"node{index}={self.nodes[index].etcd_peer_url}" for index in node_indices
+            ),
+            "initial-cluster-token": token,
+            "initial-cluster-state": "new" if is_new_cluster else "existing",
+            "pre-vote": "true",
+            # The strict check refuses to add a member while any other member is down.
+            "strict-reconfig-check": "false",
+            "snapshot-count": 10_000,
+            "quota-backend-bytes": BACKEND_QUOTA_BYTES,
+            # The private authority identifies peers; their source address may be translated.
+            "experimental-peer-skip-client-san-verification": "true",
+            "logger": "zap",
+            "log-level": "error",
+        }
+        for prefix in ("", "peer-"):
+            options[f"{prefix}client-cert-auth"] = "true"
+            options[f"{prefix}trusted-ca-file"] = self.certificates.authority_path
+            options[f"{prefix}cert-file"] = self.certificates.certificate_path
+            options[f"{prefix}key-file"] = self.certificates.key_path
+        return [f"--{name}={value}" for name, value in options.items()]
+
+
+class EtcdProcess:
+    """One run of etcd. The kernel kills it when the thread that started it ends."""
+
+    def __init__(self, process: asyncio.subprocess.Process) -> None:
+        self._process = process
+        self._output_lines: deque[str] = deque(maxlen=RETAINED_LINE_COUNT)
+        self._reader = asyncio.create_task(self._read_output())
+
+    @classmethod
+    async def start(cls, binary: Path, arguments: list[str], lock_descriptor: int) -> "EtcdProcess":
+        """etcd inherits `lock_descriptor`, so the lock is held for as long as it lives."""
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-I", "-S", "-c", LAUNCHER_SCRIPT, str(os.getpid())),
+            *(str(binary), *arguments),
+            stdin=asyncio.subprocess.DEVNULL,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+            # Inherited ETCD_* and proxy variables would change etcd's configuration.
+            env={"GOMAXPROCS": "2", "GOTRACEBACK": "none", **_get_platform_environment()},
+            pass_fds=[lock_descriptor],
+            limit=2**22,
+        )
+        return cls(process)
+
+    @property
+    def process_id(self) -> int:
+        return self._process.pid
+
+    @property
+    def has_exited(self) -> bool:
+        return self._reader.done()
+
+    def get_output(self) -> str:
+        """Return the last lines that etcd wrote."""
+        return "\n".join(self._output_lines)
+
+    async def kill(self) -> None:
+        """Return once the process has ended. etcd syncs before it acknowledges anything."""
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
+        await asyncio.shield(self._reader)
+
+    async def _read_output(self) -> None:
+        assert self._process.stdout is not None
+        line_count = 0
+        async for line in self._process.stdout:
+            text = line.decode(errors="replace").strip()[:1000]
+            self._output_lines.append(text)
+            line_count += 1
+            if line_count <= MAX_LOGGED_LINE_COUNT:
+                logger.warning("etcd_output", line=text)
+        await self._process.wait()
+
+
+def _get_platform_environment() -> dict[str, str]:
+    # etcd 3.4 refuses to start on arm64 without this variable.
+    environment = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
+    # The launcher's interpreter may need it.
+    if library_path := os.environ.get("LD_LIBRARY_PATH"):
+        environment["LD_LIBRARY_PATH"] = library_path
+    return environment
