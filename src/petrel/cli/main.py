@@ -7,7 +7,10 @@ import click
 
 from petrel.protocol.errors import PetrelError
 
-COMMANDS: dict[str, tuple[str, str]] = {}
+COMMANDS: dict[str, tuple[str, str]] = {
+    "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),
+    "node": ("node:node", "Run one node."),
+}
 """Command name -> (`module:attribute` under `petrel.cli`, summary)."""
 
 

@@ -1,0 +1,149 @@
+"""`petrel cluster`: commands that work on a cluster directory."""
+
+import signal
+import sys
+import time
+from ipaddress import IPv4Address
+from pathlib import Path
+
+import click
+
+from petrel.cli.assignments import parse_assignments
+from petrel.protocol.proxy_set import MAX_FINDING_COUNT
+from petrel.protocol.settings import Settings, override_settings
+from petrel.server.config import NodeDirectory
+from petrel.server.provisioning import cluster_directory, node_addresses, proxy_sets
+from petrel.simulation.node_processes import start_node_process, stop_node_processes
+
+DEFAULT_IMAGE_COUNT = 10_000
+DEFAULT_FINDING_COUNT = 20
+
+DIRECTORY = click.Path(file_okay=False, path_type=Path)
+EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+PORT = click.IntRange(1, node_addresses.MAX_PORT)
+
+
+@click.group()
+def cluster() -> None:
+    """Create a cluster's files, or run a cluster on this machine."""
+
+
+@cluster.command("init")
+@click.argument("directory", type=DIRECTORY)
+@click.option(
+    "--nodes",
+    "node_count",
+    type=click.IntRange(1, node_addresses.MAX_NODE_COUNT),
+    help="Number of nodes, all on this machine.",
+)
+@click.option("--hosts", metavar="H1,H2,...", help="The name by which peers reach each node.")
+@click.option(
+    "--base-port",
+    type=PORT,
+    default=node_addresses.DEFAULT_BASE_PORT,
+    show_default=True,
+    help="Node i uses four ports from this port + 10i.",
+)
+@click.option("--public-port", type=PORT, help="One site-facing port for all nodes, such as 443.")
+@click.option(
+    "--endpoints", metavar="URL1,URL2,...", help="The URL by which sites reach each node."
+)
+@click.option("--bind-host", type=IPv4Address, help="The address on which the nodes listen.")
+@click.option(
+    "--images",
+    "image_count",
+    type=click.IntRange(1, proxy_sets.MAX_IMAGE_COUNT),
+    help=f"Images of a synthetic proxy set.  [default: {DEFAULT_IMAGE_COUNT}]",
+)
+@click.option(
+    "--findings",
+    "finding_count",
+    type=click.IntRange(1, MAX_FINDING_COUNT),
+    help=f"Findings of a synthetic proxy set.  [default: {DEFAULT_FINDING_COUNT}]",
+)
+@click.option(
+    "--proxy-set",
+    "proxy_set_path",
+    type=EXISTING_FILE,
+    help="A CSV file with the header image_id,FINDING,... and one row per image.",
+)
+@click.option(
+    "--set", "assignments", metavar="KEY=VALUE", multiple=True, help="Override a setting."
+)
+@click.option("--etcd-binary", metavar="PATH", help="The etcd executable on the nodes' machines.")
+def initialize_cluster(
+    directory: Path,
+    node_count: int | None,
+    hosts: str | None,
+    base_port: int,
+    public_port: int | None,
+    endpoints: str | None,
+    bind_host: IPv4Address | None,
+    image_count: int | None,
+    finding_count: int | None,
+    proxy_set_path: Path | None,
+    assignments: tuple[str, ...],
+    etcd_binary: str | None,
+) -> None:
+    """Create the authorities, the secrets, admin.toml and a directory for each node."""
+    if (node_count is None) == (hosts is None):
+        raise click.UsageError("expected exactly one of --nodes and --hosts")
+    if proxy_set_path and (image_count or finding_count):
+        raise click.UsageError("--proxy-set cannot be combined with --images or --findings")
+    host_names = [node_addresses.LOOPBACK_HOST] * node_count if node_count else _split_list(hosts)
+    addresses = node_addresses.plan_addresses(
+        host_names, base_port, public_port, _split_list(endpoints)
+    )
+    settings = override_settings(Settings(), parse_assignments(assignments))
+    if proxy_set_path:
+        proxy_set = proxy_sets.read_proxy_set(proxy_set_path)
+    else:
+        proxy_set = proxy_sets.create_synthetic_proxy_set(
+            image_count or DEFAULT_IMAGE_COUNT, finding_count or DEFAULT_FINDING_COUNT
+        )
+    cluster_directory.create_cluster_directory(
+        directory,
+        addresses,
+        proxy_set,
+        settings,
+        bind_host=str(bind_host) if bind_host else None,
+        etcd_binary=etcd_binary,
+    )
+    click.echo(f"Proxy set: {proxy_set.image_count:,} images, {len(proxy_set.findings)} findings")
+    for node_index, address in enumerate(addresses):
+        click.echo(f"{cluster_directory.get_node_path(directory, node_index)}: {address.endpoint}")
+    click.echo(f"Operator credentials: {directory / cluster_directory.ADMIN_CREDENTIALS_FILE}")
+    if node_count:
+        click.echo(f"Start it with: petrel cluster up {directory}")
+    else:
+        click.echo("Copy each node directory to its host and start it with: petrel node run PATH")
+
+
+@cluster.command("up")
+@click.argument("directory", type=DIRECTORY)
+def run_cluster(directory: Path) -> None:
+    """Run every node as its own process, until interrupted or until all have exited."""
+    nodes = [NodeDirectory(path) for path in cluster_directory.list_node_paths(directory)]
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: sys.exit(0))
+    processes = {}
+    try:
+        for node in nodes:
+            processes[node.path] = process = start_node_process(node.path)
+            endpoint = node.config.nodes[node.config.node_index].endpoint
+            click.echo(f"{node.path.name}: {endpoint}, process {process.pid}")
+        while processes:
+            time.sleep(0.2)
+            for path in [path for path, process in processes.items() if process.poll() is not None]:
+                click.echo(
+                    f"{path.name} exited with status {processes.pop(path).returncode}; "
+                    f"restart it with: petrel node run {path}",
+                    err=True,
+                )
+    finally:
+        stop_node_processes(processes.values())
+    raise click.ClickException("every node has exited")
+
+
+def _split_list(text: str | None) -> list[str]:
+    return [item.strip() for item in text.split(",")] if text else []

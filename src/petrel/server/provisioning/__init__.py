@@ -1,0 +1,1 @@
+"""Creation and renewal of the files that nodes start from."""
