@@ -1,0 +1,54 @@
+"""The combining rule as pure functions, and `Aggregator`, which runs it without a cluster."""
+
+from petrel.aggregation.accounting import compute_epsilon, describe_privacy
+from petrel.aggregation.aggregator import Aggregator
+from petrel.aggregation.analysis import analyze_finding, merge_analyses
+from petrel.aggregation.audit import (
+    merge_summaries,
+    select_audit_findings,
+    select_exclusions,
+    summarize_shard,
+)
+from petrel.aggregation.inputs import (
+    ALGORITHM_VERSION,
+    RoundInputs,
+    compute_fault_budgets,
+    get_shard_image_count,
+)
+from petrel.aggregation.keys import (
+    create_vote_hasher,
+    derive_noise_key,
+    select_pool_indices,
+    select_sample_indices,
+)
+from petrel.aggregation.release import get_quorum, release_shard
+from petrel.aggregation.shards import combine_shard
+from petrel.aggregation.smoothing import get_teacher_codes
+from petrel.aggregation.statistics import SiteStatistics
+from petrel.protocol.aggregation_settings import AggregationSettings
+
+__all__ = [
+    "ALGORITHM_VERSION",
+    "AggregationSettings",
+    "Aggregator",
+    "RoundInputs",
+    "SiteStatistics",
+    "analyze_finding",
+    "combine_shard",
+    "compute_epsilon",
+    "compute_fault_budgets",
+    "create_vote_hasher",
+    "derive_noise_key",
+    "describe_privacy",
+    "get_quorum",
+    "get_shard_image_count",
+    "get_teacher_codes",
+    "merge_analyses",
+    "merge_summaries",
+    "release_shard",
+    "select_audit_findings",
+    "select_exclusions",
+    "select_pool_indices",
+    "select_sample_indices",
+    "summarize_shard",
+]

@@ -1,0 +1,222 @@
+"""The combining step without a cluster, on the same code as the server."""
+
+import hashlib
+import secrets
+from collections.abc import Mapping
+from numbers import Integral
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from petrel.aggregation import analysis, audit, keys
+from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets, get_shard_image_count
+from petrel.aggregation.shards import combine_shard
+from petrel.aggregation.smoothing import get_teacher_codes
+from petrel.aggregation.statistics import SiteStatistics
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.codes import Codes, decode_codes, encode_by_finding
+from petrel.protocol.errors import ApiError
+from petrel.protocol.settings import Settings, override_settings
+
+MIN_SECRET_BYTES = 16
+
+
+class Aggregator:
+    """Combines the predictions of successive rounds into teachers.
+
+    `rosters` is a bool array [site, finding] of approved findings; None approves all. `settings`
+    is an AggregationSettings, or overrides such as {"min_contributors": 5}. With a cluster's
+    `secret`, settings and uploads, the teachers equal the cluster's bit for bit. The default
+    secret is random. `rosters` and `settings` may be reassigned between rounds.
+    """
+
+    def __init__(
+        self,
+        site_count: int,
+        image_count: int,
+        finding_count: int,
+        rosters: ArrayLike | None = None,
+        *,
+        settings: AggregationSettings | Mapping[str, object] | None = None,
+        secret: bytes | None = None,
+    ) -> None:
+        counts = {"site": site_count, "image": image_count, "finding": finding_count}
+        for name, count in counts.items():
+            if not isinstance(count, Integral) or count < 1:
+                raise ValueError(f"{name}_count is {count!r}; expected a positive integer")
+        if secret is not None and (not isinstance(secret, bytes) or len(secret) < MIN_SECRET_BYTES):
+            raise ValueError(f"secret must be a bytes object of at least {MIN_SECRET_BYTES} bytes")
+        self.rosters = _convert_rosters(rosters, (site_count, finding_count))
+        self.settings = _convert_settings(settings or {})
+        self.round_number = 0
+        """The number of the last combined round."""
+        self.statistics: SiteStatistics | None = None
+        """The last round's statistics; rows are its sites by ascending index."""
+        self.excluded_until: dict[tuple[int, int], int] = {}
+        """The last round of each exclusion by the audit, by (site index, finding index)."""
+        self._secret = secret or secrets.token_bytes(32)
+        self._state = np.zeros((image_count, finding_count), dtype=np.uint16)
+
+    def combine_round(
+        self,
+        predictions: Mapping[int, ArrayLike],
+        *,
+        round_number: int | None = None,
+        exclusions: list[tuple[int, int]] | None = None,
+    ) -> NDArray[np.float16]:
+        """Return the teacher [image, finding] of the next round; NaN is a withheld cell.
+
+        `predictions` maps site indices to probabilities [image, finding], NaN for an abstention.
+        `round_number` skips rounds that a cluster did not publish. `exclusions` lists the
+        (site index, finding index) pairs that a cluster recorded for the round, and replaces those
+        of this object's audit. Raises ValueError for invalid input, and changes nothing then.
+        """
+        if not isinstance(predictions, Mapping):
+            raise TypeError(
+                f"predictions is a {type(predictions).__name__}; expected a mapping from site "
+                "index to array"
+            )
+        for site_index in predictions:
+            _check_index("site", site_index, len(self.rosters))
+        site_indices = sorted(map(int, predictions))
+        votes = np.empty((len(site_indices), *self._state.shape[::-1]), dtype=np.uint8)
+        for row, site_index in zip(votes, site_indices, strict=True):
+            row[...] = _encode_predictions(site_index, predictions[site_index], self._state.shape)
+        return self.combine_codes(
+            site_indices, votes, round_number=round_number, exclusions=exclusions
+        )
+
+    def combine_codes(
+        self,
+        site_indices: list[int],
+        votes: Codes,
+        *,
+        round_number: int | None = None,
+        exclusions: list[tuple[int, int]] | None = None,
+    ) -> NDArray[np.float16]:
+        """Like `combine_round`, for 8-bit codes [site, finding, image] by ascending site index."""
+        image_count, finding_count = self._state.shape
+        expected_shape = (len(site_indices), finding_count, image_count)
+        if votes.dtype != np.uint8 or votes.shape != expected_shape:
+            raise ValueError(
+                f"votes is {votes.dtype} with shape {votes.shape}; expected uint8 {expected_shape}"
+            )
+        inputs = self._build_inputs(site_indices, round_number, exclusions)
+        sample_indices = keys.select_sample_indices(
+            self._secret, inputs.round_number, image_count, self.settings
+        )
+        analyses = [
+            analysis.analyze_finding(inputs, index, votes[:, index].take(sample_indices, axis=1))
+            for index in range(finding_count)
+        ]
+        statistics = analysis.merge_analyses(inputs, analyses)
+        step = get_shard_image_count(finding_count, self.settings)
+        shards = [slice(start, start + step) for start in range(0, image_count, step)]
+        noise_key = keys.derive_noise_key(
+            self._secret,
+            inputs,
+            statistics,
+            [self._compute_vote_digest(upload, shards) for upload in votes],
+            hashlib.sha256(self._state.astype("<u2").data).hexdigest()
+            if self.round_number
+            else None,
+        )
+        state = np.empty_like(self._state)
+        for shard in shards:
+            shard_votes = np.ascontiguousarray(votes[:, :, shard])
+            state[shard] = combine_shard(
+                inputs, statistics, noise_key, shard.start, shard_votes, self._state[shard]
+            )
+        if self.settings.enable_audit:
+            self._run_audit(inputs, statistics, votes, shards)
+        self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
+        return decode_codes(get_teacher_codes(state))
+
+    def _build_inputs(
+        self,
+        site_indices: list[int],
+        round_number: int | None,
+        exclusions: list[tuple[int, int]] | None,
+    ) -> RoundInputs:
+        if not site_indices or site_indices != sorted(set(site_indices)):
+            raise ValueError("a round needs at least one upload, with distinct ascending indices")
+        for site_index in (site_indices[0], site_indices[-1]):
+            _check_index("site", site_index, len(self.rosters))
+        if round_number is None:
+            round_number = self.round_number + 1
+        if not isinstance(round_number, Integral) or round_number <= self.round_number:
+            raise ValueError(
+                f"round_number is {round_number!r}; expected an integer above {self.round_number}"
+            )
+        if exclusions is None:
+            exclusions = [pair for pair, end in self.excluded_until.items() if end >= round_number]
+        may_vote = self.rosters.copy()
+        for site_index, finding_index in exclusions:
+            _check_index("site", site_index, may_vote.shape[0])
+            _check_index("finding", finding_index, may_vote.shape[1])
+            may_vote[site_index, finding_index] = False
+        fault_budgets = compute_fault_budgets(self.rosters, self.settings)
+        return RoundInputs(
+            int(round_number), self.settings, site_indices, may_vote[site_indices], fault_budgets
+        )
+
+    def _compute_vote_digest(self, upload: Codes, shards: list[slice]) -> str:
+        hasher = keys.create_vote_hasher(self._secret)
+        for shard in shards:
+            hasher.update(upload[:, shard].tobytes())
+        return hasher.hexdigest()
+
+    def _run_audit(
+        self, inputs: RoundInputs, statistics: SiteStatistics, votes: Codes, shards: list[slice]
+    ) -> None:
+        last_round = inputs.round_number + self.settings.exclusion_round_count
+        for index in audit.select_audit_findings(self._secret, inputs.round_number, votes.shape[1]):
+            summary = audit.merge_summaries(
+                [
+                    audit.summarize_shard(inputs, statistics, index, votes[:, index, shard])
+                    for shard in shards
+                ]
+            )
+            for site in audit.select_exclusions(self._secret, inputs, statistics, index, summary):
+                self.excluded_until[site, index] = last_round
+
+
+def _check_index(name: str, index: object, count: int) -> None:
+    if not isinstance(index, Integral) or not 0 <= int(index) < count:
+        raise ValueError(f"{name} index is {index!r}; expected an integer from 0 to {count - 1}")
+
+
+def _convert_rosters(rosters: ArrayLike | None, shape: tuple[int, int]) -> NDArray[np.bool_]:
+    array = np.ones(shape, dtype=np.bool_) if rosters is None else np.asarray(rosters)
+    if array.shape != shape:
+        raise ValueError(f"rosters has shape {array.shape}; expected [site, finding] = {shape}")
+    if not np.isin(array, (0, 1)).all():
+        raise ValueError("rosters has a value other than true and false")
+    return array.astype(np.bool_)
+
+
+def _convert_settings(settings: AggregationSettings | Mapping[str, object]) -> AggregationSettings:
+    """Validate like the server; the constructor of AggregationSettings checks no range."""
+    if isinstance(settings, AggregationSettings):
+        settings = {name: getattr(settings, name) for name in settings.__struct_fields__}
+    overrides = {
+        f"aggregation.{name.removeprefix('aggregation.')}": value
+        for name, value in settings.items()
+    }
+    try:
+        return override_settings(Settings(), overrides).aggregation
+    except ApiError as error:
+        raise ValueError(str(error)) from error
+
+
+def _encode_predictions(site_index: int, predictions: ArrayLike, shape: tuple[int, ...]) -> Codes:
+    array = np.asarray(predictions)
+    if array.dtype.kind != "f" or array.shape != shape:
+        raise ValueError(
+            f"the predictions of site {site_index} are {array.dtype} with shape {array.shape}; "
+            f"expected floating-point probabilities [image, finding] = {shape}"
+        )
+    try:
+        return encode_by_finding(array)
+    except ApiError as error:
+        raise ValueError(f"the predictions of site {site_index} are invalid: {error}") from error

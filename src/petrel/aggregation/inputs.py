@@ -1,0 +1,58 @@
+"""The public inputs of a round's aggregation, and the fault budget of each finding."""
+
+from dataclasses import dataclass
+from fractions import Fraction
+from math import ceil, comb
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.protocol.aggregation_settings import AggregationSettings
+
+ALGORITHM_VERSION = 1
+BUDGET_CONFIDENCE = Fraction(999, 1000)
+
+
+@dataclass(frozen=True)
+class RoundInputs:
+    """What the close of a round fixes. Rows are the sites with an upload, by ascending index."""
+
+    round_number: int
+    settings: AggregationSettings
+    site_indices: list[int]
+    may_vote: NDArray[np.bool_]
+    """[site, finding]: the site is on the finding's roster and is not excluded."""
+    fault_budgets: list[int]
+
+
+def compute_fault_budgets(rosters: NDArray[np.bool_], settings: AggregationSettings) -> list[int]:
+    """Return each finding's fault budget from the rosters [enrolled site, finding].
+
+    The budget is the 99.9% quantile of the faulty members of a roster that is independent of the
+    faults. For a roster of all sites, that is max_faulty_fraction of them, rounded up.
+    """
+    site_count = len(rosters)
+    faulty_count = ceil(Fraction(str(settings.max_faulty_fraction)) * site_count)
+    return [
+        _compute_hypergeometric_quantile(site_count, faulty_count, member_count)
+        for member_count in rosters.sum(axis=0).tolist()
+    ]
+
+
+def get_shard_image_count(finding_count: int, settings: AggregationSettings) -> int:
+    """Return the number of images in every shard but the last."""
+    return max(1, settings.shard_cell_count // finding_count)
+
+
+def _compute_hypergeometric_quantile(site_count: int, faulty_count: int, member_count: int) -> int:
+    """Use exact integers, so that every node derives the same budget."""
+    max_count = min(faulty_count, member_count)
+    if member_count == site_count:
+        return max_count
+    honest_count = site_count - faulty_count
+    remaining = BUDGET_CONFIDENCE * comb(site_count, member_count)
+    for count in range(max_count):
+        remaining -= comb(faulty_count, count) * comb(honest_count, member_count - count)
+        if remaining <= 0:
+            return count
+    return max_count
