@@ -1,0 +1,145 @@
+"""The transactions of an upload attempt (live -> committed or aborted), and the deletion rule."""
+
+import hashlib
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from petrel.metadata import records
+from petrel.metadata.epochs import Acknowledgements, select_current_nodes
+from petrel.metadata.records import Attempt, Round, SavedUpload, Site
+from petrel.metadata.rounds import get_newest_round, list_backlog
+from petrel.metadata.transaction import Snapshot, Transaction
+from petrel.protocol.errors import ApiError, ErrorCode
+
+MAX_LIVE_ATTEMPTS = 2
+KEY_HISTORY_LENGTH = 64
+
+
+@dataclass(frozen=True)
+class UploadRequest:
+    site_name: str
+    token_sha256: str
+    round_number: int
+    idempotency_key: str
+
+
+@dataclass(frozen=True)
+class AlreadySaved:
+    """The request's idempotency key has a receipt in `round_number`."""
+
+    round_number: int
+
+
+def find_saved_round(snapshot: Snapshot, site_name: str, idempotency_key: str) -> int | None:
+    history = snapshot.get(records.KEY_HISTORIES, site_name) or {}
+    return history.get(_hash_key(idempotency_key))
+
+
+def register_attempt(
+    transaction: Transaction, request: UploadRequest, attempt: Attempt
+) -> tuple[Round, Site] | AlreadySaved:
+    """Make `attempt` live, which aborts the site's oldest. Idempotent. Raises ApiError."""
+    admission = _admit_request(transaction, request)
+    if isinstance(admission, AlreadySaved):
+        return admission
+    max_backlog = admission[0].settings.round.max_backlog
+    if len(list_backlog(transaction.snapshot)) >= max_backlog:
+        raise ApiError(
+            ErrorCode.BACKLOG_FULL,
+            f"round.max_backlog = {max_backlog} closed rounds await publication",
+        )
+    table = records.ATTEMPTS.select_round(request.round_number)
+    live_attempts = transaction.get(table, request.site_name) or []
+    if attempt not in live_attempts:
+        transaction.put(table, request.site_name, [*live_attempts, attempt][-MAX_LIVE_ATTEMPTS:])
+    return admission
+
+
+def abort_attempt(
+    transaction: Transaction, round_number: int, site_name: str, attempt_id: str
+) -> None:
+    """Idempotent; no effect on a committed attempt."""
+    table = records.ATTEMPTS.select_round(round_number)
+    live_attempts = transaction.get(table, site_name) or []
+    remaining = [attempt for attempt in live_attempts if attempt.id != attempt_id]
+    if remaining != live_attempts:
+        transaction.put(table, site_name, remaining)
+
+
+def commit_attempt(
+    transaction: Transaction,
+    request: UploadRequest,
+    upload: SavedUpload,
+    acknowledgements: Acknowledgements,
+    is_durable: Callable[[set[int]], bool],
+) -> AlreadySaved | None:
+    """Write the receipt, and abort the site's other attempts. Idempotent.
+
+    Returns AlreadySaved if another attempt saved the key. An ApiError means "not saved".
+    """
+    uploads = records.UPLOADS.select_round(request.round_number)
+    saved = transaction.snapshot.get(uploads, request.site_name)
+    if saved is not None and saved.attempt_id == upload.attempt_id:
+        return None
+    admission = _admit_request(transaction, request)
+    if isinstance(admission, AlreadySaved):
+        return admission
+    attempts = records.ATTEMPTS.select_round(request.round_number)
+    if all(
+        live.id != upload.attempt_id for live in transaction.get(attempts, request.site_name) or []
+    ):
+        raise ApiError(ErrorCode.ATTEMPT_ABORTED, "a newer attempt of this site replaced this one")
+    if not is_durable(select_current_nodes(transaction, acknowledgements)):
+        raise ApiError(ErrorCode.NOT_DURABLE, "a node lost its data before the upload was saved")
+    history = transaction.get(records.KEY_HISTORIES, request.site_name) or {}
+    entries = [*history.items(), (_hash_key(request.idempotency_key), request.round_number)]
+    transaction.put(records.KEY_HISTORIES, request.site_name, dict(entries[-KEY_HISTORY_LENGTH:]))
+    transaction.put(uploads, request.site_name, upload)
+    transaction.delete(attempts, request.site_name)
+    return None
+
+
+def list_needed_attempts(snapshot: Snapshot, round_number: int) -> set[str]:
+    """Return the attempts of a round whose fragments must be kept.
+
+    Any other file may be deleted if it existed before the linearizable read of `snapshot`: its
+    attempt was registered before the file was written, and never becomes live again.
+    """
+    round_ = snapshot.get(records.ROUNDS, round_number)
+    if round_ is None or not round_.needs_fragments:
+        return set()
+    uploads = snapshot.get_all(records.UPLOADS.select_round(round_number)).values()
+    attempt_lists = snapshot.get_all(records.ATTEMPTS.select_round(round_number)).values()
+    live_ids = {attempt.id for attempts in attempt_lists for attempt in attempts}
+    return live_ids | {upload.attempt_id for upload in uploads}
+
+
+def _hash_key(idempotency_key: str) -> str:
+    return hashlib.sha256(idempotency_key.encode()).hexdigest()[:24]
+
+
+def _admit_request(
+    transaction: Transaction, request: UploadRequest
+) -> tuple[Round, Site] | AlreadySaved:
+    """Check the conditions that registration and commit share."""
+    name, number = request.site_name, request.round_number
+    transaction.get(records.KEY_HISTORIES, name)
+    saved_round = find_saved_round(transaction.snapshot, name, request.idempotency_key)
+    if saved_round is not None:
+        return AlreadySaved(saved_round)
+    site = transaction.get(records.SITES, name)
+    if site is None or transaction.get(records.TOKENS, request.token_sha256) is None:
+        raise ApiError(ErrorCode.INVALID_TOKEN, "the token was revoked or rotated")
+    if number > get_newest_round(transaction.snapshot).number:
+        raise ApiError(ErrorCode.ROUND_NOT_OPEN, f"round {number} is not open yet")
+    round_ = transaction.get(records.ROUNDS, number)
+    if transaction.get(records.UPLOADS.select_round(number), name) is not None:
+        raise ApiError(
+            ErrorCode.ALREADY_UPLOADED,
+            f"this site has an upload with another idempotency key in round {number}",
+        )
+    if round_ is None or round_.state != "open":
+        raise ApiError(ErrorCode.ROUND_CLOSED, f"round {number} is closed; nothing was saved")
+    if not site.is_enrolled_in(number):
+        raise ApiError(ErrorCode.FORBIDDEN, f"this site is not enrolled in round {number}")
+    return round_, site

@@ -1,0 +1,140 @@
+"""The transactions between the close of a round and its archival.
+
+Each one that refers to blobs requires them to be synced on `copy_count` nodes, which is f + 1.
+"""
+
+from msgspec.structs import replace
+
+from petrel.metadata import records
+from petrel.metadata.audit_log import record_action
+from petrel.metadata.epochs import Acknowledgements, select_current_nodes
+from petrel.metadata.records import ArchivePointer, LatestTeacher, Round
+from petrel.metadata.rounds import list_backlog, list_rounds
+from petrel.metadata.transaction import Snapshot, Transaction
+from petrel.protocol.errors import ApiError, ErrorCode
+
+ROUNDS_PER_ARCHIVE_PAGE = 128
+
+
+def get_latest_version(snapshot: Snapshot) -> int:
+    latest = snapshot.get(records.LATEST_TEACHER)
+    return 0 if latest is None else latest.manifest.version
+
+
+def get_page_index(round_number: int) -> int:
+    return (round_number - 1) // ROUNDS_PER_ARCHIVE_PAGE
+
+
+def record_statistics(
+    transaction: Transaction,
+    round_number: int,
+    sha256: str,
+    acknowledgements: Acknowledgements,
+    copy_count: int,
+) -> str:
+    """Create the round's statistics record if it is absent; return the recorded digest."""
+    if recorded := transaction.get(records.STATISTICS, round_number):
+        return recorded
+    _require_closed_round(transaction, round_number)
+    _require_copies(transaction, acknowledgements, copy_count)
+    transaction.put(records.STATISTICS, round_number, sha256)
+    return sha256
+
+
+def publish_teacher(
+    transaction: Transaction,
+    teacher: LatestTeacher,
+    acknowledgements: Acknowledgements,
+    copy_count: int,
+) -> None:
+    """Publish the oldest closed round on top of its parent version. Idempotent."""
+    manifest = teacher.manifest
+    if transaction.get(records.LATEST_TEACHER) == teacher:
+        return
+    round_ = _require_closed_round(transaction, manifest.round)
+    is_oldest = list_backlog(transaction.snapshot)[0].number == manifest.round
+    if not is_oldest or get_latest_version(transaction.snapshot) != manifest.version - 1:
+        raise ApiError(ErrorCode.CONFLICT, f"round {manifest.round} is not the next to publish")
+    _require_copies(transaction, acknowledgements, copy_count)
+    published = replace(round_, state="published", manifest=manifest)
+    transaction.put(records.ROUNDS, manifest.round, published)
+    transaction.put(records.LATEST_TEACHER, "", teacher)
+    record_action(
+        transaction,
+        manifest.published_at,
+        "coordinator",
+        "teacher.publish",
+        round=manifest.round,
+        version=manifest.version,
+        sha256=manifest.sha256,
+    )
+
+
+def finish_audit(
+    transaction: Transaction, round_number: int, previous: bytes | None, exclusions: bytes | None
+) -> None:
+    """Replace the sealed exclusions `previous`, and release the round's fragments. Idempotent."""
+    round_ = transaction.get(records.ROUNDS, round_number)
+    if round_ is None or round_.state != "published" or round_.is_audit_finished:
+        return
+    if transaction.get(records.EXCLUSIONS) != previous:
+        raise ApiError(ErrorCode.CONFLICT, "another audit changed the exclusions")
+    if exclusions is not None:
+        transaction.put(records.EXCLUSIONS, "", exclusions)
+    transaction.put(records.ROUNDS, round_number, replace(round_, is_audit_finished=True))
+
+
+def find_archivable_round(snapshot: Snapshot) -> Round | None:
+    """Return the oldest round, once it is finished and a later round is finished too.
+
+    The round of the latest version stays, because the site statuses come from its statistics.
+    """
+    oldest, *later_rounds = list_rounds(snapshot)
+    successor_states = ("published",) if oldest.manifest else ("published", "abandoned")
+    has_successor = any(round_.state in successor_states for round_ in later_rounds)
+    return oldest if has_successor and not oldest.needs_fragments else None
+
+
+def archive_round(
+    transaction: Transaction,
+    pointer: ArchivePointer,
+    audit_names: set[str],
+    acknowledgements: Acknowledgements,
+    copy_count: int,
+) -> None:
+    """Replace a round's records, and the audit records `audit_names`, by `pointer`. Idempotent."""
+    number = pointer.last_round
+    if transaction.get(records.ROUNDS, number) is None:
+        return
+    if transaction.get_all(records.AUDIT_LOG).keys() != audit_names:
+        raise ApiError(ErrorCode.CONFLICT, "the audit log changed during archival")
+    _require_copies(transaction, acknowledgements, copy_count)
+    transaction.put(records.ARCHIVE, get_page_index(number), pointer)
+    transaction.delete(records.ROUNDS, number)
+    transaction.delete(records.CLOSURES, number)
+    transaction.delete(records.STATISTICS, number)
+    transaction.delete_all(records.UPLOADS.select_round(number))
+    transaction.delete_all(records.AUDIT_LOG)
+
+
+def prune_versions(transaction: Transaction, first_kept_version: int) -> int:
+    """Release the files of earlier versions, never the latest; return the first kept version."""
+    current = transaction.get(records.FIRST_KEPT_VERSION) or 1
+    target = min(first_kept_version, get_latest_version(transaction.snapshot))
+    if target > current:
+        transaction.put(records.FIRST_KEPT_VERSION, "", target)
+    return max(current, target)
+
+
+def _require_closed_round(transaction: Transaction, round_number: int) -> Round:
+    round_ = transaction.get(records.ROUNDS, round_number)
+    if round_ is None or round_.state != "closed":
+        raise ApiError(ErrorCode.CONFLICT, f"round {round_number} does not await publication")
+    return round_
+
+
+def _require_copies(
+    transaction: Transaction, acknowledgements: Acknowledgements, copy_count: int
+) -> None:
+    if len(select_current_nodes(transaction, acknowledgements)) < copy_count:
+        raise ApiError(ErrorCode.NOT_DURABLE, f"fewer than {copy_count} nodes hold the data")

@@ -1,0 +1,165 @@
+"""The schema of etcd and of the archive. FORMAT_VERSION covers every record here."""
+
+from datetime import datetime
+from typing import Any, Literal
+
+from msgspec import Struct
+
+from petrel.metadata.transaction import Table
+from petrel.protocol.messages import Manifest, Receipt, RoundState
+from petrel.protocol.settings import Settings
+
+FORMAT_VERSION = 1
+
+Role = Literal["site", "operator", "read-only"]
+
+
+class Cluster(Struct, frozen=True):
+    format_version: int
+    cluster_id: str
+    proxy_set: str
+    finding_count: int
+
+
+class Principal(Struct, frozen=True):
+    """The holder of a token. Revoking or rotating a token deletes its record."""
+
+    role: Role
+    name: str
+
+
+class Site(Struct, frozen=True):
+    """An enrolment. It is never deleted, so `index` identifies one site for ever.
+
+    The site takes part in `first_round` to `last_round` inclusive. A `roster` of None approves
+    every finding.
+    """
+
+    index: int
+    token_sha256: str
+    roster: list[int] | None
+    first_round: int
+    last_round: int | None = None
+    is_revoked: bool = False
+
+    def is_enrolled_in(self, round_number: int) -> bool:
+        has_left = self.last_round is not None and self.last_round < round_number
+        return self.first_round <= round_number and not has_left
+
+
+class Round(Struct, frozen=True):
+    """The members up to `algorithm_version` are fixed when the round opens."""
+
+    number: int
+    opened_at: datetime
+    settings: Settings
+    key_id: int
+    code_table_version: int
+    algorithm_version: int
+    deadline: datetime
+    state: RoundState = "open"
+    is_extended: bool = False
+    closed_at: datetime | None = None
+    manifest: Manifest | None = None
+    is_audit_finished: bool = False
+
+    @property
+    def needs_fragments(self) -> bool:
+        return self.state != "abandoned" and not self.is_audit_finished
+
+
+class Closure(Struct, frozen=True):
+    """What the close fixes besides the receipts.
+
+    `roster_masks` maps each enrolled site's index to a hexadecimal bit mask of its findings.
+    """
+
+    roster_masks: dict[int, str]
+    fault_budgets: list[int]
+    sealed_exclusions: bytes | None
+
+
+class Attempt(Struct, frozen=True):
+    """A live attempt. One that is neither listed as live nor named by an upload is aborted."""
+
+    id: str
+    gateway_index: int
+
+
+class SavedUpload(Struct, frozen=True):
+    """A receipt, and where its data is. `holders` and `data_fragment_count` give the layout."""
+
+    receipt: Receipt
+    site_index: int
+    attempt_id: str
+    holders: list[int]
+    data_fragment_count: int
+    vote_digest: str
+
+
+class LatestTeacher(Struct, frozen=True):
+    manifest: Manifest
+    state_sha256: str
+
+
+class AuditRecord(Struct, frozen=True):
+    time: datetime
+    actor: str
+    action: str
+    details: dict[str, Any]
+
+
+class ArchivePointer(Struct, frozen=True):
+    """The blob of one ArchivePage, which ends with `last_round` and `last_version`."""
+
+    last_round: int
+    last_version: int
+    sha256: str
+
+
+class ArchivedRound(Struct, frozen=True):
+    round: Round
+    receipt_count: int
+    receipts_sha256: str
+
+
+class ArchivePage(Struct, frozen=True):
+    format_version: int
+    rounds: list[ArchivedRound]
+    audit_records: list[AuditRecord]
+
+
+class ReceiptArchive(Struct, frozen=True):
+    format_version: int
+    receipts: dict[str, Receipt]
+
+
+CLUSTER = Table("cluster", Cluster)
+SETTINGS = Table("settings", Settings)
+TOKENS = Table("tokens", Principal)
+"""By the token's SHA-256."""
+SITES = Table("sites", Site)
+"""By site name."""
+KEY_HISTORIES = Table("key-histories", dict[str, int])
+"""By site name: the digests of its last idempotency keys, oldest first, with their rounds."""
+EPOCHS = Table("epochs", int)
+"""By node index: its storage epoch."""
+ROUNDS = Table("rounds", Round)
+"""By round number, until the round is archived. The newest round is always present."""
+CLOSURES = Table("closures", Closure)
+"""By round number."""
+ATTEMPTS = Table("attempts", list[Attempt])
+"""Per round, by site name, oldest first."""
+UPLOADS = Table("uploads", SavedUpload)
+"""Per round, by site name."""
+STATISTICS = Table("statistics", str)
+"""By round number: the SHA-256 of the encrypted site statistics."""
+EXCLUSIONS = Table("exclusions", bytes)
+"""The encrypted exclusions that audits have found."""
+LATEST_TEACHER = Table("latest-teacher", LatestTeacher)
+FIRST_KEPT_VERSION = Table("first-kept-version", int)
+"""The files of earlier versions are pruned. It never decreases or passes the latest version."""
+AUDIT_LOG = Table("audit-log", AuditRecord)
+"""By zero-padded revision, until archived."""
+ARCHIVE = Table("archive", ArchivePointer)
+"""By page index."""

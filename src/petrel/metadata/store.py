@@ -1,0 +1,157 @@
+"""A node's watch-fed mirror of etcd, with linearizable reads and transactions on top of it."""
+
+import asyncio
+import random
+from base64 import b64encode
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_key, encode_prefix
+from petrel.metadata.transaction import Snapshot, Transaction
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+
+# Both timeouts outlast an etcd election.
+READ_TIMEOUT_SECONDS = 5.0
+TRANSACTION_TIMEOUT_SECONDS = 15.0
+RETRY_DELAY_SECONDS = 0.05
+# The mirror covers every key, so that its revision always reaches etcd's.
+MIRRORED_PREFIX = "/"
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+
+class MetadataStore:
+    """`snapshot` may be stale, and changes at every `await`; `read_snapshot` makes it current."""
+
+    def __init__(self, client: EtcdClient, is_member_serving: Callable[[], bool]) -> None:
+        self.snapshot = Snapshot()
+        self.is_connected = False
+        self._client = client
+        self._is_member_serving = is_member_serving
+        self._changed = asyncio.Event()
+        self._read_requested = asyncio.Event()
+        self._next_read: asyncio.Future[int] = asyncio.Future()
+
+    async def run(self) -> None:
+        await asyncio.gather(self._mirror_changes(), self._serve_reads())
+
+    async def read_snapshot(self) -> Snapshot:
+        """Return a snapshot with every write committed before this call; raise UnavailableError."""
+        if not self._is_member_serving():
+            raise UnavailableError("this node has not joined the metadata quorum")
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                self._read_requested.set()
+                revision = await asyncio.shield(self._next_read)
+                while self.snapshot.revision < revision:
+                    await self._changed.wait()
+        except TimeoutError:
+            raise UnavailableError("this node cannot reach a metadata quorum") from None
+        return self.snapshot
+
+    async def wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> None:
+        """Test `condition` after each change of `snapshot`; also return at the timeout."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while not condition():
+                    await self._changed.wait()
+
+    async def wait_for_change(self, timeout_seconds: float) -> None:
+        revision = self.snapshot.revision
+        await self.wait_until(lambda: self.snapshot.revision > revision, timeout_seconds)
+
+    async def run_transaction(
+        self,
+        decide: Callable[Concatenate[Transaction, Arguments], Result],
+        *args: Arguments.args,
+        **kwargs: Arguments.kwargs,
+    ) -> Result:
+        """Commit the writes of `decide` atomically, and return its result.
+
+        `decide` runs again after a conflict or a lost reply, so it must be deterministic and
+        recognize its own committed writes. An error that it raises then is final: what it read
+        has changed, so the earlier request cannot commit any more.
+
+        Raises UnavailableError if nothing was written, and OUTCOME_UNKNOWN otherwise.
+        """
+        is_outcome_unknown = False
+        with suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(TRANSACTION_TIMEOUT_SECONDS):
+                while True:
+                    transaction = Transaction(await self.read_snapshot())
+                    result = decide(transaction, *args, **kwargs)
+                    if not transaction.has_writes:
+                        return result
+                    was_unknown, is_outcome_unknown = is_outcome_unknown, True
+                    with suppress(EtcdError):
+                        response = await self._client.call("kv/txn", _build_request(transaction))
+                        if response.get("succeeded"):
+                            return result
+                        is_outcome_unknown = was_unknown
+                    await asyncio.sleep(random.uniform(0, RETRY_DELAY_SECONDS))
+        if is_outcome_unknown:
+            raise ApiError(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the metadata quorum did not confirm the write; repeat the same request",
+            )
+        raise UnavailableError("this node cannot reach a metadata quorum")
+
+    async def _serve_reads(self) -> None:
+        """Answer all waiting readers with one linearizable read that began after they arrived."""
+        while True:
+            await self._read_requested.wait()
+            self._read_requested.clear()
+            read, self._next_read = self._next_read, asyncio.Future()
+            while not read.done():
+                await self._wait_for_member()
+                try:
+                    read.set_result(await self._client.get_revision())
+                except EtcdError:
+                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _mirror_changes(self) -> None:
+        while True:
+            await self._wait_for_member()
+            with suppress(EtcdError):
+                revision = await self._client.get_revision()
+                snapshot = Snapshot()
+                snapshot.apply_changes(await self._client.read_prefix(MIRRORED_PREFIX, revision))
+                snapshot.revision = revision
+                self.snapshot, self.is_connected = snapshot, True
+                self._notify_waiters()
+                async for changes in self._client.watch_prefix(MIRRORED_PREFIX, revision):
+                    snapshot.apply_changes(changes)
+                    self._notify_waiters()
+            self.is_connected = False
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _wait_for_member(self) -> None:
+        while not self._is_member_serving():
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    def _notify_waiters(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+
+def _build_request(transaction: Transaction) -> dict[str, Any]:
+    comparisons: list[dict[str, Any]] = [
+        {"key": encode_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+        for key, revision in transaction.key_conditions.items()
+    ]
+    comparisons += [
+        {**encode_prefix(prefix), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
+        for prefix, revision in transaction.prefix_conditions.items()
+    ]
+    operations = [
+        {"request_delete_range": encode_prefix(prefix)} for prefix in transaction.deleted_prefixes
+    ]
+    operations += [
+        {"request_delete_range": {"key": encode_key(key)}}
+        if value is None
+        else {"request_put": {"key": encode_key(key), "value": b64encode(value).decode()}}
+        for key, value in transaction.writes.items()
+    ]
+    return {"compare": comparisons, "success": operations}
