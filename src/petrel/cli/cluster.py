@@ -12,7 +12,13 @@ from petrel.cli.assignments import parse_assignments
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.protocol.settings import Settings, override_settings
 from petrel.server.config import NodeDirectory
-from petrel.server.provisioning import cluster_directory, node_addresses, proxy_sets
+from petrel.server.provisioning import (
+    certificate_files,
+    cluster_directory,
+    node_addresses,
+    proxy_sets,
+)
+from petrel.server.provisioning.certificates import DEFAULT_VALIDITY_DAYS
 from petrel.simulation.node_processes import start_node_process, stop_node_processes
 
 DEFAULT_IMAGE_COUNT = 10_000
@@ -71,6 +77,12 @@ def cluster() -> None:
     "--set", "assignments", metavar="KEY=VALUE", multiple=True, help="Override a setting."
 )
 @click.option("--etcd-binary", metavar="PATH", help="The etcd executable on the nodes' machines.")
+@click.option(
+    "--ca-certificate",
+    "ca_certificate_path",
+    type=EXISTING_FILE,
+    help="PEM authorities that sites also trust; needed for `cluster install-certificate`.",
+)
 def initialize_cluster(
     directory: Path,
     node_count: int | None,
@@ -84,6 +96,7 @@ def initialize_cluster(
     proxy_set_path: Path | None,
     assignments: tuple[str, ...],
     etcd_binary: str | None,
+    ca_certificate_path: Path | None,
 ) -> None:
     """Create the authorities, the secrets, admin.toml and a directory for each node."""
     if (node_count is None) == (hosts is None):
@@ -108,6 +121,9 @@ def initialize_cluster(
         settings,
         bind_host=str(bind_host) if bind_host else None,
         etcd_binary=etcd_binary,
+        extra_ca_certificate=(
+            certificate_files.read_certificates(ca_certificate_path) if ca_certificate_path else ""
+        ),
     )
     click.echo(f"Proxy set: {proxy_set.image_count:,} images, {len(proxy_set.findings)} findings")
     for node_index, address in enumerate(addresses):
@@ -143,6 +159,34 @@ def run_cluster(directory: Path) -> None:
     finally:
         stop_node_processes(processes.values())
     raise click.ClickException("every node has exited")
+
+
+@cluster.command("renew-certificates")
+@click.argument("directory", type=DIRECTORY)
+@click.option(
+    "--validity-days",
+    type=click.IntRange(1, 3650),
+    default=DEFAULT_VALIDITY_DAYS,
+    show_default=True,
+)
+def renew_certificates(directory: Path, validity_days: int) -> None:
+    """Renew every node's certificates. Keys and all credentials files stay valid."""
+    for path, expiry in certificate_files.renew_certificates(directory, validity_days).items():
+        outcome = f"valid until {expiry:%Y-%m-%d}" if expiry else "skipped: another CA issued it"
+        click.echo(f"{path}: {outcome}")
+    click.echo("Copy the files to their hosts, then restart the nodes one at a time.")
+
+
+@cluster.command("install-certificate")
+@click.argument("directory", type=DIRECTORY)
+@click.option("--node", "node_index", type=click.IntRange(0), required=True, help="The node index.")
+@click.option("--certificate", type=EXISTING_FILE, required=True, help="The PEM chain, leaf first.")
+@click.option("--key", type=EXISTING_FILE, required=True, help="The unencrypted PEM private key.")
+def install_certificate(directory: Path, node_index: int, certificate: Path, key: Path) -> None:
+    """Replace a node's site-facing certificate with your own, if sites would accept it."""
+    for path in certificate_files.install_certificate(directory, node_index, certificate, key):
+        click.echo(f"{path}: replaced")
+    click.echo("Copy the files to the node's host, then restart the node.")
 
 
 def _split_list(text: str | None) -> list[str]:

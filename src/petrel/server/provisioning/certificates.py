@@ -51,7 +51,7 @@ class Authority:
         purposes = [ExtendedKeyUsageOID.SERVER_AUTH]
         if is_client:
             purposes.append(ExtendedKeyUsageOID.CLIENT_AUTH)
-        names = [create_subject_name(host) for host in dict.fromkeys(hosts)]
+        names = [_create_subject_name(host) for host in dict.fromkeys(hosts)]
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._private_key.public_key())
         certificate = (
             _start_certificate(common_name, private_key, validity_days, is_authority=False)
@@ -63,8 +63,30 @@ class Authority:
         )
         return _encode_pem(certificate, private_key)
 
+    def renew_certificate(self, certificate_pem: bytes, validity_days: int) -> bytes | None:
+        """Return the certificate with a new validity period, or None if another CA issued it.
 
-def create_subject_name(host: str) -> x509.IPAddress | x509.DNSName:
+        The key is unchanged, so replacing one file completes the renewal.
+        """
+        certificate = x509.load_pem_x509_certificate(certificate_pem)
+        if certificate.issuer != self._certificate.subject:
+            return None
+        now = datetime.now(UTC)
+        builder = x509.CertificateBuilder(
+            issuer_name=certificate.issuer,
+            subject_name=certificate.subject,
+            public_key=certificate.public_key(),
+            serial_number=x509.random_serial_number(),
+        )
+        builder = builder.not_valid_before(now - MAX_CLOCK_SKEW)
+        builder = builder.not_valid_after(now + timedelta(days=validity_days))
+        for extension in certificate.extensions:
+            builder = builder.add_extension(extension.value, extension.critical)
+        renewed = builder.sign(self._private_key, hashes.SHA256())
+        return renewed.public_bytes(serialization.Encoding.PEM)
+
+
+def _create_subject_name(host: str) -> x509.IPAddress | x509.DNSName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
