@@ -49,14 +49,15 @@ def publish_teacher(
 ) -> None:
     """Publish the oldest closed round on top of its parent version. Idempotent."""
     manifest = teacher.manifest
-    if transaction.get(records.LATEST_TEACHER) == teacher:
+    if (parent := transaction.get(records.LATEST_TEACHER)) == teacher:
         return
     round_ = _require_closed_round(transaction, manifest.round)
     is_oldest = list_backlog(transaction.snapshot)[0].number == manifest.round
     if not is_oldest or get_latest_version(transaction.snapshot) != manifest.version - 1:
         raise ApiError(ErrorCode.CONFLICT, f"round {manifest.round} is not the next to publish")
     _require_copies(transaction, acknowledgements, copy_count)
-    published = replace(round_, state="published", manifest=manifest)
+    digest = parent.state_sha256 if parent else None
+    published = replace(round_, state="published", manifest=manifest, parent_state_sha256=digest)
     transaction.put(records.ROUNDS, manifest.round, published)
     transaction.put(records.LATEST_TEACHER, "", teacher)
     record_action(

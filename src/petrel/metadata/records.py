@@ -61,6 +61,7 @@ class Round(Struct, frozen=True):
     is_extended: bool = False
     closed_at: datetime | None = None
     manifest: Manifest | None = None
+    parent_state_sha256: str | None = None
     is_audit_finished: bool = False
 
     @property
