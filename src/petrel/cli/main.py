@@ -9,7 +9,14 @@ from petrel.protocol.errors import PetrelError
 
 COMMANDS: dict[str, tuple[str, str]] = {
     "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),
-    "node": ("node:node", "Run one node."),
+    "node": ("node:node", "Run one node, or declare silent nodes lost."),
+    "site": ("site:site", "Enrol, list, schedule, rotate and revoke sites."),
+    "round": ("round:round_group", "Show, close or abandon a round."),
+    "status": ("status:show_status", "Show the nodes, the round and the latest teacher."),
+    "config": ("config:config", "Read or change the cluster's settings."),
+    "operator": ("operator:operator", "Add, list and revoke operator tokens."),
+    "audit": ("audit:audit", "Export the record of operator actions and publications."),
+    "teacher": ("teacher:teacher", "List teacher versions, or delete old ones."),
 }
 """Command name -> (`module:attribute` under `petrel.cli`, summary)."""
 

@@ -49,3 +49,11 @@ def write_private_file(path: Path, content: bytes) -> None:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
+
+
+def replace_private_file(path: Path, content: bytes) -> None:
+    """Like `write_private_file`, but replace an existing file atomically."""
+    staged_path = path.with_name(f"{path.name}.new")
+    staged_path.unlink(missing_ok=True)
+    write_private_file(staged_path, content)
+    staged_path.replace(path)

@@ -13,13 +13,13 @@ class TableError(PetrelError):
     """A CSV file is unreadable or its content is invalid."""
 
 
-def read_csv_rows(path: Path, first_column: str) -> Iterator[tuple[int, list[str]]]:
+def read_csv_rows(path: Path, *first_columns: str) -> Iterator[tuple[int, list[str]]]:
     """Yield the line number and the cells of the header and of each non-empty row after it.
 
-    The header is the first line that starts with `first_column`, in any letter case. The
-    character after that name is the delimiter. Raises TableError.
+    The header is the first line that starts with one of `first_columns`, in any letter case.
+    The character after that name is the delimiter. Raises TableError.
     """
-    header_pattern = re.compile(rf'\s*"?{first_column}"? *([,;\t]|$)', re.IGNORECASE)
+    header_pattern = re.compile(rf'\s*"?(?:{"|".join(first_columns)})"? *([,;\t]|$)', re.IGNORECASE)
     try:
         with path.open(encoding="utf-8-sig", newline="") as file:
             for skipped_count, line in enumerate(file):
@@ -32,4 +32,4 @@ def read_csv_rows(path: Path, first_column: str) -> Iterator[tuple[int, list[str
                     return
     except (OSError, UnicodeError, csv.Error) as error:
         raise TableError(f"cannot read {path} as a UTF-8 CSV file: {error}") from error
-    raise TableError(f"{path} has no header line whose first column is {first_column}")
+    raise TableError(f"{path} has no header line whose first column is {first_columns[0]}")

@@ -6,7 +6,7 @@ import ssl
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
@@ -14,7 +14,8 @@ from typing import Any, Self
 import psutil
 import urllib3
 
-from petrel.protocol.credentials import read_credentials
+from petrel.client.operator import OperatorClient
+from petrel.protocol.credentials import Credentials, read_credentials
 from petrel.protocol.errors import PetrelError
 from petrel.server.provisioning.cluster_directory import ADMIN_CREDENTIALS_FILE, get_node_path
 from petrel.server.provisioning.node_addresses import LOOPBACK_HOST, PORTS_PER_NODE, plan_addresses
@@ -24,6 +25,7 @@ BASE_PORTS = range(10_000, 31_000, PORTS_PER_NODE)
 """Below the ephemeral range, so that no outgoing connection takes a stopped node's port."""
 
 READY_TIMEOUT_SECONDS = 180
+OPERATOR_RETRY_SECONDS = 60
 
 
 class ClusterStartError(PetrelError):
@@ -63,6 +65,9 @@ class LocalCluster:
         self.addresses = plan_addresses([LOOPBACK_HOST] * node_count, self.base_port)
         self.admin_credentials_path = self.directory / ADMIN_CREDENTIALS_FILE
         self.admin_credentials = read_credentials(self.admin_credentials_path)
+        self.operator = self._exit_stack.enter_context(
+            OperatorClient(self.admin_credentials, retry_seconds=OPERATOR_RETRY_SECONDS)
+        )
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> Self:
@@ -80,6 +85,12 @@ class LocalCluster:
     def stop(self) -> None:
         stop_node_processes(self._processes.values())
         self._exit_stack.close()
+
+    def add_sites(
+        self, names: Sequence[str], rosters: Sequence[Sequence[str] | None] | None = None
+    ) -> list[Credentials]:
+        """Enrol sites. A roster lists the approved findings by name; None approves all."""
+        return self.operator.add_sites(names, rosters)
 
     def get_node_directory(self, node_index: int) -> Path:
         return get_node_path(self.directory, node_index)

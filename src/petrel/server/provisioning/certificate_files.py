@@ -8,7 +8,7 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from petrel.protocol.credentials import read_credentials, write_private_file
+from petrel.protocol.credentials import read_credentials, replace_private_file
 from petrel.server import config
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.provisioning import cluster_directory
@@ -89,10 +89,7 @@ def _perform_handshake(server_context: ssl.SSLContext, ca_certificate: str, host
 
 
 def _replace_file(path: Path, content: bytes) -> None:
-    staged_path = path.with_name(f"{path.name}.new")
     try:
-        staged_path.unlink(missing_ok=True)
-        write_private_file(staged_path, content)
-        staged_path.replace(path)
+        replace_private_file(path, content)
     except OSError as error:
         raise ConfigError(f"cannot replace {path}: {error}") from error

@@ -1,0 +1,45 @@
+"""`petrel audit`."""
+
+import csv
+from pathlib import Path
+from typing import TextIO
+
+import click
+import msgspec
+
+from petrel.cli.options import credentials_option, json_option
+from petrel.client.operator import OperatorClient
+
+
+@click.group()
+def audit() -> None:
+    """Export the record of operator actions and publications."""
+
+
+@audit.command("export")
+@click.option(
+    "--output",
+    type=click.File("w", encoding="utf-8", lazy=True, atomic=True),
+    default="-",
+    help="The file to write.  [default: standard output]",
+)
+@click.option("--csv", "as_csv", is_flag=True, help="Write CSV instead of JSON lines.")
+@credentials_option
+@json_option
+def export_audit_log(output: TextIO, as_csv: bool, credentials_path: Path, as_json: bool) -> None:
+    """Write every operator action and publication, oldest first, as JSON lines."""
+    if as_csv and as_json:
+        raise click.UsageError("--csv cannot be combined with --json")
+    with OperatorClient.from_credentials(credentials_path) as client:
+        entries = list(client.iterate_audit_entries())
+    if as_csv:
+        # No cell can be a formula: names start with a letter or digit, and details with a brace.
+        writer = csv.writer(output)
+        writer.writerow(["time", "actor", "action", "details"])
+        for entry in entries:
+            details = msgspec.json.encode(entry.details).decode()
+            writer.writerow([entry.time.isoformat(), entry.actor, entry.action, details])
+    else:
+        output.write(
+            msgspec.json.Encoder().encode_lines([entries] if as_json else entries).decode()
+        )

@@ -1,0 +1,75 @@
+"""Writing new credentials so that no interruption loses a token that the cluster accepted.
+
+A token is saved in NAME.toml.pending before its hash is sent, and a repeated command sends the
+same token again. NAME.toml appears only after the cluster has confirmed it.
+"""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from petrel.client.errors import ProblemError
+from petrel.client.operator import OperatorClient
+from petrel.protocol.admin_messages import check_name
+from petrel.protocol.credentials import (
+    Credentials,
+    CredentialsError,
+    read_credentials,
+    replace_private_file,
+)
+
+
+def get_credentials_path(directory: Path, name: str) -> Path:
+    check_name(name)
+    return directory / f"{name}.toml"
+
+
+def read_own_token(client: OperatorClient, path: Path, name: str) -> str | None:
+    """Return the token in `path`, if it exists; raise CredentialsError if it is not `name`'s."""
+    if not path.exists():
+        return None
+    credentials = read_credentials(path)
+    is_same_cluster = credentials.signing_public_keys == client.credentials.signing_public_keys
+    if not is_same_cluster or credentials.name != name:
+        raise CredentialsError(f"{path} holds other credentials; refusing to overwrite it")
+    if credentials.token == client.credentials.token:
+        raise CredentialsError(f"{path} holds this operator's token; refusing to overwrite it")
+    return credentials.token
+
+
+def issue_credentials(
+    client: OperatorClient,
+    directory: Path,
+    names: Sequence[str],
+    register_tokens: Callable[[list[str]], list[Credentials]],
+    *,
+    is_rotation: bool = False,
+) -> None:
+    """Call `register_tokens` with one token per name, and write the credentials that it returns."""
+    paths = [get_credentials_path(directory, name) for name in names]
+    pending_paths = [path.with_name(f"{path.name}.pending") for path in paths]
+    tokens, created_paths = [], []
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for name, path, pending_path in zip(names, paths, pending_paths, strict=True):
+            token = read_own_token(client, path, name)
+            if token is None or is_rotation:
+                token = read_own_token(client, pending_path, name)
+            if token is None:
+                credentials = client.create_credentials(name)
+                replace_private_file(pending_path, msgspec.toml.encode(credentials))
+                created_paths.append(pending_path)
+                token = credentials.token
+            tokens.append(token)
+        try:
+            confirmed = register_tokens(tokens)
+        except ProblemError as error:
+            for path in [] if error.is_retryable else created_paths:
+                path.unlink()
+            raise
+        for credentials, path, pending_path in zip(confirmed, paths, pending_paths, strict=True):
+            replace_private_file(path, msgspec.toml.encode(credentials))
+            pending_path.unlink(missing_ok=True)
+    except OSError as error:
+        raise CredentialsError(f"cannot write credentials to {directory}: {error}") from error

@@ -1,0 +1,50 @@
+"""The client, the options and the table format that the operator's commands share."""
+
+import functools
+from collections.abc import Callable, Iterable, Sequence
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+import click
+from tabulate import tabulate
+
+from petrel.cli.options import credentials_option, json_option, print_json
+from petrel.client.operator import OperatorClient
+
+Output = tuple[Any, str]
+"""A command's result as a JSON document and as text."""
+
+ROUND_NUMBER = click.IntRange(1, 2**31)
+
+output_directory_option = click.option(
+    "--output-directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    required=True,
+    help="Where each NAME.toml is written.",
+)
+
+
+def pass_operator_client(function: Callable[..., Output]) -> Callable[..., None]:
+    """Add --credentials and --json, pass an OperatorClient, and print the result."""
+
+    @credentials_option
+    @json_option
+    @functools.wraps(function)
+    def run_command(credentials_path: Path, as_json: bool, **parameters: Any) -> None:
+        with OperatorClient.from_credentials(credentials_path) as client:
+            document, text = function(client, **parameters)
+        if as_json:
+            print_json(document)
+        else:
+            click.echo(text)
+
+    return run_command
+
+
+def format_table(headers: Sequence[str], rows: Iterable[Sequence[Any]]) -> str:
+    return tabulate(list(rows), headers, disable_numparse=True, missingval="-")
+
+
+def format_time(time: datetime) -> str:
+    return f"{time:%Y-%m-%d %H:%M:%S} UTC"

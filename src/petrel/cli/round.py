@@ -1,0 +1,78 @@
+"""`petrel round`."""
+
+import click
+
+from petrel.cli.operator_support import ROUND_NUMBER, Output, format_time, pass_operator_client
+from petrel.client.operator import OperatorClient
+from petrel.protocol.admin_messages import RoundReport
+
+MAX_LISTED_SITES = 10
+
+optional_round_argument = click.argument(
+    "round_number", metavar="[ROUND]", type=ROUND_NUMBER, required=False
+)
+
+
+@click.group("round")
+def round_group() -> None:
+    """Show, close or abandon a round."""
+
+
+@round_group.command("show")
+@optional_round_argument
+@pass_operator_client
+def show_round(client: OperatorClient, round_number: int | None) -> Output:
+    """Show a round's progress and its missing sites; by default the newest round's."""
+    if round_number is None:
+        current = client.get_current_round()
+        round_number = current.round if current.state == "open" else current.round - 1
+    report = client.get_round(round_number)
+    return report, format_round(report, max_listed_sites=None)
+
+
+@round_group.command("close")
+@optional_round_argument
+@pass_operator_client
+def close_round(client: OperatorClient, round_number: int | None) -> Output:
+    """Close the open round now, if it has round.min_uploads uploads."""
+    if round_number is None:
+        current = client.get_current_round()
+        if current.state != "open":
+            raise click.ClickException(
+                f"no round is open; round {current.round} opens at {format_time(current.opens_at)}"
+            )
+        round_number = current.round
+    report = client.close_round(round_number)
+    return report, format_round(report)
+
+
+@round_group.command("abandon")
+@click.argument("round_number", metavar="ROUND", type=ROUND_NUMBER)
+@pass_operator_client
+def abandon_round(client: OperatorClient, round_number: int) -> Output:
+    """Discard an unpublished round and all its uploads. This cannot be undone."""
+    report = client.abandon_round(round_number)
+    return report, format_round(report)
+
+
+def format_round(report: RoundReport, max_listed_sites: int | None = MAX_LISTED_SITES) -> str:
+    uploads = str(report.upload_count)
+    if report.enrolled_count is not None:
+        uploads += f" of {report.enrolled_count} sites; at least {report.min_uploads} needed"
+    lines = [f"Round {report.round}: {report.state}", f"  Uploads    {uploads}"]
+    for label, time in (
+        ("Opened", report.opened_at),
+        ("Deadline", report.deadline if report.state == "open" else None),
+        ("Closed", report.closed_at),
+        ("Published", report.published_at),
+    ):
+        if time:
+            lines.append(f"  {label:<10} {format_time(time)}")
+    if report.teacher_version:
+        lines.append(f"  Version    {report.teacher_version}")
+    if report.missing_sites:
+        listed = report.missing_sites[:max_listed_sites]
+        other_count = len(report.missing_sites) - len(listed)
+        others = f" and {other_count} more" if other_count else ""
+        lines.append(f"  Missing    {', '.join(listed)}{others}")
+    return "\n".join(lines)

@@ -1,0 +1,235 @@
+"""`petrel site`: the operator's commands on enrolments."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from petrel.cli.credentials_files import get_credentials_path, issue_credentials, read_own_token
+from petrel.cli.operator_support import (
+    ROUND_NUMBER,
+    Output,
+    format_table,
+    output_directory_option,
+    pass_operator_client,
+)
+from petrel.cli.site_table import Rosters, match_findings, read_site_table
+from petrel.client.operator import OperatorClient
+from petrel.protocol.admin_messages import MAX_SITES_PER_REQUEST, SiteDetails, check_name
+from petrel.protocol.credentials import Credentials
+
+names_argument = click.argument("names", metavar="NAME...", nargs=-1, required=True)
+
+
+def roster_options(function: Callable[..., Any]) -> Callable[..., Any]:
+    function = click.option(
+        "--from-csv",
+        "csv_path",
+        type=click.Path(exists=True, dir_okay=False, path_type=Path),
+        help="A file with the columns name,findings or name,FINDING,...",
+    )(function)
+    function = click.option(
+        "--finding",
+        "findings",
+        multiple=True,
+        help="Approve the named sites for this finding. Repeatable.  [default: all findings]",
+    )(function)
+    return click.argument("names", metavar="[NAME]...", nargs=-1)(function)
+
+
+@click.group()
+def site() -> None:
+    """Enrol, list, schedule, rotate and revoke sites."""
+
+
+@site.command("add")
+@roster_options
+@output_directory_option
+@click.option("--first-round", type=ROUND_NUMBER, help="Join in this round.  [default: now]")
+@pass_operator_client
+def add_sites(
+    client: OperatorClient,
+    names: tuple[str, ...],
+    findings: tuple[str, ...],
+    csv_path: Path | None,
+    output_directory: Path,
+    first_round: int | None,
+) -> Output:
+    """Enrol sites and write their credentials. Safe to repeat after an interruption."""
+    rosters = _collect_rosters(client, names, findings, csv_path)
+    enrolled = {site.name.casefold(): site for site in client.list_sites()}
+    for name in rosters:
+        _check_addition(client, output_directory, name, enrolled.get(name.casefold()))
+
+    def enrol_batch(batch: list[str], tokens: list[str]) -> list[Credentials]:
+        batch_rosters = [rosters[name] for name in batch]
+        return client.add_sites(batch, batch_rosters, tokens=tokens, first_round=first_round)
+
+    for start in range(0, len(rosters), MAX_SITES_PER_REQUEST):
+        batch = list(rosters)[start : start + MAX_SITES_PER_REQUEST]
+        issue_credentials(client, output_directory, batch, partial(enrol_batch, batch))
+    documents = _describe_files(client, output_directory, list(rosters))
+    new_count = sum(name.casefold() not in enrolled for name in rosters)
+    summary = f"Enrolled {new_count} site{'' if new_count == 1 else 's'}"
+    if new_count < len(rosters):
+        summary += f"; {len(rosters) - new_count} already enrolled"
+    return documents, f"{summary}. Credentials are in {output_directory}."
+
+
+@site.command("list")
+@pass_operator_client
+def list_sites(client: OperatorClient) -> Output:
+    """List every site with its state, rounds and approved findings."""
+    return _format_sites(client.list_sites())
+
+
+@site.command("revoke")
+@names_argument
+@pass_operator_client
+def revoke_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
+    """Invalidate the sites' tokens at once and for ever. Saved uploads still count."""
+    return _format_sites(client.revoke_sites(names))
+
+
+@site.command("rotate")
+@names_argument
+@output_directory_option
+@pass_operator_client
+def rotate_tokens(client: OperatorClient, names: tuple[str, ...], output_directory: Path) -> Output:
+    """Write new credentials for the sites. Their previous tokens stop working at once."""
+
+    def rotate_token(name: str, tokens: list[str]) -> list[Credentials]:
+        return [client.rotate_site_token(name, tokens[0])]
+
+    _check_enrolled(client, names)
+    for name in dict.fromkeys(names):
+        rotate = partial(rotate_token, name)
+        issue_credentials(client, output_directory, [name], rotate, is_rotation=True)
+    documents = _describe_files(client, output_directory, names)
+    return documents, "\n".join(f"Wrote {document['credentials']}" for document in documents)
+
+
+@site.command("approve")
+@roster_options
+@pass_operator_client
+def approve_findings(
+    client: OperatorClient, names: tuple[str, ...], findings: tuple[str, ...], csv_path: Path | None
+) -> Output:
+    """Replace the findings that sites are approved for, from the next close of a round."""
+    rosters = _collect_rosters(client, names, findings, csv_path)
+    _check_enrolled(client, list(rosters))
+    current = {site.name: site.findings for site in client.list_sites()}
+    changes: dict[tuple[str, ...] | None, list[str]] = {}
+    for name, roster in rosters.items():
+        if roster != current[name]:
+            changes.setdefault(None if roster is None else tuple(roster), []).append(name)
+    for changed_names in changes.values():
+        client.approve_findings(changed_names, rosters[changed_names[0]])
+    return _format_sites([site for site in client.list_sites() if site.name in rosters])
+
+
+@site.command("schedule")
+@names_argument
+@click.option("--first-round", type=ROUND_NUMBER, help="The round in which the sites join.")
+@click.option("--last-round", type=ROUND_NUMBER, help="The last round in which they take part.")
+@click.option("--no-departure", is_flag=True, help="Cancel a departure.")
+@pass_operator_client
+def schedule_sites(
+    client: OperatorClient,
+    names: tuple[str, ...],
+    first_round: int | None,
+    last_round: int | None,
+    no_departure: bool,
+) -> Output:
+    """Let sites join or leave together, which makes each one's influence harder to isolate."""
+    if bool(last_round) == no_departure:
+        raise click.UsageError("expected exactly one of --last-round and --no-departure")
+    _check_enrolled(client, names)
+    sites = client.schedule_sites(names, first_round=first_round, last_round=last_round)
+    return _format_sites(sites)
+
+
+@site.command("categories")
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@pass_operator_client
+def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
+    """Show whose votes did not count in the latest version, and why. Never pass this to sites."""
+    report = client.get_site_categories()
+    if names:
+        sites = {name: row for name, row in report.sites.items() if name in names}
+        report = msgspec.structs.replace(report, sites=sites)
+    rows = []
+    for name, categories in report.sites.items():
+        findings: dict[str, list[str]] = {}
+        for finding, category in zip(report.findings, categories, strict=True):
+            findings.setdefault(category, []).append(finding)
+        for category, members in findings.items():
+            if names or category not in ("eligible", "not_approved"):
+                rows.append((name, category, "all" if len(findings) == 1 else ", ".join(members)))
+    if report.round is None:
+        return report, "No version is published yet."
+    return report, f"Round {report.round}\n{format_table(['Site', 'Category', 'Findings'], rows)}"
+
+
+def _collect_rosters(
+    client: OperatorClient, names: Sequence[str], findings: Sequence[str], csv_path: Path | None
+) -> Rosters:
+    if bool(names) == bool(csv_path) or (csv_path and findings):
+        raise click.UsageError("expected either site names, with any --finding, or --from-csv")
+    known_findings = client.get_proxy_set().findings
+    if csv_path:
+        return read_site_table(csv_path, known_findings)
+    for name in names:
+        check_name(name)
+    if len({name.casefold() for name in names}) < len(names):
+        raise click.UsageError("a site name is repeated")
+    return dict.fromkeys(names, match_findings(findings, known_findings) if findings else None)
+
+
+def _check_addition(
+    client: OperatorClient, directory: Path, name: str, existing: SiteDetails | None
+) -> None:
+    path = get_credentials_path(directory, name)
+    if existing is None and path.exists():
+        raise click.ClickException(f"{path} already exists; refusing to overwrite it")
+    paths = [path, path.with_name(f"{path.name}.pending")]
+    if existing and not any(read_own_token(client, path, name) for path in paths):
+        raise click.ClickException(
+            f"site {existing.name!r} is already enrolled; `petrel site rotate` issues a new token"
+        )
+
+
+def _check_enrolled(client: OperatorClient, names: Sequence[str]) -> None:
+    """Refuse a misspelt name before the first of several requests."""
+    known_names = {site.name for site in client.list_sites()}
+    for name in names:
+        if name not in known_names:
+            raise click.ClickException(f"no site is named {name!r}")
+
+
+def _describe_files(
+    client: OperatorClient, directory: Path, names: Sequence[str]
+) -> list[dict[str, Any]]:
+    sites = {site.name: msgspec.to_builtins(site) for site in client.list_sites()}
+    return [
+        sites[name] | {"credentials": str(get_credentials_path(directory, name))} for name in names
+    ]
+
+
+def _format_sites(sites: list[SiteDetails]) -> Output:
+    rows = [
+        (
+            site.index,
+            site.name,
+            site.state,
+            site.first_round,
+            site.last_round,
+            "all" if site.findings is None else ", ".join(site.findings) or "none",
+        )
+        for site in sites
+    ]
+    headers = ["Index", "Name", "State", "First round", "Last round", "Findings"]
+    return sites, format_table(headers, rows)

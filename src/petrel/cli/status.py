@@ -1,0 +1,94 @@
+"""`petrel status`."""
+
+import click
+
+from petrel.cli.operator_support import Output, format_table, format_time, pass_operator_client
+from petrel.cli.round import format_round
+from petrel.client.errors import ProblemError, TransportError
+from petrel.client.operator import OperatorClient
+from petrel.protocol.admin_messages import ClusterStatus, FindingReport, NodeReport
+from petrel.protocol.errors import ErrorCode
+
+
+@click.command("status")
+@pass_operator_client
+def show_status(client: OperatorClient) -> Output:
+    """Show the nodes, the round's progress, the latest version and its coverage."""
+    try:
+        status = client.get_status()
+    except ProblemError as error:
+        if error.code is not ErrorCode.UNAVAILABLE:
+            raise
+        raise click.ClickException(f"{error}\n{_describe_readiness(client)}") from error
+    sections = [
+        _format_nodes(status.nodes),
+        _format_rounds(status),
+        _format_teacher(status),
+        _format_findings(status.findings),
+    ]
+    return status, "\n\n".join(sections)
+
+
+def _describe_readiness(client: OperatorClient) -> str:
+    """Ask each node for itself, which needs no quorum."""
+    endpoints = {endpoint.url: endpoint for endpoint in client.transport.endpoints}
+    rows = []
+    for index, url in enumerate(client.credentials.endpoints):
+        try:
+            client.transport.send_once(endpoints[url.rstrip("/")], "GET", "/readyz")
+            rows.append((index, url, "ready"))
+        except ProblemError as error:
+            rows.append((index, url, error.detail))
+        except TransportError:
+            rows.append((index, url, "unreachable"))
+    return format_table(["Node", "Endpoint", "State"], rows)
+
+
+def _format_nodes(nodes: list[NodeReport]) -> str:
+    rows = [
+        (
+            node.index,
+            node.endpoint,
+            node.state.replace("_", " "),
+            node.latest_version or None,
+            node.pending_repair_count,
+            None if node.disk_free_bytes is None else f"{node.disk_free_bytes / 1e9:,.1f} GB",
+            node.detail if node.state == "not_ready" else "",
+        )
+        for node in nodes
+    ]
+    return format_table(["Node", "Endpoint", "State", "Version", "Repairs", "Disk free", ""], rows)
+
+
+def _format_rounds(status: ClusterStatus) -> str:
+    lines = [format_round(status.round)]
+    if status.next_round_opens_at:
+        opening_time = format_time(status.next_round_opens_at)
+        lines.append(f"Round {status.round.round + 1} opens at {opening_time}")
+    if status.unpublished_rounds:
+        lines.append(f"Awaiting publication: {', '.join(map(str, status.unpublished_rounds))}")
+    return "\n".join(lines)
+
+
+def _format_teacher(status: ClusterStatus) -> str:
+    if (manifest := status.latest_teacher) is None:
+        return "Teacher: no version is published yet"
+    return (
+        f"Teacher: version {manifest.version}, from round {manifest.round}, "
+        f"published {format_time(manifest.published_at)}"
+    )
+
+
+def _format_findings(findings: list[FindingReport]) -> str:
+    rows = [
+        (
+            finding.finding,
+            None if finding.coverage is None else f"{finding.coverage:.1%}",
+            finding.roster_size,
+            finding.fault_budget,
+            finding.quorum,
+            finding.gap_detail or "",
+        )
+        for finding in findings
+    ]
+    return format_table(["Finding", "Coverage", "Roster", "Fault budget", "Quorum", "Gap"], rows)

@@ -1,0 +1,173 @@
+"""The client of the operator API."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+from msgspec.structs import replace
+
+from petrel.client.transport import Transport
+from petrel.protocol import admin_messages as messages
+from petrel.protocol.admin_messages import MAX_SITES_PER_REQUEST, SiteDetails
+from petrel.protocol.credentials import Credentials, generate_token, hash_token, read_credentials
+from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
+
+T = TypeVar("T")
+
+
+class OperatorClient:
+    """Every call is idempotent and fails over between nodes.
+
+    Calls raise ProblemError if the cluster refuses, and TransportError if no node answers. A call
+    on more than MAX_SITES_PER_REQUEST sites is atomic for each batch of that size.
+    """
+
+    def __init__(self, credentials: Credentials, *, retry_seconds: float = 10) -> None:
+        self.credentials = credentials
+        self.transport = Transport(credentials, retry_seconds=retry_seconds)
+
+    @classmethod
+    def from_credentials(cls, path: str | Path, *, retry_seconds: float = 10) -> Self:
+        return cls(read_credentials(Path(path)), retry_seconds=retry_seconds)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.transport.close()
+
+    def create_credentials(self, name: str, token: str | None = None) -> Credentials:
+        """Return credentials for this cluster, which work once their token is enrolled."""
+        token = token or generate_token()
+        return replace(self.credentials, name=name, token=token, preferred_endpoint_index=None)
+
+    def get_proxy_set(self) -> ProxySetInfo:
+        return self.transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
+
+    def get_current_round(self) -> RoundInfo:
+        return self.transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo)
+
+    def get_status(self) -> messages.ClusterStatus:
+        return self._get("status", messages.ClusterStatus)
+
+    def add_sites(
+        self,
+        names: Sequence[str],
+        rosters: Sequence[Sequence[str] | None] | None = None,
+        *,
+        tokens: Sequence[str] | None = None,
+        first_round: int | None = None,
+    ) -> list[Credentials]:
+        """Enrol sites. A roster lists the approved findings by name; None approves all.
+
+        A repeated call succeeds if it passes the same `tokens`.
+        """
+        tokens = tokens or [generate_token() for _ in names]
+        new_sites = [
+            messages.NewSite(name, hash_token(token), None if roster is None else list(roster))
+            for name, token, roster in zip(
+                names, tokens, rosters or [None] * len(names), strict=True
+            )
+        ]
+        requests = [messages.SiteEnrolment(batch, first_round) for batch in _split(new_sites)]
+        return [
+            replace(self.create_credentials(site.name, token), preferred_endpoint_index=site.index)
+            for site, token in zip(self._change_sites("sites", requests), tokens, strict=True)
+        ]
+
+    def list_sites(self) -> list[SiteDetails]:
+        return self._get("sites", list[SiteDetails])
+
+    def revoke_sites(self, names: Sequence[str]) -> list[SiteDetails]:
+        requests = [messages.SiteRevocation(batch) for batch in _split(names)]
+        return self._change_sites("sites/revoke", requests)
+
+    def rotate_site_token(self, name: str, token: str | None = None) -> Credentials:
+        """Replace the site's token; the previous one stops working at once."""
+        credentials = self.create_credentials(name, token)
+        request = messages.TokenRotation(name, hash_token(credentials.token))
+        [site] = self._change_sites("sites/rotate", [request])
+        return replace(credentials, preferred_endpoint_index=site.index)
+
+    def approve_findings(
+        self, names: Sequence[str], findings: list[str] | None
+    ) -> list[SiteDetails]:
+        """Replace the sites' rosters; None approves every finding."""
+        requests = [messages.RosterChange(batch, findings) for batch in _split(names)]
+        return self._change_sites("sites/approve", requests)
+
+    def schedule_sites(
+        self, names: Sequence[str], *, first_round: int | None = None, last_round: int | None = None
+    ) -> list[SiteDetails]:
+        requests = [
+            messages.SiteSchedule(batch, first_round, last_round) for batch in _split(names)
+        ]
+        return self._change_sites("sites/schedule", requests)
+
+    def get_site_categories(self) -> messages.SiteCategories:
+        return self._get("sites/categories", messages.SiteCategories)
+
+    def add_operator(
+        self, name: str, role: messages.OperatorRole = "operator", token: str | None = None
+    ) -> Credentials:
+        credentials = self.create_credentials(name, token)
+        request = messages.NewOperator(name, role, hash_token(credentials.token))
+        self._post("operators", request, list[messages.OperatorDetails])
+        return credentials
+
+    def list_operators(self) -> list[messages.OperatorDetails]:
+        return self._get("operators", list[messages.OperatorDetails])
+
+    def revoke_operator(self, name: str) -> list[messages.OperatorDetails]:
+        request = messages.OperatorRevocation(name)
+        return self._post("operators/revoke", request, list[messages.OperatorDetails])
+
+    def get_round(self, round_number: int) -> messages.RoundReport:
+        return self._get(f"rounds/{round_number}", messages.RoundReport)
+
+    def close_round(self, round_number: int) -> messages.RoundReport:
+        return self._post(f"rounds/{round_number}/close", None, messages.RoundReport)
+
+    def abandon_round(self, round_number: int) -> messages.RoundReport:
+        return self._post(f"rounds/{round_number}/abandon", None, messages.RoundReport)
+
+    def get_settings(self) -> messages.SettingsReport:
+        return self._get("settings", messages.SettingsReport)
+
+    def set_settings(self, values: Mapping[str, Any]) -> messages.SettingsReport:
+        request = messages.SettingsChange(dict(values))
+        return self._post("settings", request, messages.SettingsReport)
+
+    def list_teachers(self, count: int = 48) -> list[Manifest]:
+        """Return the manifests of the last `count` versions, oldest first."""
+        return self._get(f"teachers?count={count}", list[Manifest])
+
+    def prune_teachers(self, first_kept_version: int) -> messages.PruneResult:
+        request = messages.PruneRequest(first_kept_version)
+        return self._post("teachers/prune", request, messages.PruneResult)
+
+    def iterate_audit_entries(self) -> Iterator[messages.AuditEntry]:
+        page_index: int | None = 0
+        while page_index is not None:
+            page = self._get(f"audit?page={page_index}", messages.AuditPage)
+            yield from page.entries
+            page_index = page.next_page
+
+    def _change_sites(self, path: str, requests: Sequence[messages.Request]) -> list[SiteDetails]:
+        replies = [self._post(path, request, list[SiteDetails]) for request in requests]
+        return [site for reply in replies for site in reply]
+
+    def _get(self, path: str, response_type: type[T]) -> T:
+        return self.transport.send_request("GET", f"/v1/admin/{path}").decode(response_type)
+
+    def _post(self, path: str, request: messages.Request | None, response_type: type[T]) -> T:
+        response = self.transport.send_request("POST", f"/v1/admin/{path}", json=request)
+        return response.decode(response_type)
+
+
+def _split(items: Sequence[T]) -> list[list[T]]:
+    starts = range(0, len(items), MAX_SITES_PER_REQUEST)
+    return [list(items[start : start + MAX_SITES_PER_REQUEST]) for start in starts]

@@ -1,0 +1,97 @@
+"""The transactions on operator tokens, settings and retention. Each is idempotent."""
+
+from collections.abc import Mapping
+from datetime import datetime
+from typing import Any
+
+from petrel.metadata import records
+from petrel.metadata.audit_log import record_action
+from petrel.metadata.publication import get_latest_version, prune_versions
+from petrel.metadata.records import Principal
+from petrel.metadata.rounds import get_settings
+from petrel.metadata.transaction import Snapshot, Transaction
+from petrel.protocol.admin_messages import NewOperator, check_name
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.settings import flatten_settings, override_settings
+
+
+def get_operators(snapshot: Snapshot) -> dict[str, Principal]:
+    """Return the holders of operator and read-only tokens, by the token's SHA-256."""
+    tokens = snapshot.get_all(records.TOKENS).items()
+    return {digest: principal for digest, principal in tokens if principal.role != "site"}
+
+
+def add_token(transaction: Transaction, token_sha256: str, principal: Principal) -> None:
+    is_pending = f"{records.TOKENS.prefix}{token_sha256}" in transaction.writes
+    if is_pending or transaction.get(records.TOKENS, token_sha256) is not None:
+        raise ApiError(
+            ErrorCode.CONFLICT, f"the token for {principal.name!r} already has another holder"
+        )
+    transaction.put(records.TOKENS, token_sha256, principal)
+
+
+def add_operator(transaction: Transaction, request: NewOperator, actor: str, now: datetime) -> None:
+    check_name(request.name)
+    principal = Principal(request.role, request.name)
+    if transaction.get_all(records.TOKENS).get(request.token_sha256) == principal:
+        return
+    for other in get_operators(transaction.snapshot).values():
+        if other.name.casefold() == request.name.casefold():
+            raise ApiError(ErrorCode.CONFLICT, f"an operator is already named {other.name!r}")
+    add_token(transaction, request.token_sha256, principal)
+    record_action(transaction, now, actor, "operator.add", name=request.name, role=request.role)
+
+
+def revoke_operator(transaction: Transaction, name: str, actor: str, now: datetime) -> None:
+    """No effect on an unknown name. The last token of the role `operator` cannot be revoked."""
+    operators = get_operators(transaction.snapshot)
+    revoked = next((digest for digest, holder in operators.items() if holder.name == name), None)
+    if revoked is None:
+        return
+    remaining = [
+        digest
+        for digest, holder in operators.items()
+        if holder.role == "operator" and digest != revoked
+    ]
+    if not remaining:
+        raise ApiError(ErrorCode.CONFLICT, f"{name!r} is the last operator; add another first")
+    # Two operators who revoke each other at the same time must conflict.
+    transaction.get(records.TOKENS, remaining[0])
+    transaction.get(records.TOKENS, revoked)
+    transaction.delete(records.TOKENS, revoked)
+    record_action(transaction, now, actor, "operator.revoke", name=name)
+
+
+def change_settings(
+    transaction: Transaction, overrides: Mapping[str, Any], actor: str, now: datetime
+) -> None:
+    """The new values apply to every round that opens afterwards. Raises INVALID_SETTING."""
+    transaction.get(records.SETTINGS)
+    previous = get_settings(transaction.snapshot)
+    settings = override_settings(previous, overrides)
+    if settings == previous:
+        return
+    transaction.put(records.SETTINGS, "", settings)
+    previous_values = flatten_settings(previous)
+    changes = {
+        name: {"from": previous_values[name], "to": value}
+        for name, value in flatten_settings(settings).items()
+        if value != previous_values[name]
+    }
+    record_action(transaction, now, actor, "config.set", changes=changes)
+
+
+def prune_teachers(
+    transaction: Transaction, first_kept_version: int, actor: str, now: datetime
+) -> int:
+    """Return the first kept version. Raises CONFLICT if the latest version would be pruned."""
+    if first_kept_version > (latest_version := get_latest_version(transaction.snapshot)):
+        raise ApiError(
+            ErrorCode.CONFLICT,
+            f"first_kept_version is {first_kept_version}, but the latest version is "
+            f"{latest_version or 'not published yet'}",
+        )
+    kept = prune_versions(transaction, first_kept_version)
+    if transaction.has_writes:
+        record_action(transaction, now, actor, "teacher.prune", first_kept_version=kept)
+    return kept

@@ -1,0 +1,217 @@
+"""JSON documents of the operator API. None carries a prediction or a per-site statistic."""
+
+import re
+from datetime import datetime
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.messages import Manifest, RoundState
+from petrel.protocol.proxy_set import MAX_FINDING_COUNT
+
+MAX_SITES_PER_REQUEST = 50
+"""A request is one transaction, and etcd allows 128 writes in each."""
+MAX_NAME_BYTES = 200
+MAX_LISTED_VERSIONS = 1000
+
+Name = Annotated[str, Meta(min_length=1, max_length=MAX_NAME_BYTES)]
+Names = Annotated[list[Name], Meta(min_length=1, max_length=MAX_SITES_PER_REQUEST)]
+Sha256 = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
+Ordinal = Annotated[int, Meta(ge=1, le=2**31)]
+Roster = Annotated[list[str], Meta(max_length=MAX_FINDING_COUNT)]
+OperatorRole = Literal["operator", "read-only"]
+SiteState = Literal["active", "scheduled", "departed", "revoked"]
+GapReason = Literal["roster", "uploads", "screening", "abstentions"]
+
+
+def check_name(name: str) -> None:
+    """Raise ApiError unless `name` is usable as a file name, a key and a spreadsheet cell."""
+    is_valid = name.isprintable() and re.fullmatch(r"\w([^/\\]*[^/\\ ])?", name)
+    if not is_valid or len(name.encode()) > MAX_NAME_BYTES:
+        raise ApiError(
+            ErrorCode.INVALID_REQUEST,
+            f"the name {name[:MAX_NAME_BYTES]!r} is invalid; expected a letter or digit first, no "
+            f"slash, control character or final space, and at most {MAX_NAME_BYTES} bytes",
+        )
+
+
+class Request(Struct, frozen=True, forbid_unknown_fields=True):
+    """A misspelt member is an error, so that it cannot silently select a default."""
+
+
+class NewSite(Request, frozen=True):
+    """The caller generates the token. Null `findings` approves every finding."""
+
+    name: Name
+    token_sha256: Sha256
+    findings: Roster | None = None
+
+
+class SiteEnrolment(Request, frozen=True):
+    """Null `first_round` selects the open round or, if none is open, the next."""
+
+    sites: Annotated[list[NewSite], Meta(min_length=1, max_length=MAX_SITES_PER_REQUEST)]
+    first_round: Ordinal | None = None
+
+
+class SiteRevocation(Request, frozen=True):
+    names: Names
+
+
+class SiteSchedule(Request, frozen=True):
+    """Null `first_round` keeps the first round; null `last_round` cancels a departure."""
+
+    names: Names
+    first_round: Ordinal | None = None
+    last_round: Ordinal | None = None
+
+
+class RosterChange(Request, frozen=True):
+    """Null `findings` approves every finding."""
+
+    names: Names
+    findings: Roster | None
+
+
+class TokenRotation(Request, frozen=True):
+    name: Name
+    token_sha256: Sha256
+
+
+class SiteDetails(Struct, frozen=True):
+    """`index` counts from 0 in enrolment order. Null `findings` means every finding."""
+
+    name: str
+    index: int
+    state: SiteState
+    findings: list[str] | None
+    first_round: int
+    last_round: int | None
+
+
+class NewOperator(Request, frozen=True):
+    name: Name
+    role: OperatorRole
+    token_sha256: Sha256
+
+
+class OperatorRevocation(Request, frozen=True):
+    name: Name
+
+
+class OperatorDetails(Struct, frozen=True):
+    name: str
+    role: str
+
+
+class SettingsChange(Request, frozen=True):
+    """Values by dotted name, such as `round.period_seconds`."""
+
+    values: Annotated[dict[str, bool | int | float | str | None], Meta(min_length=1)]
+
+
+class SettingsReport(Struct, frozen=True):
+    """`values` apply from `next_round`; the round before it has `current_values`."""
+
+    next_round: int
+    values: dict[str, Any]
+    current_values: dict[str, Any]
+
+
+class PruneRequest(Request, frozen=True):
+    """The files of all versions before `first_kept_version` are deleted for ever."""
+
+    first_kept_version: Ordinal
+
+
+class PruneResult(Struct, frozen=True):
+    first_kept_version: int
+
+
+class LossDeclaration(Request, frozen=True):
+    node_indices: Annotated[list[Annotated[int, Meta(ge=0)]], Meta(min_length=1, max_length=99)]
+
+
+class AuditEntry(Struct, frozen=True):
+    """An operator's action or a publication."""
+
+    time: datetime
+    actor: str
+    action: str
+    details: dict[str, Any]
+
+
+class AuditPage(Struct, frozen=True):
+    """Entries in commit order. `next_page` is null on the last page."""
+
+    entries: list[AuditEntry]
+    next_page: int | None
+
+
+class RoundReport(Struct, frozen=True):
+    """The members from `enrolled_count` on are null once the round is archived."""
+
+    round: int
+    state: RoundState
+    opened_at: datetime
+    deadline: datetime
+    closed_at: datetime | None
+    published_at: datetime | None
+    teacher_version: int | None
+    upload_count: int
+    enrolled_count: int | None = None
+    min_uploads: int | None = None
+    missing_sites: list[str] | None = None
+
+
+class FindingReport(Struct, frozen=True):
+    """`coverage` is the published share of the finding's cells in the latest version.
+
+    Before the first version it is null, and the other members describe the newest round.
+    """
+
+    finding: str
+    coverage: float | None
+    roster_size: int
+    fault_budget: int
+    quorum: int
+    gap_reason: GapReason | None
+    gap_detail: str | None
+
+
+class NodeReport(Struct, frozen=True):
+    """The members from `latest_version` on are null if the node did not answer."""
+
+    index: int
+    endpoint: str
+    state: Literal["ready", "not_ready", "unreachable"]
+    detail: str
+    latest_version: int | None = None
+    pending_repair_count: int | None = None
+    disk_free_bytes: int | None = None
+    disk_total_bytes: int | None = None
+    certificate_expires_at: datetime | None = None
+
+
+class ClusterStatus(Struct, frozen=True):
+    """`round` is the newest round; `next_round_opens_at` is set while it is not open."""
+
+    cluster_id: str
+    server_time: datetime
+    fault_tolerance: int
+    nodes: list[NodeReport]
+    round: RoundReport
+    next_round_opens_at: datetime | None
+    unpublished_rounds: list[int]
+    latest_version: int | None
+    latest_teacher: Manifest | None
+    findings: list[FindingReport]
+
+
+class SiteCategories(Struct, frozen=True):
+    """For each site enrolled in the latest published round, one category per finding."""
+
+    round: int | None
+    findings: list[str]
+    sites: dict[str, list[str]]
