@@ -135,20 +135,24 @@ def approve_findings(
 @names_argument
 @click.option("--first-round", type=ROUND_NUMBER, help="The round in which the sites join.")
 @click.option("--last-round", type=ROUND_NUMBER, help="The last round in which they take part.")
-@click.option("--no-departure", is_flag=True, help="Cancel a departure.")
+@click.option("--cancel-departure", is_flag=True, help="Cancel a departure.")
 @pass_operator_client
 def schedule_sites(
     client: OperatorClient,
     names: tuple[str, ...],
     first_round: int | None,
     last_round: int | None,
-    no_departure: bool,
+    cancel_departure: bool,
 ) -> Output:
     """Let sites join or leave together, which makes each one's influence harder to isolate."""
-    if bool(last_round) == no_departure:
-        raise click.UsageError("expected exactly one of --last-round and --no-departure")
+    if not (first_round or last_round or cancel_departure) or (last_round and cancel_departure):
+        raise click.UsageError(
+            "expected --first-round, or one of --last-round and --cancel-departure"
+        )
     _check_enrolled(client, names)
-    sites = client.schedule_sites(names, first_round=first_round, last_round=last_round)
+    sites = client.schedule_sites(
+        names, first_round=first_round, last_round=last_round, cancel_departure=cancel_departure
+    )
     return _format_sites(sites)
 
 

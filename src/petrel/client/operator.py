@@ -100,10 +100,16 @@ class OperatorClient:
         return self._change_sites("sites/approve", requests)
 
     def schedule_sites(
-        self, names: Sequence[str], *, first_round: int | None = None, last_round: int | None = None
+        self,
+        names: Sequence[str],
+        *,
+        first_round: int | None = None,
+        last_round: int | None = None,
+        cancel_departure: bool = False,
     ) -> list[SiteDetails]:
         requests = [
-            messages.SiteSchedule(batch, first_round, last_round) for batch in _split(names)
+            messages.SiteSchedule(batch, first_round, last_round, cancel_departure)
+            for batch in _split(names)
         ]
         return self._change_sites("sites/schedule", requests)
 

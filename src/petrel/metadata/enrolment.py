@@ -7,7 +7,7 @@ counts every site that could upload to it.
 from collections.abc import Callable, Sequence
 from datetime import datetime
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from petrel.metadata import records
 from petrel.metadata.administration import add_token
@@ -132,16 +132,17 @@ def schedule_sites(
     transaction: Transaction, request: SiteSchedule, actor: str, now: datetime
 ) -> None:
     newest_number = _read_newest_round(transaction).number
-    first_round, last_round = request.first_round, request.last_round
 
     def replace_rounds(name: str, site: Site) -> Site:
         _check_not_revoked(name, site)
-        changed = replace(site, first_round=first_round or site.first_round, last_round=last_round)
-        if changed.first_round != site.first_round:
+        first_round = request.first_round or site.first_round
+        last_round = request.last_round or (None if request.cancel_departure else site.last_round)
+        changed = replace(site, first_round=first_round, last_round=last_round)
+        if first_round != site.first_round:
             if site.is_enrolled_in(newest_number):
                 raise _create_conflict(name, f"already joined in round {site.first_round}")
-            _check_first_round(transaction.snapshot, changed.first_round)
-        min_last_round = max(newest_number, changed.first_round)
+            _check_first_round(transaction.snapshot, first_round)
+        min_last_round = max(newest_number, first_round)
         if changed != site and last_round is not None and last_round < min_last_round:
             raise _create_conflict(
                 name, f"cannot have last_round {last_round}; expected {min_last_round} or later"
@@ -149,7 +150,8 @@ def schedule_sites(
         return changed
 
     if names := _update_sites(transaction, request.names, replace_rounds):
-        rounds = {"first_round": first_round, "last_round": last_round}
+        rounds = asdict(request)
+        del rounds["names"]
         record_action(transaction, now, actor, "site.schedule", sites=names, **rounds)
 
 

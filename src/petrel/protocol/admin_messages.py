@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
+from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
@@ -60,11 +61,12 @@ class SiteRevocation(Request, frozen=True):
 
 
 class SiteSchedule(Request, frozen=True):
-    """Null `first_round` keeps the first round; null `last_round` cancels a departure."""
+    """A null round is left unchanged. `cancel_departure` removes the current last round."""
 
     names: Names
     first_round: Ordinal | None = None
     last_round: Ordinal | None = None
+    cancel_departure: bool = False
 
 
 class RosterChange(Request, frozen=True):
@@ -149,6 +151,19 @@ class AuditPage(Struct, frozen=True):
     next_page: int | None
 
 
+class RoundInputsReport(Struct, frozen=True):
+    """What determines a round's teacher besides the votes, the rosters and the cluster secret.
+
+    `exclusions` lists the (site index, finding index) pairs that the audit removed.
+    """
+
+    settings: AggregationSettings
+    site_indices: list[int]
+    fault_budgets: list[int]
+    exclusions: list[tuple[int, int]]
+    parent_state_sha256: str | None
+
+
 class RoundReport(Struct, frozen=True):
     """The members from `enrolled_count` on are null once the round is archived."""
 
@@ -163,6 +178,7 @@ class RoundReport(Struct, frozen=True):
     enrolled_count: int | None = None
     min_uploads: int | None = None
     missing_sites: list[str] | None = None
+    inputs: RoundInputsReport | None = None
 
 
 class FindingReport(Struct, frozen=True):
