@@ -1,0 +1,65 @@
+import math
+
+import pytest
+from dp_accounting.pld import privacy_loss_distribution
+
+from petrel.aggregation.accounting import build_privacy_report, compute_epsilon, describe_privacy
+from petrel.protocol.aggregation_settings import AggregationSettings
+
+DEFAULTS = AggregationSettings()
+
+
+def describe_history(settings_by_version):
+    history = []
+    for settings in settings_by_version:
+        history.append(describe_privacy(settings, [90], history[-1] if history else None))
+    return history
+
+
+def test_first_version_costs_a_first_release_and_later_versions_an_update():
+    first, second, third = describe_history([DEFAULTS] * 3)
+    assert first.rho == pytest.approx((18 / 16) ** 2 / 2)
+    assert second.rho == third.rho == pytest.approx((4 / 16) ** 2 / 2, rel=0.02)
+    assert third.cumulative_rho == pytest.approx(first.rho + second.rho + third.rho)
+
+
+def test_cumulative_loss_covers_a_first_release_in_any_version():
+    history = describe_history(
+        AggregationSettings(noise_sigma_logits=sigma, clip_radius_logits=radius)
+        for sigma, radius in [(16, 2), (32, 2), (4, 1), (16, 18), (16, 2), (2, 2), (16, 2)]
+    )
+    for stop in range(1, len(history) + 1):
+        for start in range(stop):
+            loss = history[start].parameters["first_release_rho"] + sum(
+                privacy.parameters["update_rho"] for privacy in history[start + 1 : stop]
+            )
+            assert loss <= history[stop - 1].cumulative_rho + 1e-9
+
+
+@pytest.mark.parametrize(("tier", "version_count"), [(1, 1), (1, 24), (4, 1), (4, 24)])
+def test_report_is_a_tight_bound_on_the_exact_discrete_gaussian_loss(tier, version_count):
+    sigma_codes = 16 * tier * 254 / 18
+    create = privacy_loss_distribution.from_discrete_gaussian_mechanism
+    distribution = create(sigma_codes, sensitivity=254)
+    if version_count > 1:
+        updates = create(sigma_codes, sensitivity=56).self_compose(version_count - 1)
+        distribution = distribution.compose(updates)
+    exact_epsilon = distribution.get_epsilon_for_delta(1e-6)
+
+    report = build_privacy_report(describe_history([DEFAULTS] * version_count)[-1])
+
+    loss = report.tiers[tier - 1]
+    assert exact_epsilon <= loss.cumulative_epsilon <= 1.1 * exact_epsilon
+    total_variation = distribution.get_delta_for_epsilon(0)
+    assert loss.max_guess_accuracy == pytest.approx((1 + total_variation) / 2, abs=0.002)
+
+
+def test_epsilon_is_finite_for_negligible_noise():
+    (privacy,) = describe_history([AggregationSettings(noise_sigma_logits=1e-6)])
+    assert 1e12 < compute_epsilon(privacy.cumulative_rho, 1e-6) < math.inf
+
+
+@pytest.mark.parametrize("delta", [0, 1, -1, math.nan])
+def test_invalid_delta_is_refused(delta):
+    with pytest.raises(ValueError, match="delta"):
+        compute_epsilon(1, delta)
