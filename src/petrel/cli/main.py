@@ -17,6 +17,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "operator": ("operator:operator", "Add, list and revoke operator tokens."),
     "audit": ("audit:audit", "Export the record of operator actions and publications."),
     "teacher": ("teacher:teacher", "List teacher versions, or delete old ones."),
+    "privacy": ("privacy:privacy", "Report the privacy loss of the published versions."),
 }
 """Command name -> (`module:attribute` under `petrel.cli`, summary)."""
 
