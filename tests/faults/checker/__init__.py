@@ -1,0 +1,30 @@
+"""Tests a recorded history against the promises P1 to P8. Performs no I/O."""
+
+from tests.faults.checker import counting, partitions, receipts, responses, versions
+from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.deployment import Deployment
+from tests.faults.history import History
+
+CHECKS = [
+    responses.check_signatures,
+    responses.check_error_responses,
+    responses.check_receipt_ownership,
+    receipts.check_receipt_uniqueness,
+    receipts.check_receipt_durability,
+    receipts.check_receipt_origin,
+    receipts.check_refusals,
+    receipts.check_receipt_publication,
+    versions.check_manifests,
+    versions.check_downloads,
+    versions.check_read_order,
+    counting.check_vote_counts,
+    counting.check_noise,
+    counting.check_recomputed_teachers,
+    partitions.check_isolated_nodes,
+    partitions.check_progress,
+]
+
+
+def check_history(history: History, deployment: Deployment) -> list[Violation]:
+    evidence = Evidence(history, deployment)
+    return [violation for check in CHECKS for violation in check(evidence)]

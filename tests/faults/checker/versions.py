@@ -1,0 +1,101 @@
+"""P3 and P4: versions are ordered, immutable and whole, and reads are linearizable."""
+
+import bisect
+import hashlib
+import itertools
+
+import numpy as np
+
+from petrel.protocol.codes import decode_codes
+from petrel.protocol.errors import VerificationError
+from petrel.protocol.teacher_files import apply_delta, build_labels_header
+from tests.faults.checker.evidence import Evidence, Violation
+
+
+def check_manifests(evidence: Evidence):
+    for operation, manifest in evidence.manifest_responses:
+        first = evidence.manifests[manifest.version]
+        if manifest != first or operation.version not in (None, manifest.version):
+            yield Violation("P3", "changed_manifest", f"{operation} after {first}")
+    for version, manifest in evidence.manifests.items():
+        parent = evidence.manifests.get(version - 1)
+        if (manifest.parent_version or 0) != version - 1 or (
+            parent and parent.round >= manifest.round
+        ):
+            yield Violation("P3", "unordered_version", f"{manifest} after {parent}")
+
+
+def check_downloads(evidence: Evidence):
+    """Each response has the bytes that the manifest names, and all files of a version agree."""
+    files = evidence.history.files
+    for operation in evidence.history.get_operations("download"):
+        manifest = evidence.manifests.get(operation.version)
+        if not operation.is_successful or manifest is None:
+            continue
+        expected_digest = {
+            "labels.npy": manifest.sha256,
+            "codes": manifest.codes_sha256,
+            "delta": manifest.delta_sha256,
+        }[operation.path.rpartition("/")[2]]
+        if operation.byte_range:
+            if expected_digest not in files:
+                continue
+            expected_bytes = files[expected_digest][slice(*operation.byte_range)]
+            expected_digest = hashlib.sha256(expected_bytes).hexdigest()
+        if operation.response != expected_digest:
+            yield Violation("P3", "wrong_download", f"{operation}; expected {expected_digest}")
+    yield from _check_delta_chain(evidence)
+
+
+def _check_delta_chain(evidence: Evidence):
+    files, shape = evidence.history.files, evidence.deployment.shape
+    codes = None
+    for version in itertools.takewhile(evidence.manifests.__contains__, itertools.count(1)):
+        manifest = evidence.manifests[version]
+        if codes is not None and manifest.delta_sha256 in files:
+            try:
+                codes = apply_delta(codes, files[manifest.delta_sha256])
+            except VerificationError as error:
+                yield Violation("P3", "inconsistent_files", f"version {version}: {error}")
+                return
+        elif manifest.codes_sha256 in files:
+            codes = np.frombuffer(files[manifest.codes_sha256], np.uint8).reshape(shape)
+        else:
+            return
+        labels = build_labels_header(*shape) + decode_codes(codes).tobytes()
+        digests = [hashlib.sha256(content).hexdigest() for content in (codes.tobytes(), labels)]
+        if digests != [manifest.codes_sha256, manifest.sha256]:
+            yield Violation("P3", "inconsistent_files", f"version {version}: {manifest}")
+            return
+
+
+def check_read_order(evidence: Evidence):
+    """A read reflects every version that any client had seen, by any route, before it started."""
+    observations = sorted(
+        [(op.finished_at, manifest.version) for op, manifest in evidence.manifest_responses]
+        + [
+            (op.finished_at, receipt.teacher_version or 0)
+            for op, receipt in evidence.receipt_responses
+        ]
+        + [
+            (operation.finished_at, operation.version)
+            for operation in evidence.history.get_operations("download")
+            if operation.is_successful
+        ]
+    )
+    times = [finished_at for finished_at, _ in observations]
+    seen_versions = [0, *itertools.accumulate((version for _, version in observations), max)]
+
+    def get_seen_version(operation):
+        return seen_versions[bisect.bisect_left(times, operation.started_at)]
+
+    for operation, manifest in evidence.manifest_responses:
+        if operation.kind == "read_latest" and manifest.version < get_seen_version(operation):
+            detail = f"{operation} after version {get_seen_version(operation)}"
+            yield Violation("P4", "stale_latest", detail)
+    for operation in evidence.history.get_operations("read_latest", "read_manifest", "download"):
+        is_first_delta = operation.version == 1 and operation.path.endswith("/delta")
+        is_denied = operation.status in (404, 410) and not is_first_delta
+        if is_denied and (operation.version or 1) <= get_seen_version(operation):
+            detail = f"{operation} after version {get_seen_version(operation)}"
+            yield Violation("P4", "missing_version", detail)

@@ -1,0 +1,88 @@
+"""The settings of a cluster under test, and what the clients and the checker know about it."""
+
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from petrel.protocol.credentials import read_credentials
+from petrel.protocol.settings import Settings
+from petrel.server.config import NodeDirectory
+
+IMAGE_COUNT = 1999
+FINDING_COUNT = 4
+SITE_NAMES = [f"site-{index}" for index in range(10)]
+SETTINGS = {
+    "round.period_seconds": 0,
+    "round.window_seconds": 2,
+    # 32 shards, the last one shorter than the others.
+    "aggregation.shard_cell_count": 256,
+    # A fault budget of 1 and a quorum of 4.
+    "aggregation.max_faulty_fraction": 0.1,
+    "aggregation.min_contributors": 4,
+    "aggregation.quorum_margin": 2,
+    "aggregation.noise_sigma_logits": 2,
+    # Every vote is eligible, so the checker can count votes without the product's code.
+    "aggregation.enable_screening": "false",
+    "aggregation.enable_collusion_filter": "false",
+    "aggregation.enable_audit": "false",
+}
+
+
+@dataclass(frozen=True)
+class Deployment:
+    """`site_tokens` is in order of enrolment."""
+
+    endpoints: list[str]
+    ca_certificate: str
+    signing_public_keys: list[str]
+    admin_token: str
+    site_tokens: dict[str, str]
+    proxy_set_id: str
+    shape: tuple[int, int]
+    settings: Settings
+    cluster_secret: bytes
+
+    @property
+    def site_names(self) -> list[str]:
+        return list(self.site_tokens)
+
+    @property
+    def node_indices(self) -> range:
+        return range(len(self.endpoints))
+
+
+def run_petrel(*arguments):
+    command = [sys.executable, "-m", "petrel", *map(str, arguments)]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def initialize_cluster(directory: Path, hosts: list[str], base_port: int, overrides: dict):
+    settings = [f"--set={name}={value}" for name, value in (SETTINGS | overrides).items()]
+    run_petrel(
+        *("cluster", "init", directory, "--hosts", ",".join(hosts), "--base-port", base_port),
+        *("--images", IMAGE_COUNT, "--findings", FINDING_COUNT, *settings),
+    )
+
+
+def enrol_sites(admin_path: Path, node_path: Path, output_directory: Path) -> Deployment:
+    """Enrol SITE_NAMES in a running cluster that has no other sites."""
+    site_directory = output_directory / "sites"
+    run_petrel(
+        *("site", "add", *SITE_NAMES, "--output-directory", site_directory),
+        *("--credentials", admin_path),
+    )
+    admin, node = read_credentials(admin_path), NodeDirectory(node_path)
+    return Deployment(
+        endpoints=admin.endpoints,
+        ca_certificate=admin.ca_certificate,
+        signing_public_keys=admin.signing_public_keys,
+        admin_token=admin.token,
+        site_tokens={
+            name: read_credentials(site_directory / f"{name}.toml").token for name in SITE_NAMES
+        },
+        proxy_set_id=node.config.proxy_set.id,
+        shape=(node.config.proxy_set.image_count, len(node.config.proxy_set.findings)),
+        settings=node.settings,
+        cluster_secret=bytes.fromhex(node.secrets.cluster_secret),
+    )

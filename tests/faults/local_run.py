@@ -1,0 +1,74 @@
+"""A recorded run on a new cluster of real nodes in the testbed."""
+
+import asyncio
+import random
+import ssl
+import time
+from pathlib import Path
+
+import urllib3
+
+from petrel.protocol.credentials import read_credentials
+from tests.faults.clients.progress import PROGRESS_TIMEOUT_SECONDS
+from tests.faults.deployment import enrol_sites, initialize_cluster
+from tests.faults.recorded_run import RecordedRun, Report
+from tests.faults.testbed.isolation import mount_runtime_directory
+from tests.faults.testbed.network import create_network, get_host
+from tests.faults.testbed.node import Node, compile_clock_library
+
+BASE_PORT = 7000
+
+
+class LocalRun(RecordedRun):
+    def __init__(self, deployment, output_directory: Path, seed: int, nodes: list[Node]):
+        super().__init__(deployment, output_directory, seed)
+        self.nodes = nodes
+        self.fault_tolerance = (len(nodes) - 1) // 2
+        self.random = random.Random(f"faults-{seed}")
+
+
+def run_scenario(
+    scenario, output_directory: Path, node_count=3, settings=None, seed=0, patch_name=None
+) -> Report:
+    """Await `scenario(run)` on a new cluster. The nodes end with the isolated process."""
+    mount_runtime_directory()
+    create_network(node_count)
+    cluster_directory = output_directory / "cluster"
+    hosts = [get_host(index) for index in range(node_count)]
+    initialize_cluster(cluster_directory, hosts, BASE_PORT, settings or {})
+    library_path = compile_clock_library()
+    nodes = [
+        Node(cluster_directory / name, output_directory / f"{name}.log", library_path, patch_name)
+        for name in (f"node-{index}" for index in range(node_count))
+    ]
+    for node in nodes:
+        node.start()
+    admin_path = cluster_directory / "admin.toml"
+    _wait_for_first_start(admin_path, nodes)
+    deployment = enrol_sites(admin_path, cluster_directory / "node-0", output_directory)
+
+    async def execute():
+        return await LocalRun(deployment, output_directory, seed, nodes).execute(scenario)
+
+    report = asyncio.run(execute())
+    print(report)
+    return report
+
+
+def _wait_for_first_start(admin_path: Path, nodes: list[Node]):
+    context = ssl.create_default_context(cadata=read_credentials(admin_path).ca_certificate)
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+    with urllib3.PoolManager(ssl_context=context, retries=False, timeout=10) as pool:
+        for node in nodes:
+            while not _is_ready(pool, node):
+                assert node.is_running and time.monotonic() < deadline, (
+                    f"node {node.index} did not start: {node.log_path.read_text()[-3000:]}"
+                )
+                time.sleep(0.1)
+
+
+def _is_ready(pool, node: Node) -> bool:
+    try:
+        return pool.request("GET", f"{node.address.endpoint}/readyz").status == 200
+    except urllib3.exceptions.HTTPError:
+        return False

@@ -1,0 +1,73 @@
+"""Uploads that make counting visible.
+
+Each upload votes on a random subset of the cells, whose density rises from 0 to 1 along the
+images. Any set of uploads therefore has many cells with exactly the quorum, which are withheld
+if one upload is skipped, and many with one vote less, which are published if one counts twice.
+"""
+
+import hashlib
+import io
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from petrel.protocol.codes import encode_by_finding
+from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
+
+MARKER_IMAGES = slice(0, 24)
+"""Every upload has MARKER_VALUES here, in finding 0; no disk may hold them as plaintext."""
+MARKER_VALUES = np.random.default_rng(0).uniform(0.01, 0.9, 24).astype(np.float16)
+CONSTANT_IMAGES = slice(24, 64)
+"""Every upload has one value here, in finding 0; only noise makes the labels differ."""
+
+
+def create_generator(name: str) -> np.random.Generator:
+    return np.random.default_rng(list(hashlib.sha256(name.encode()).digest()))
+
+
+def generate_predictions(body_id: str, shape: tuple[int, int]):
+    """Return float16 probabilities [image, finding] that correlate with those of other uploads."""
+    generator = create_generator(body_id)
+    logits = create_generator("truth").normal(-2, 1.5, shape) + generator.normal(0, 0.5, shape)
+    predictions = (1 / (1 + np.exp(-logits))).astype(np.float16)
+    predictions[generator.random(shape) > np.linspace(0, 1, shape[0])[:, None]] = np.nan
+    predictions[MARKER_IMAGES, 0] = MARKER_VALUES
+    predictions[CONSTANT_IMAGES, 0] = 0.1
+    return predictions
+
+
+def get_plaintext_markers() -> list[bytes]:
+    """Return the byte strings that an unencrypted slice of any upload would contain."""
+    return [encode_by_finding(MARKER_VALUES[:, None]).tobytes(), MARKER_VALUES.tobytes()]
+
+
+@dataclass(frozen=True)
+class Upload:
+    """One body under one idempotency key. `body_id` also selects the body format."""
+
+    site: str
+    key: str
+    body_id: str
+    shape: tuple[int, int]
+
+    @cached_property
+    def body_format(self) -> str:
+        return str(create_generator(self.body_id).choice(["codes", "float16", "float32"]))
+
+    @property
+    def media_type(self) -> str:
+        return CODES_MEDIA_TYPE if self.body_format == "codes" else "application/octet-stream"
+
+    @cached_property
+    def body(self) -> bytes:
+        predictions = generate_predictions(self.body_id, self.shape)
+        if self.body_format == "codes":
+            return build_codes_body(encode_by_finding(predictions))
+        stream = io.BytesIO()
+        np.save(stream, predictions.astype(self.body_format))
+        return stream.getvalue()
+
+    @cached_property
+    def sha256(self) -> str:
+        return hashlib.sha256(self.body).hexdigest()

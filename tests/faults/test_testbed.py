@@ -1,0 +1,125 @@
+"""Each injection mechanism has its stated effect; otherwise the fault tests would prove nothing."""
+
+import errno
+import os
+import struct
+import subprocess
+import sys
+import time
+
+import pytest
+
+from tests.faults.testbed import network
+from tests.faults.testbed.disk import Disk
+from tests.faults.testbed.isolation import RUNTIME_DIRECTORY, mount_runtime_directory
+from tests.faults.testbed.node import compile_clock_library, tamper_with_syncs
+
+pytestmark = pytest.mark.isolated
+
+DATAGRAM_SCRIPT = """
+import socket, sys
+endpoint = socket.socket(type=socket.SOCK_DGRAM)
+endpoint.bind(("", 9000))
+print("ready", flush=True)
+for line in sys.stdin:
+    command, *arguments = line.split()
+    if command == "send":
+        endpoint.sendto(arguments[1].encode(), (arguments[0], 9000))
+    print(endpoint.recv(100).decode() if command == "receive" else "sent", flush=True)
+"""
+SYNC_SCRIPT = """
+import os, sys, tempfile
+file = tempfile.TemporaryFile()
+for _ in sys.stdin:
+    try:
+        os.fdatasync(file.fileno())
+        print("synced", flush=True)
+    except OSError as error:
+        print(error.errno, flush=True)
+"""
+
+
+def start_script(script, prefix=()):
+    command = [*prefix, sys.executable, "-c", script]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+
+def send_command(process, command):
+    print(command, file=process.stdin, flush=True)
+    return process.stdout.readline().strip()
+
+
+def create_disk():
+    mount_runtime_directory()
+    disk = Disk(RUNTIME_DIRECTORY / "disk")
+    disk.data_directory.mkdir()
+    return disk
+
+
+def test_one_way_partition_drops_one_direction(tmp_path):
+    mount_runtime_directory()
+    network.create_network(2)
+    first, second = (
+        start_script(DATAGRAM_SCRIPT, network.build_namespace_prefix(i)) for i in (0, 1)
+    )
+    assert first.stdout.readline() == second.stdout.readline() == "ready\n"
+    send_command(first, f"send {network.get_host(1)} before")
+    assert send_command(second, "receive") == "before"
+    with network.drop_packets([(0, 1, None)]):
+        send_command(first, f"send {network.get_host(1)} dropped")
+        send_command(second, f"send {network.get_host(0)} reverse")
+        assert send_command(first, "receive") == "reverse"
+    send_command(first, f"send {network.get_host(1)} after")
+    assert send_command(second, "receive") == "after"
+
+
+def test_power_cut_keeps_only_synced_data(tmp_path):
+    disk = create_disk()
+    (disk.data_directory / "unsynced").write_bytes(b"unsynced")
+    with (disk.data_directory / "synced").open("wb", buffering=0) as file:
+        file.write(b"synced")
+        os.fsync(file.fileno())
+    disk.drop_unsynced_writes()
+    contents = {path.read_bytes() for path in disk.list_files()}
+    assert contents - {b""} == {b"synced"}
+
+
+def test_backup_restores_old_content(tmp_path):
+    disk = create_disk()
+    (disk.data_directory / "old").touch()
+    disk.save_backup()
+    (disk.data_directory / "new").touch()
+    disk.restore_backup()
+    assert [path.name for path in disk.list_files()] == ["old"]
+    disk.erase()
+    assert disk.list_files() == []
+
+
+def test_full_disk_refuses_writes(tmp_path):
+    disk = create_disk()
+    with disk.allocate_free_space(), pytest.raises(OSError, match="No space left"):
+        (disk.data_directory / "file").write_bytes(bytes(8192))
+    assert (disk.data_directory / "file").write_bytes(bytes(8192)) == 8192
+
+
+def test_syncs_are_delayed_or_fail(tmp_path):
+    process = start_script(SYNC_SCRIPT)
+    with tamper_with_syncs([process.pid], "error=EIO"):
+        assert send_command(process, "") == str(errno.EIO)
+    with tamper_with_syncs([process.pid], "delay_enter=500ms"):
+        started_at = time.monotonic()
+        assert send_command(process, "") == "synced"
+        assert time.monotonic() - started_at >= 0.5
+    assert send_command(process, "") == "synced"
+
+
+def test_clock_offset_moves_only_the_wall_clock(tmp_path):
+    mount_runtime_directory()
+    offset_seconds = 10**6
+    (tmp_path / "offset").write_bytes(struct.pack("q", offset_seconds))
+    output = subprocess.check_output(
+        [sys.executable, "-c", "import time; print(time.time(), time.monotonic())"],
+        env={"LD_PRELOAD": compile_clock_library(), "CLOCK_OFFSET_PATH": tmp_path / "offset"},
+    )
+    expected_times = [time.time() + offset_seconds, time.monotonic()]
+    assert list(map(float, output.split())) == pytest.approx(expected_times, abs=1000)

@@ -1,0 +1,128 @@
+"""One real node process, with its own network namespace, disk and wall clock."""
+
+import os
+import signal
+import struct
+import subprocess
+import sys
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import psutil
+
+from petrel.server.config import NodeDirectory
+from tests.faults.testbed.commands import run_command
+from tests.faults.testbed.disk import Disk
+from tests.faults.testbed.isolation import REPOSITORY_DIRECTORY, RUNTIME_DIRECTORY
+from tests.faults.testbed.network import build_namespace_prefix
+
+EXIT_TIMEOUT_SECONDS = 60
+
+
+def compile_clock_library() -> Path:
+    library_path = RUNTIME_DIRECTORY / "clock_offset.so"
+    source_path = Path(__file__).with_name("clock_offset.c")
+    run_command("cc", "-O2", "-shared", "-fPIC", "-o", library_path, source_path)
+    return library_path
+
+
+class Node:
+    """`patch_name` selects a function of `node_patches.py` to apply inside the process."""
+
+    def __init__(self, node_path: Path, log_path: Path, clock_library_path: Path, patch_name=None):
+        config = NodeDirectory(node_path).config
+        self.index = config.node_index
+        self.address = config.nodes[self.index]
+        self.log_path = log_path
+        self.disk = Disk(RUNTIME_DIRECTORY / f"disk-{self.index}")
+        self.process: subprocess.Popen | None = None
+        self._clock_path = RUNTIME_DIRECTORY / f"clock-{self.index}"
+        self._clock_path.write_bytes(bytes(8))
+        self._environment = os.environ | {
+            "LD_PRELOAD": str(clock_library_path),
+            "CLOCK_OFFSET_PATH": str(self._clock_path),
+        }
+        self._command = [
+            *build_namespace_prefix(self.index),
+            *(sys.executable, "-m"),
+            *(("tests.faults.node_patches", patch_name) if patch_name else ("petrel",)),
+            *("node", "run", node_path, "--data-directory", self.disk.data_directory),
+        ]
+
+    @property
+    def is_running(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
+    def start(self):
+        assert not self.is_running, f"node {self.index} is already running"
+        with self.log_path.open("ab") as log:
+            self.process = subprocess.Popen(
+                self._command,
+                cwd=REPOSITORY_DIRECTORY,
+                env=self._environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    def list_processes(self) -> list[psutil.Process]:
+        """Return the node's process and its etcd member, if they run."""
+        if not self.is_running:
+            return []
+        parent = psutil.Process(self.process.pid)
+        return [parent, *parent.children(recursive=True)]
+
+    @contextmanager
+    def pause(self, includes_etcd=True):
+        processes = self.list_processes()[: None if includes_etcd else 1]
+        _send_signal(processes, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            _send_signal(processes, signal.SIGCONT)
+
+    def set_clock_offset(self, offset_seconds: int):
+        with self._clock_path.open("r+b") as file:
+            file.write(struct.pack("q", offset_seconds))
+
+    def tamper_with_syncs(self, injection: str):
+        return tamper_with_syncs([process.pid for process in self.list_processes()], injection)
+
+
+@contextmanager
+def tamper_with_syncs(process_ids: list[int], injection: str):
+    """Apply an strace injection, such as `error=EIO`, to the processes and their new children."""
+    command = ["strace", "--follow-forks", "--output", os.devnull, "--trace=fsync,fdatasync"]
+    command += ["--quiet=all", f"--inject=fsync,fdatasync:{injection}"]
+    tracer = subprocess.Popen([*command, *(f"--attach={number}" for number in process_ids)])
+    status_path = Path(f"/proc/{process_ids[0]}/status")
+    try:
+        while f"TracerPid:\t{tracer.pid}\n" not in status_path.read_text():
+            assert tracer.poll() is None, f"strace did not attach to {process_ids}"
+            time.sleep(0.002)
+        yield
+    finally:
+        tracer.terminate()
+        tracer.wait()
+
+
+def kill_nodes(nodes: list[Node]):
+    """Send SIGKILL to each node but not to its etcd member, which must exit with it."""
+    _send_signal([p for node in nodes for p in node.list_processes()[:1]], signal.SIGSTOP)
+    children = [process for node in nodes for process in node.list_processes()[1:]]
+    for node in nodes:
+        node.process.kill()
+    for node in nodes:
+        node.process.wait()
+        node.process = None
+    deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+    while running := [child for child in children if child.is_running()]:
+        assert time.monotonic() < deadline, f"{running} did not exit with the node"
+        time.sleep(0.002)
+
+
+def _send_signal(processes, signal_number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
