@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import os
+import re
+import signal
 import socket
 import sys
 from collections import deque
@@ -15,6 +17,8 @@ from petrel.metadata.addresses import NodeAddress, PeerCertificates
 
 MAX_LOGGED_LINE_COUNT = 20
 RETAINED_LINE_COUNT = 200
+TERMINATION_TIMEOUT_SECONDS = 1.0
+EXIT_CAUSE_PATTERN = re.compile(r'"error":"(.+?)"|^(?:panic|fatal error): (.+)')
 BACKEND_QUOTA_BYTES = 8 * 2**30
 # Runs between fork and exec, where preexec_fn could deadlock a process that has threads.
 # prctl(PR_SET_PDEATHSIG, SIGKILL) survives exec; the parent may have died before the call.
@@ -32,31 +36,36 @@ logger = structlog.get_logger()
 class EtcdOptions:
     """What every start of one node's etcd has in common."""
 
+    cluster_id: str
     node_index: int
     nodes: list[NodeAddress]
     bind_host: str
     certificates: PeerCertificates
 
     def format_arguments(
-        self, data_directory: Path, token: str, node_indices: list[int], is_new_cluster: bool
+        self, data_directory: Path, peer_urls: list[str], is_new_cluster: bool
     ) -> list[str]:
-        """`token`, `node_indices` and `is_new_cluster` matter only with an empty directory."""
+        """Return etcd's arguments.
+
+        `peer_urls` and `is_new_cluster` matter only with an empty directory. With neither, etcd
+        refuses such a directory.
+        """
         node = self.nodes[self.node_index]
         # etcd binds to IP addresses only.
         bind_address = str(socket.getaddrinfo(self.bind_host, None)[0][4][0])
         if ":" in bind_address:
             bind_address = f"[{bind_address}]"
+        names = {url: f"peer{index}" for index, url in enumerate(peer_urls)}
+        names[node.etcd_peer_url] = f"node{self.node_index}"
         options = {
-            "name": f"node{self.node_index}",
+            "name": names[node.etcd_peer_url],
             "data-dir": data_directory,
             "listen-client-urls": f"https://{bind_address}:{node.etcd_client_port}",
             "listen-peer-urls": f"https://{bind_address}:{node.etcd_peer_port}",
             "advertise-client-urls": node.etcd_client_url,
             "initial-advertise-peer-urls": node.etcd_peer_url,
-            "initial-cluster": ",".join(
-                f"node{index}={self.nodes[index].etcd_peer_url}" for index in node_indices
-            ),
-            "initial-cluster-token": token,
+            "initial-cluster": ",".join(f"{name}={url}" for url, name in names.items()),
+            "initial-cluster-token": self.cluster_id,
             "initial-cluster-state": "new" if is_new_cluster else "existing",
             "pre-vote": "true",
             # The strict check refuses to add a member while any other member is down.
@@ -108,15 +117,39 @@ class EtcdProcess:
     def has_exited(self) -> bool:
         return self._reader.done()
 
+    @property
+    def has_failed(self) -> bool:
+        """Whether etcd ended by itself. It exits with status 0 when its member is removed."""
+        return self._process.returncode not in (None, -signal.SIGKILL, -signal.SIGTERM)
+
+    def get_exit_cause(self) -> str:
+        """Return the most specific message of the last lines, else the exit status."""
+        for line in reversed(self._output_lines if self.has_failed else []):
+            if match := EXIT_CAUSE_PATTERN.search(line):
+                return match.group(1) or match.group(2)
+        return f"exit status {self._process.returncode}"
+
     def get_output(self) -> str:
         """Return the last lines that etcd wrote."""
         return "\n".join(self._output_lines)
+
+    async def wait(self) -> None:
+        await asyncio.shield(self._reader)
+
+    async def terminate(self) -> None:
+        """Stop etcd, and give a leader a moment to hand over its leadership."""
+        try:
+            with contextlib.suppress(ProcessLookupError, TimeoutError):
+                self._process.terminate()
+                await asyncio.wait_for(self.wait(), TERMINATION_TIMEOUT_SECONDS)
+        finally:
+            await self.kill()
 
     async def kill(self) -> None:
         """Return once the process has ended. etcd syncs before it acknowledges anything."""
         with contextlib.suppress(ProcessLookupError):
             self._process.kill()
-        await asyncio.shield(self._reader)
+        await self.wait()
 
     async def _read_output(self) -> None:
         assert self._process.stdout is not None

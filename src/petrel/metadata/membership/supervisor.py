@@ -1,32 +1,44 @@
-"""The loop that starts and restarts the node's etcd member."""
+"""The loop that keeps the node's etcd member running."""
 
 import asyncio
-import fcntl
-import secrets
+import contextlib
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
+import structlog
 
 from petrel.metadata.addresses import NodeAddress, PeerCertificates
-from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_key
+from petrel.metadata.etcd_client import EtcdError
+from petrel.metadata.membership import messages
+from petrel.metadata.membership.etcd_admin import EtcdAdmin
 from petrel.metadata.membership.etcd_binary import find_etcd_binary
 from petrel.metadata.membership.etcd_process import EtcdOptions, EtcdProcess
-from petrel.protocol.errors import UnavailableError
+from petrel.metadata.membership.local_member import LocalMember
+from petrel.metadata.membership.member_directory import MemberDirectory
+from petrel.metadata.membership.messages import KeyHash, NodeStatus, StatusRequest
+from petrel.metadata.membership.monitor import MemberMonitor
+from petrel.metadata.membership.recovery import RecoveryCoordinator
+from petrel.metadata.membership.replacement import Replacement
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 
 POLL_INTERVAL_SECONDS = 0.1
+MAX_RESTART_DELAY_SECONDS = 5.0
+DAMAGE_RETRY_SECONDS = 30.0
+# etcd allocates two log segments of 64 MB when it starts.
+MIN_FREE_BYTES = 160 * 2**20
 
-
-class Report(msgspec.Struct):
-    nonce: str
-    can_bootstrap: bool
-    bootstrap_nonces: list[str]
-    has_quorum: bool
+logger = structlog.get_logger()
 
 
 class MemberSupervisor:
-    """Runs the local etcd member, and starts it only when that cannot erase a commit."""
+    """Runs the local etcd member, and starts it only when that cannot erase a commit.
+
+    `ask_peer(node_index, message)` must return the result of that node's `handle_message`, or
+    raise UnavailableError within a few seconds.
+    """
 
     def __init__(
         self,
@@ -40,100 +52,232 @@ class MemberSupervisor:
         etcd_binary: str | None,
         ask_peer: Callable[[int, bytes], Awaitable[bytes]],
     ) -> None:
-        self.is_serving = False
-        self._cluster_id = cluster_id
-        self._options = EtcdOptions(node_index, nodes, bind_host, certificates)
-        self._directory = data_directory / "etcd"
-        self._token_path = bootstrap_token_path
+        async def send_message(index: int, message: bytes) -> bytes:
+            is_local = index == node_index
+            return await (self.handle_message(message) if is_local else ask_peer(index, message))
+
+        self._options = EtcdOptions(cluster_id, node_index, nodes, bind_host, certificates)
+        self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
         self._etcd_binary = etcd_binary
-        self._ask_peer = ask_peer
-        self._nonce = secrets.token_hex(8)
-        self._bootstrap_nonces: list[str] = []
-        self._status = "The etcd member is starting."
+        self._peers = messages.Peers(node_index, len(nodes), send_message)
+        self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
+        self._admins: dict[int, EtcdAdmin] = {}
+        self._member: LocalMember | None = None
+        self._monitor: MemberMonitor | None = None
+        self._is_replacing = False
+        self._new_member_id: int | None = None
+        self._restart_delay_seconds = 0.0
+        self._damage_retry_time: float | None = None
+        self._status = "The node is locating the etcd executable."
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether the member is a running voter that has caught up and verified its data."""
+        monitor = self._get_live_monitor()
+        return monitor is not None and monitor.is_verified
 
     def get_status(self) -> str:
         """Return one sentence: the state of the member, or the reason for its wait."""
-        return self._status
+        monitor = self._get_live_monitor()
+        return monitor.status if monitor else self._status
 
     def declare_lost(self, node_indices: list[int]) -> None:
-        raise UnavailableError("this node is not waiting for a recovery")
+        """Let the pending recovery go ahead without these nodes. Raises ApiError.
+
+        The declaration ends with the outage, and has no effect on a node that answers.
+        """
+        if not node_indices or not set(node_indices) <= set(self._peers.other_indices):
+            raise ApiError(
+                ErrorCode.INVALID_REQUEST,
+                f"node_indices is {node_indices}; expected some of {self._peers.other_indices}",
+            )
+        if self._member is None:
+            raise UnavailableError(self._status)
+        if self._has_leader():
+            raise ApiError(ErrorCode.CONFLICT, "etcd has a quorum, so no recovery is waiting")
+        logger.warning("nodes_declared_lost", node_indices=node_indices)
+        self._member.lost_nodes |= set(node_indices)
 
     async def handle_message(self, message: bytes) -> bytes:
-        has_quorum = False
-        if message == b"barrier" and self.is_serving:
-            try:
-                await self._client.call("kv/put", {"key": encode_key("/membership/barrier")})
-                has_quorum = True
-            except EtcdError:
-                pass
-        can_bootstrap = self._token_path.exists() and not (self._directory / "member").exists()
-        return msgspec.json.encode(
-            Report(self._nonce, can_bootstrap, self._bootstrap_nonces, has_quorum)
-        )
+        """Answer another node's supervisor."""
+        request = msgspec.json.decode(message, type=messages.Request)
+        # A caller that gives up must not interrupt a stop or a start.
+        return msgspec.json.encode(await asyncio.shield(self._handle_request(request)))
 
     async def run(self) -> None:
-        """Supervise the member until cancelled, and stop it then."""
+        """Supervise the member until cancelled, and stop it then.
+
+        Raises EtcdBinaryError or MemberDirectoryError at the start.
+        """
         binary = await asyncio.to_thread(find_etcd_binary, self._etcd_binary)
-        options = self._options
-        node_indices = list(range(len(options.nodes)))
-        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._client = EtcdClient(
-            options.nodes[options.node_index].etcd_client_url,
-            options.certificates.create_context(ssl.Purpose.SERVER_AUTH),
-        )
+        self._status = "The node is waiting for the lock on its etcd directory."
+        async with self._directory.acquire_lock() as lock_descriptor:
+            member = LocalMember(self._options, self._directory, binary, lock_descriptor)
+            self._member = member
+            self._status = "The node is contacting the other nodes."
+            try:
+                await self._supervise(member)
+            finally:
+                self._member = self._monitor = None
+                await member.close()
+                while self._admins:
+                    await self._admins.popitem()[1].close()
+
+    async def _supervise(self, member: LocalMember) -> None:
+        recovery = RecoveryCoordinator(self._options.nodes, member, self._peers, self._get_admin)
+        monitored_process = None
+        while True:
+            if member.process is not None and member.process is not monitored_process:
+                monitored_process = member.process
+                await self._monitor_process(member, monitored_process)
+                recovery.reset_timer()
+                continue
+            try:
+                await self._try_to_start(member, recovery)
+            except EtcdError as error:
+                self._set_status(f"The etcd member waits for a write by the others: {error}.")
+            except OSError as error:
+                self._set_status(f"The etcd member cannot start: {error}.")
+                await asyncio.sleep(1)
+            if member.process is monitored_process:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _monitor_process(self, member: LocalMember, process: EtcdProcess) -> None:
+        admin = self._get_admin(self._peers.node_index)
+        monitor = MemberMonitor(member, process, admin, self._peers, self._new_member_id)
+        self._monitor, self._new_member_id = monitor, None
+        await monitor.run()
+        if process is member.process:
+            monitor.classify_exit()
+        self._set_status(f"The etcd member has stopped: {process.get_exit_cause()}.")
+        if monitor.is_verified:
+            self._restart_delay_seconds = 0
+        if process.has_failed:
+            await asyncio.sleep(self._restart_delay_seconds)
+            self._restart_delay_seconds = min(
+                2 * self._restart_delay_seconds + POLL_INTERVAL_SECONDS, MAX_RESTART_DELAY_SECONDS
+            )
+
+    async def _try_to_start(self, member: LocalMember, recovery: RecoveryCoordinator) -> None:
+        # A barrier counts only if the member was stopped, at this generation, before it began.
+        generation = member.gate.generation
+        statuses = {}
+        node_indices = range(self._peers.node_count)
+        async with self._peers.stream_replies(node_indices, StatusRequest(), NodeStatus) as replies:
+            async for node_index, status in replies:
+                statuses[node_index] = status
+                if status.has_leader:
+                    break
+        member.lost_nodes -= statuses.keys()
+        if not member.gate.is_barrier_valid(generation) or member.is_running:
+            return
+        if statuses and statuses[node_index].has_leader:
+            recovery.reset_timer()
+            member.end_outage()
+            await self._start_with_quorum(member, self._get_admin(node_index), generation)
+            return
+        sentence = await recovery.recover_if_due(statuses)
+        self._set_status(f"{sentence[:-1]} (here, {member.damage})." if member.damage else sentence)
+        self._expire_damage(member)
+
+    def _expire_damage(self, member: LocalMember) -> None:
+        """Without a quorum there is no replacement, so give the data another try at intervals."""
+        if member.damage is None:
+            self._damage_retry_time = None
+        elif self._damage_retry_time is None:
+            self._damage_retry_time = time.monotonic() + DAMAGE_RETRY_SECONDS
+        elif time.monotonic() > self._damage_retry_time:
+            member.damage = self._damage_retry_time = None
+
+    async def _start_with_quorum(
+        self, member: LocalMember, admin: EtcdAdmin, generation: int
+    ) -> None:
+        self._damage_retry_time = None
+        await admin.commit_barrier()
+        marker = self._directory.read_marker()
+        if member.has_usable_log() and marker is not None:
+            for voter in await admin.list_members():
+                is_own = voter.node_index == self._peers.node_index and not voter.is_learner
+                if is_own and marker.member_id in (None, voter.member_id):
+                    await member.restart_after_barrier(generation)
+                    return
+        if not await member.discard_after_barrier(generation):
+            return
+        if (free_bytes := self._directory.get_free_bytes()) < MIN_FREE_BYTES:
+            raise OSError(f"{self._directory.path} has {free_bytes} of {MIN_FREE_BYTES} bytes free")
+        self._set_status("The node is joining the etcd cluster as a new member.")
+        self._is_replacing = True
         try:
-            with (self._directory / "lock").open("w") as lock_file:
-                await asyncio.to_thread(fcntl.flock, lock_file, fcntl.LOCK_EX)
-                while True:
-                    while not await self._may_start():
-                        await asyncio.sleep(POLL_INTERVAL_SECONDS)
-                    arguments = options.format_arguments(
-                        self._directory, self._cluster_id, node_indices, True
-                    )
-                    process = await EtcdProcess.start(binary, arguments, lock_file.fileno())
-                    try:
-                        await self._monitor_process(process)
-                    finally:
-                        self.is_serving = False
-                        await process.kill()
-                    self._nonce = secrets.token_hex(8)
+            replacement = Replacement(self._options.nodes, member, self._peers, generation)
+            self._new_member_id = await replacement.run(self._find_serving_peer)
         finally:
-            await self._client.close()
+            self._is_replacing = False
 
-    async def _monitor_process(self, process: EtcdProcess) -> None:
-        self._status = "The etcd member is waiting for a quorum."
-        while not process.has_exited:
-            if not self.is_serving:
-                try:
-                    await self._client.get_revision()
-                    self.is_serving = True
-                    self._status = "The etcd member is serving."
-                except EtcdError:
-                    pass
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+    async def _find_serving_peer(self) -> EtcdAdmin | None:
+        peers = self._peers
+        async with peers.stream_replies(
+            peers.other_indices, StatusRequest(), NodeStatus
+        ) as replies:
+            async for node_index, status in replies:
+                if status.is_serving and status.has_leader:
+                    return self._get_admin(node_index)
+        return None
 
-    async def _fetch_report(self, node_index: int, message: bytes) -> Report | None:
-        try:
-            if node_index == self._options.node_index:
-                reply = await self.handle_message(message)
-            else:
-                reply = await self._ask_peer(node_index, message)
-        except UnavailableError:
+    async def _handle_request(self, request: messages.Request) -> object:
+        member = self._member
+        if member is None:
             return None
-        return msgspec.json.decode(reply, type=Report)
+        try:
+            match request:
+                case StatusRequest():
+                    return self._get_node_status(member)
+                case messages.HashRequest(revision):
+                    return await self._compute_key_hash(revision)
+                case messages.JoinRecovery(recovery_id):
+                    return None if self._has_leader() else await member.join_recovery(recovery_id)
+                case messages.ConfirmRecovery(recovery_id):
+                    return await member.confirm_recovery(recovery_id)
+                case messages.StartMember():
+                    return await member.start_in_recovery(request)
+        except OSError as error:
+            self._set_status(f"The etcd member cannot take part in a recovery: {error}.")
+            return None
 
-    async def _may_start(self) -> bool:
-        has_log = (self._directory / "member").exists()
-        message = b"barrier" if has_log else b"report"
-        node_count = len(self._options.nodes)
-        replies = await asyncio.gather(*(self._fetch_report(i, message) for i in range(node_count)))
-        reports = [report for report in replies if report is not None]
-        self._status = f"The etcd member waits: {len(reports)} of {node_count} nodes answer."
-        if has_log:
-            return len(reports) == node_count or any(report.has_quorum for report in reports)
-        if len(reports) == node_count and all(report.can_bootstrap for report in reports):
-            self._bootstrap_nonces = [report.nonce for report in reports]
-        elif not any(self._nonce in report.bootstrap_nonces for report in reports):
-            return False
-        self._token_path.unlink(missing_ok=True)
-        return True
+    def _get_node_status(self, member: LocalMember) -> NodeStatus:
+        return NodeStatus(
+            has_log=member.has_usable_log(),
+            can_bootstrap=self._directory.can_bootstrap(),
+            is_running=member.is_running,
+            has_leader=self._has_leader(),
+            is_serving=self.is_serving,
+            is_replacing=self._is_replacing,
+            lost_nodes=member.lost_nodes,
+        )
+
+    async def _compute_key_hash(self, revision: int) -> KeyHash | None:
+        monitor = self._get_live_monitor()
+        if monitor is not None and monitor.has_committed:
+            # etcd refuses a revision that it has compacted, even if it is the current one.
+            for requested_revision in (revision, 0):
+                with contextlib.suppress(EtcdError):
+                    admin = self._get_admin(self._peers.node_index)
+                    return await admin.compute_key_hash(requested_revision)
+        return None
+
+    def _get_live_monitor(self) -> MemberMonitor | None:
+        monitor = self._monitor
+        return None if monitor is None or monitor.process.has_exited else monitor
+
+    def _has_leader(self) -> bool:
+        monitor = self._get_live_monitor()
+        return monitor is not None and monitor.has_leader
+
+    def _get_admin(self, node_index: int) -> EtcdAdmin:
+        if node_index not in self._admins:
+            self._admins[node_index] = EtcdAdmin(self._options.nodes, node_index, self._ssl_context)
+        return self._admins[node_index]
+
+    def _set_status(self, status: str) -> None:
+        if status != self._status:
+            logger.info("etcd_status", status=status)
+        self._status = status

@@ -1,0 +1,131 @@
+"""The etcd requests that supervision needs. Each is sent once and raises EtcdError."""
+
+import ssl
+from base64 import b64decode, b64encode
+from ipaddress import IPv4Address
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from petrel.metadata.addresses import NodeAddress
+from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_key
+from petrel.metadata.membership.messages import KeyHash
+from petrel.metadata.membership.replacement_rules import Member, ReplacementRecord
+
+BARRIER_KEY = encode_key("/membership/barrier")
+RECORD_KEY = encode_key("/membership/replacement")
+HASH_TIMEOUT_SECONDS = 10.0
+PROBE_TIMEOUT_SECONDS = 1.0
+
+
+def get_peer_url(member: Member, nodes: list[NodeAddress]) -> str:
+    if member.node_index is not None:
+        return nodes[member.node_index].etcd_peer_url
+    # etcd requires a unique URL for a detached voter too. Nothing can listen on port 0.
+    return f"https://{IPv4Address('127.0.0.0') + member.member_id % 2**24}:0"
+
+
+class EtcdAdmin:
+    """A connection to the member of one node."""
+
+    def __init__(self, nodes: list[NodeAddress], node_index: int, context: ssl.SSLContext) -> None:
+        self._nodes = nodes
+        self._peer_url = nodes[node_index].etcd_peer_url
+        self._context = context
+        self._client = EtcdClient(nodes[node_index].etcd_client_url, context)
+
+    async def close(self) -> None:
+        await self._client.close()
+
+    async def has_leader(self) -> bool:
+        """Return whether the member follows a leader, without any traffic between members."""
+        request = {"key": BARRIER_KEY, "serializable": True}
+        try:
+            await self._client.call("kv/range", request)
+        except EtcdError:
+            return False
+        return True
+
+    async def commit_barrier(self) -> int:
+        """Commit and apply a new log entry, and return the ID of the member that was asked.
+
+        Deleting an absent key stores nothing, and works even when etcd is over its quota.
+        """
+        response = await self._client.call("kv/deleterange", {"key": BARRIER_KEY})
+        return int(response["header"]["member_id"])
+
+    async def list_members(self) -> list[Member]:
+        """The list is the member's local one: as recent as its last linearizable request."""
+        response = await self._client.call("cluster/member/list", {})
+        node_indices = {node.etcd_peer_url: index for index, node in enumerate(self._nodes)}
+        return [
+            Member(int(m["ID"]), node_indices.get(m["peerURLs"][0]), m.get("isLearner", False))
+            for m in response["members"]
+        ]
+
+    async def read_record(self) -> tuple[ReplacementRecord, int]:
+        """Return the replacement record and its revision."""
+        response = await self._client.call("kv/range", {"key": RECORD_KEY})
+        for entry in response.get("kvs", []):
+            record = msgspec.json.decode(b64decode(entry["value"]), type=ReplacementRecord)
+            return record, int(entry["mod_revision"])
+        return ReplacementRecord(), 0
+
+    async def swap_record(self, revision: int, record: ReplacementRecord) -> bool:
+        value = b64encode(msgspec.json.encode(record)).decode()
+        request = {
+            "compare": [{"key": RECORD_KEY, "target": "MOD", "mod_revision": revision}],
+            "success": [{"request_put": {"key": RECORD_KEY, "value": value}}],
+        }
+        return bool((await self._client.call("kv/txn", request)).get("succeeded"))
+
+    async def remove_member(self, member_id: int) -> None:
+        await self._client.call("cluster/member/remove", {"ID": str(member_id)})
+
+    async def detach_member(self, member_id: int) -> None:
+        url = get_peer_url(Member(member_id, None, is_learner=False), self._nodes)
+        await self._client.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [url]})
+
+    async def add_learner(self, node_index: int) -> int:
+        request = {"peerURLs": [self._nodes[node_index].etcd_peer_url], "isLearner": True}
+        return int((await self._client.call("cluster/member/add", request))["member"]["ID"])
+
+    async def promote_member(self, member_id: int) -> None:
+        """etcd refuses until the learner has caught up."""
+        await self._client.call("cluster/member/promote", {"ID": str(member_id)})
+
+    async def compute_key_hash(self, revision: int = 0) -> KeyHash:
+        """Hash the keys up to `revision`, or up to the current one.
+
+        Before 3.6 the JSON gateway cannot reach HashKV, so this uses the peer port.
+        """
+        response = await self._call_peer_port(
+            "/members/hashkv", {"revision": revision}, HASH_TIMEOUT_SECONDS
+        )
+        return KeyHash(
+            revision or response["header"]["revision"],
+            response.get("compact_revision", 0),
+            response.get("hash", 0),
+        )
+
+    async def is_peer_port_open(self) -> bool:
+        try:
+            await self._call_peer_port("/version", None, PROBE_TIMEOUT_SECONDS)
+        except EtcdError:
+            return False
+        return True
+
+    async def _call_peer_port(self, path: str, request: object, timeout_seconds: float) -> Any:
+        try:
+            async with aiohttp.request(
+                "GET",
+                self._peer_url + path,
+                json=request,
+                ssl=self._context,
+                timeout=aiohttp.ClientTimeout(total=timeout_seconds),
+                raise_for_status=True,
+            ) as response:
+                return msgspec.json.decode(await response.read())
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(f"etcd {path} failed: {type(error).__name__}") from error

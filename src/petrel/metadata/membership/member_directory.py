@@ -1,0 +1,121 @@
+"""What a member keeps on disk.
+
+etcd/lock          held by the node and by its etcd process
+etcd/voter.json    present only if member/ belongs to a voter
+etcd/member/       etcd's own files
+"""
+
+import asyncio
+import fcntl
+import os
+import shutil
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from petrel.metadata.membership import wal
+from petrel.protocol.errors import PetrelError
+
+
+class MemberDirectoryError(PetrelError):
+    """Another process uses the directory."""
+
+
+class VoterMarker(msgspec.Struct, frozen=True):
+    """`member_id` is None from the first start until the member's first commit."""
+
+    member_id: int | None
+    format_version: Literal[1] = 1
+
+
+class MemberDirectory:
+    def __init__(self, path: Path, bootstrap_token_path: Path) -> None:
+        self.path = path
+        self._token_path = bootstrap_token_path
+        self._marker_path = path / "voter.json"
+        self._wal_directory = path / "member" / "wal"
+        self._cached_tail: tuple[object, wal.LogTail | None] = (None, None)
+
+    @asynccontextmanager
+    async def acquire_lock(self, timeout_seconds: float = 30) -> AsyncIterator[int]:
+        """Yield the lock's descriptor. The etcd of a killed node may hold it a little longer."""
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        with (self.path / "lock").open("a") as lock_file:
+            while True:
+                try:
+                    fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                except BlockingIOError:
+                    if asyncio.get_running_loop().time() > deadline:
+                        raise MemberDirectoryError(f"another process uses {self.path}") from None
+                    await asyncio.sleep(0.05)
+            yield lock_file.fileno()
+
+    def read_marker(self) -> VoterMarker | None:
+        try:
+            return msgspec.json.decode(self._marker_path.read_bytes(), type=VoterMarker)
+        except FileNotFoundError:
+            return None
+        except (OSError, ValueError, msgspec.DecodeError):
+            # Only a voter has this file, and its log is still valid.
+            return VoterMarker(None)
+
+    def has_voter_log(self) -> bool:
+        return self._marker_path.exists() and bool(wal.list_segments(self._wal_directory))
+
+    def can_bootstrap(self) -> bool:
+        """Return whether this node has certainly never seen a commit."""
+        marker = self.read_marker()
+        return self._token_path.exists() and (marker is None or marker.member_id is None)
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self.path).free
+
+    def read_log_tail(self) -> wal.LogTail | None:
+        """Return None unless the directory holds a voter's log. Raises CorruptLogError."""
+        if not self.has_voter_log():
+            return None
+        statuses = map(Path.stat, wal.list_segments(self._wal_directory))
+        version = [(status.st_ino, status.st_size, status.st_ctime_ns) for status in statuses]
+        if version != self._cached_tail[0]:
+            self._cached_tail = (version, wal.read_log_tail(self._wal_directory))
+        return self._cached_tail[1]
+
+    def write_marker(self, marker: VoterMarker) -> None:
+        temporary_path = self._marker_path.with_suffix(".tmp")
+        with temporary_path.open("wb") as file:
+            file.write(msgspec.json.encode(marker))
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(self._marker_path)
+        # etcd syncs its files, but not the entries of the directories above them.
+        for directory in (self.path / "member", self.path, self.path.parent):
+            if directory.exists():
+                _sync_directory(directory)
+
+    def record_first_commit(self, member_id: int) -> None:
+        """Mark the member as a voter and use up the bootstrap token. Idempotent."""
+        if self.read_marker() != VoterMarker(member_id):
+            self.write_marker(VoterMarker(member_id))
+        if self._token_path.exists():
+            self._token_path.unlink()
+            _sync_directory(self._token_path.parent)
+
+    def discard_member(self) -> None:
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._marker_path.unlink(missing_ok=True)
+        _sync_directory(self.path)
+        if (self.path / "member").exists():
+            shutil.rmtree(self.path / "member")
+
+
+def _sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

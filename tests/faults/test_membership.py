@@ -1,0 +1,207 @@
+"""Member supervision against real etcd members, under disk and process faults."""
+
+import asyncio
+import contextlib
+import random
+
+import psutil
+import pytest
+
+from petrel.metadata.etcd_client import EtcdError
+from petrel.metadata.membership import wal
+from petrel.metadata.membership.etcd_admin import EtcdAdmin
+from tests.metadata.member_cluster import MemberCluster
+
+
+def get_segment_path(cluster, index):
+    return wal.list_segments(cluster.get_etcd_path(index) / "member" / "wal")[-1]
+
+
+def get_database_path(cluster, index):
+    return cluster.get_etcd_path(index) / "member" / "snap" / "db"
+
+
+def flip_receipt_bits(path):
+    """Change every copy of a receipt in place, so that a running etcd sees it too."""
+    content = path.read_bytes()
+    offset = content.index(b"value of")
+    with path.open("r+b") as file:
+        while offset >= 0:
+            file.seek(offset)
+            file.write(b"w")
+            offset = content.find(b"value of", offset + 1)
+
+
+def truncate_file(path, size):
+    with path.open("r+b") as file:
+        file.truncate(size)
+
+
+DISK_FAULTS = {
+    "flipped_log": lambda cluster, index: flip_receipt_bits(get_segment_path(cluster, index)),
+    "flipped_database": lambda cluster, index: flip_receipt_bits(get_database_path(cluster, index)),
+    "truncated_log": lambda cluster, index: truncate_file(get_segment_path(cluster, index), 1500),
+    "empty_log": lambda cluster, index: truncate_file(get_segment_path(cluster, index), 0),
+    "truncated_database": lambda cluster, i: truncate_file(get_database_path(cluster, i), 9000),
+    "missing_database": lambda cluster, index: get_database_path(cluster, index).unlink(),
+    "truncated_marker": lambda cluster, i: truncate_file(
+        cluster.get_etcd_path(i) / "voter.json", 5
+    ),
+    "old_disk": lambda cluster, index: cluster.restore_disk(index),
+    "empty_disk": lambda cluster, index: cluster.erase_disk(index),
+}
+
+
+async def wait_until_stored(cluster, index):
+    """etcd writes its database in batches."""
+    await cluster.wait_until(lambda: b"value of" in get_database_path(cluster, index).read_bytes())
+
+
+@pytest.mark.parametrize("stopped_indices", [(0,), (0, 1, 2)], ids=["one_node", "all_nodes"])
+@pytest.mark.parametrize("fault", DISK_FAULTS)
+async def test_damaged_disk_loses_and_changes_no_receipt(tmp_path, fault, stopped_indices):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        cluster.pause(0)
+        cluster.back_up_disk(0)
+        cluster.resume(0)
+        await cluster.write_receipts(0)
+        await wait_until_stored(cluster, 0)
+        await cluster.kill(*stopped_indices)
+        DISK_FAULTS[fault](cluster, 0)
+        cluster.start(*stopped_indices)
+        await cluster.check_receipts()
+        assert len(await cluster.get_voter_ids(0)) == 3
+
+
+@pytest.mark.parametrize("fault", ["flipped_database", "empty_disk"])
+async def test_damage_under_a_running_member_is_repaired(tmp_path, fault):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_receipts(0)
+        await wait_until_stored(cluster, 0)
+        first_ids = await cluster.get_voter_ids(0)
+        DISK_FAULTS[fault](cluster, 0)
+        await cluster.wait_until(lambda: not cluster.supervisors[0].is_serving)
+        await cluster.check_receipts()
+        assert (await cluster.get_voter_ids(0))[0] != first_ids[0]
+
+
+@pytest.mark.parametrize("destroyed_indices", [(0, 1, 2, 3), (1, 4, 6, 8)])
+async def test_four_of_nine_destroyed_nodes_rejoin(tmp_path, destroyed_indices):
+    async with MemberCluster(tmp_path, 9) as cluster:
+        await cluster.write_receipts(destroyed_indices[0])
+        await cluster.kill(*destroyed_indices)
+        cluster.erase_disk(*destroyed_indices)
+        await cluster.check_receipts()
+        cluster.start(*destroyed_indices)
+        await cluster.check_receipts()
+        assert sorted(await cluster.get_voter_ids(0)) == list(range(9))
+
+
+async def test_node_rejoins_although_another_died_during_its_replacement(tmp_path, monkeypatch):
+    async with MemberCluster(tmp_path, 5) as cluster:
+        await cluster.write_receipts(0)
+        await cluster.kill(3, 4)
+        cluster.erase_disk(3, 4)
+        is_promoting = asyncio.Event()
+
+        async def block_promotion(*arguments):
+            is_promoting.set()
+            await asyncio.Event().wait()
+
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdAdmin, "promote_member", block_promotion)
+            cluster.start(3)
+            await is_promoting.wait()
+            await cluster.kill(3)
+
+        cluster.start(4)
+        await cluster.check_receipts()
+        assert (await cluster.get_voter_ids(0)).keys() == {0, 1, 2, 4, None}
+        await cluster.kill(0, 1, 2, 4)
+        cluster.start(*cluster.indices)
+        await cluster.check_receipts()
+        assert sorted(await cluster.get_voter_ids(0)) == list(range(5))
+
+
+async def test_pause_of_a_majority_restarts_no_member(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_receipts(0)
+        processes = [cluster.find_etcd_process(index) for index in cluster.indices]
+        cluster.pause(1, 2)
+        await cluster.wait_for_status(0, "cannot reach a quorum")
+        await asyncio.sleep(35)
+        cluster.resume(1, 2)
+        await cluster.check_receipts()
+        assert [cluster.find_etcd_process(index) for index in cluster.indices] == processes
+
+
+async def test_hung_etcd_is_restarted(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_receipts(0)
+        cluster.signal_etcd(0, psutil.Process.suspend)
+        await cluster.wait_until(lambda: not cluster.supervisors[0].is_serving)
+        await cluster.check_receipts()
+
+
+async def test_recovery_goes_ahead_without_a_paused_node(tmp_path):
+    async with MemberCluster(tmp_path, 5) as cluster:
+        await cluster.write_receipts(0)
+        cluster.pause(0)
+        await cluster.kill(1, 2, 3, 4)
+        cluster.start(1, 2, 3, 4)
+        await cluster.wait_until_serving(1, 2, 3, 4)
+        await cluster.write_receipts(1)
+        cluster.resume(0)
+        await cluster.check_receipts()
+
+
+async def test_logs_with_snapshots_and_several_segments_recover(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(2)
+        await asyncio.gather(*(cluster.write_receipts(0, 330, size=7000) for _ in range(32)))
+        assert get_segment_path(cluster, 0).name > "0000000000000001"
+        assert list(get_database_path(cluster, 0).parent.glob("*.snap"))
+        cluster.start(2)
+        await cluster.wait_until_serving()
+        await cluster.kill(0, 1, 2)
+        cluster.erase_disk(0)
+        cluster.start(0, 1, 2)
+        await cluster.check_receipts()
+
+
+async def write_and_check_receipts(cluster, generator):
+    while True:
+        await asyncio.sleep(0.05)
+        indices = [index for index, node in cluster.supervisors.items() if node.is_serving]
+        if indices:
+            index = generator.choice(indices)
+            with contextlib.suppress(EtcdError):
+                await cluster.try_write_receipt(index)
+                await cluster.try_check_receipts(index)
+
+
+@pytest.mark.parametrize(("node_count", "seed"), [(3, 1), (3, 2), (4, 3), (5, 4), (5, 5), (9, 6)])
+async def test_random_faults_lose_no_receipt(tmp_path, node_count, seed):
+    """Up to f disks are faulty at once, and any number of nodes crash, also during a repair."""
+    generator = random.Random(seed)
+    async with MemberCluster(tmp_path, node_count) as cluster, asyncio.TaskGroup() as group:
+        client_task = group.create_task(write_and_check_receipts(cluster, random.Random(seed)))
+        for index in cluster.indices:
+            cluster.pause(index)
+            cluster.back_up_disk(index)
+            cluster.resume(index)
+        for _ in range(6):
+            faulty_indices = generator.sample(cluster.indices, (node_count - 1) // 2)
+            for step_index in range(4):
+                indices = generator.sample(cluster.indices, generator.randint(1, node_count))
+                indices = faulty_indices if step_index == 0 else indices
+                await cluster.kill(*indices)
+                for index in sorted(set(indices) & set(faulty_indices)):
+                    generator.choice([cluster.erase_disk, cluster.restore_disk, str])(index)
+                for index in indices:
+                    cluster.start(index)
+                    await asyncio.sleep(generator.uniform(0, 0.2))
+                await asyncio.sleep(generator.uniform(0, 2.5))
+            await cluster.check_receipts()
+        client_task.cancel()
+        assert cluster.receipts

@@ -1,0 +1,228 @@
+"""Supervisors in one process, each with a real etcd member, and faults to inject."""
+
+import asyncio
+import contextlib
+import shutil
+import ssl
+import time
+from base64 import b64encode
+
+import psutil
+
+from petrel.metadata.addresses import PeerCertificates
+from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_key
+from petrel.metadata.membership import MemberSupervisor
+from petrel.metadata.membership.etcd_admin import EtcdAdmin
+from petrel.protocol.errors import UnavailableError
+from petrel.server.provisioning.certificates import Authority
+from petrel.server.provisioning.node_addresses import plan_addresses
+from petrel.simulation.local_cluster import reserve_ports
+
+RECEIPT_PREFIX = "/receipts/"
+PEER_TIMEOUT_SECONDS = 2
+TIMEOUT_SECONDS = 180
+
+
+class MemberCluster:
+    """`receipts` holds every write that etcd acknowledged."""
+
+    def __init__(self, path, node_count):
+        self.path = path
+        self.indices = range(node_count)
+        base_port, self._reservation = reserve_ports(node_count)
+        self.nodes = plan_addresses(["localhost"] * node_count, base_port)
+        authority = Authority.create("test")
+        key = authority.issue_certificate("node", ["localhost"], 1, is_client=True)
+        paths = [path / name for name in ("ca.crt", "peer.crt", "peer.key")]
+        contents = (authority.certified_key.certificate, key.certificate, key.private_key)
+        for file_path, content in zip(paths, contents, strict=True):
+            file_path.write_bytes(content)
+        self.certificates = PeerCertificates(*paths)
+        self._context = self.certificates.create_context(ssl.Purpose.SERVER_AUTH)
+        self.clients = [EtcdClient(node.etcd_client_url, self._context) for node in self.nodes]
+        self.supervisors = {}
+        self.receipts = {}
+        self._tasks = {}
+        self._paused_indices = set()
+        self._write_count = 0
+        for index in self.indices:
+            self.get_token_path(index).touch()
+
+    async def __aenter__(self):
+        try:
+            self.start(*self.indices)
+            await self.wait_until_serving()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *exception):
+        try:
+            await self.kill(*self.supervisors)
+        finally:
+            for client in self.clients:
+                await client.close()
+            self._reservation.close()
+            shutil.rmtree(self.path)
+
+    def get_token_path(self, index):
+        return self.path / f"token-{index}"
+
+    def get_etcd_path(self, index):
+        return self.path / f"data-{index}" / "etcd"
+
+    def find_etcd_process(self, index):
+        argument = f"--data-dir={self.get_etcd_path(index)}"
+        for process in psutil.Process().children():
+            with contextlib.suppress(psutil.Error):
+                if argument in process.cmdline():
+                    return process
+        return None
+
+    def start(self, *indices):
+        for index in indices:
+            self.supervisors[index] = MemberSupervisor(
+                "test",
+                index,
+                self.nodes,
+                "127.0.0.1",
+                self.certificates,
+                self.get_etcd_path(index).parent,
+                self.get_token_path(index),
+                None,
+                lambda target, message, source=index: self._ask_peer(source, target, message),
+            )
+            self._tasks[index] = asyncio.create_task(self.supervisors[index].run())
+
+    async def kill(self, *indices):
+        """Kill etcd before its supervisor can stop it in an orderly way."""
+        for index in indices:
+            del self.supervisors[index]
+            self._paused_indices.discard(index)
+            self.signal_etcd(index, psutil.Process.kill)
+            self._tasks[index].cancel()
+        for index in indices:
+            with contextlib.suppress(asyncio.CancelledError):
+                await self._tasks.pop(index)
+
+    def signal_etcd(self, index, send_signal):
+        if process := self.find_etcd_process(index):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                send_signal(process)
+
+    def pause(self, *indices):
+        self._paused_indices.update(indices)
+        for index in indices:
+            self.signal_etcd(index, psutil.Process.suspend)
+
+    def resume(self, *indices):
+        self._paused_indices.difference_update(indices)
+        for index in indices:
+            self.signal_etcd(index, psutil.Process.resume)
+
+    def erase_disk(self, *indices):
+        for index in indices:
+            shutil.rmtree(self.get_etcd_path(index), ignore_errors=True)
+
+    def back_up_disk(self, index):
+        """Copy the disk of a stopped or paused node."""
+        backup_path = self.path / f"backup-{index}"
+        shutil.rmtree(backup_path, ignore_errors=True)
+        shutil.copytree(self.get_etcd_path(index), backup_path, copy_function=copy_sparse_file)
+
+    def restore_disk(self, index):
+        self.erase_disk(index)
+        backup_path = self.path / f"backup-{index}"
+        shutil.copytree(backup_path, self.get_etcd_path(index), copy_function=copy_sparse_file)
+
+    async def wait_until(self, condition):
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not condition():
+            for task in self._tasks.values():
+                if task.done():
+                    task.result()
+            statuses = {index: node.get_status() for index, node in self.supervisors.items()}
+            assert time.monotonic() < deadline, statuses
+            await asyncio.sleep(0.02)
+
+    async def wait_until_serving(self, *indices):
+        indices = indices or list(self.supervisors)
+        await self.wait_until(lambda: all(self.supervisors[i].is_serving for i in indices))
+
+    async def wait_for_status(self, index, text):
+        await self.wait_until(lambda: text in self.supervisors[index].get_status())
+
+    async def try_write_receipt(self, index, size=0):
+        self._write_count += 1
+        key = f"{RECEIPT_PREFIX}{self._write_count}"
+        value = f"value of {key};".encode().ljust(size, b"x")
+        request = {"key": encode_key(key), "value": b64encode(value).decode()}
+        await self.clients[index].call("kv/put", request)
+        self.receipts[key] = value
+
+    async def write_receipts(self, index, count=20, size=0):
+        for _ in range(count):
+            await retry_request(lambda: self.try_write_receipt(index, size))
+
+    async def try_check_receipts(self, index):
+        expected_receipts = dict(self.receipts)
+        client = self.clients[index]
+        changes = await client.read_prefix(RECEIPT_PREFIX, await client.get_revision())
+        stored_receipts = {change.key: change.value for change in changes}
+        assert not expected_receipts.items() - stored_receipts.items(), f"lost on node {index}"
+
+    async def check_receipts(self):
+        """Wait until every started node serves, and check that each has every receipt."""
+        for index in self.supervisors:
+
+            async def check_node(index=index):
+                await self.wait_until_serving(index)
+                await self.try_check_receipts(index)
+
+            await retry_request(check_node)
+
+    async def list_members(self, index):
+        admin = EtcdAdmin(self.nodes, index, self._context)
+        try:
+            await retry_request(admin.commit_barrier)
+            return await retry_request(admin.list_members)
+        finally:
+            await admin.close()
+
+    async def get_voter_ids(self, index):
+        members = await self.list_members(index)
+        return {member.node_index: member.member_id for member in members if not member.is_learner}
+
+    async def _ask_peer(self, source, target, message):
+        if target not in self.supervisors:
+            raise UnavailableError(f"node {target} is down")
+        try:
+            async with asyncio.timeout(PEER_TIMEOUT_SECONDS):
+                if self._paused_indices & {source, target}:
+                    await asyncio.Event().wait()
+                return await self.supervisors[target].handle_message(message)
+        except TimeoutError:
+            raise UnavailableError(f"node {target} did not answer") from None
+
+
+def copy_sparse_file(source, destination):
+    with open(source, "rb") as reader, open(destination, "wb") as writer:  # noqa: PTH123
+        zeros = bytes(2**20)
+        while block := reader.read(len(zeros)):
+            if block == zeros:
+                writer.seek(len(block), 1)
+            else:
+                writer.write(block)
+        writer.truncate()
+
+
+async def retry_request(send_request):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while True:
+        try:
+            return await send_request()
+        except EtcdError:
+            if time.monotonic() > deadline:
+                raise
+            await asyncio.sleep(0.05)
