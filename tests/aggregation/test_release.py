@@ -10,8 +10,8 @@ from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
 
 NOISE_KEY = bytes(range(32))
-DEFAULTS = AggregationSettings()
-NOISELESS = AggregationSettings(noise_sigma_logits=1e-6)
+DEFAULTS = AggregationSettings(quorum_margin=20, smoothing_factor=0.25)
+NOISELESS = replace(DEFAULTS, noise_sigma_logits=1e-6)
 
 
 def release(votes, fault_budgets, settings, parent_state=None, first_image_index=0):

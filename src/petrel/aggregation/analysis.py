@@ -1,51 +1,118 @@
-"""Steps 3 to 5: screen, filter and calibrate the sites from the secret sample."""
+"""Screens, filters and calibrates the sites of a finding, from the secret sample.
+
+These steps only remove votes or map them monotonically, and never reduce the fault budget. The
+guarantee of the trimmed mean therefore holds even if they are deceived.
+"""
 
 import numpy as np
+from numpy.typing import NDArray
 
-from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.collusion import find_separated_sites
+from petrel.aggregation.consensus import ConsensusFit, Doubles, Mask, Sample
+from petrel.aggregation.inputs import RoundInputs, get_group_size, get_reserve
 from petrel.aggregation.statistics import UNIT_GAIN, Category, SiteStatistics
-from petrel.protocol.codes import NAN_CODE, Codes
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.codes import Codes
 
+MIN_VOTE_SHARE = 1 / 8
+MIN_DEVIATION_CODES = 1
 MIN_CORRELATION = 0.2
+MAX_GROUP_COUNT = 3
+MAX_SHARPENING = 1.6
+MAX_GAIN = 16
+
+Categories = NDArray[np.uint8]
 
 
 def analyze_finding(inputs: RoundInputs, finding_index: int, sample: Codes) -> bytes:
     """Analyze one finding's sample [site, image]. The result is as confidential as uploads."""
-    settings = inputs.settings
     may_vote = inputs.may_vote[:, finding_index]
-    categories = np.where(may_vote, Category.ELIGIBLE, Category.NOT_PERMITTED).astype(np.uint8)
-    gains, offsets = np.ones(len(sample)), np.zeros(len(sample))
-    has_voted = sample != NAN_CODE
-    vote_counts = np.maximum(has_voted.sum(axis=1), 1)
-    means = (sample * has_voted).sum(axis=1) / vote_counts
-    centered = (sample - means[:, None]) * has_voted
-    deviations = np.sqrt((centered**2).sum(axis=1) / vote_counts)
-    is_varying = may_vote & (deviations > 1)
-    if settings.enable_screening:
-        categories[may_vote & ~is_varying] = Category.CONSTANT
-        categories[may_vote & ~has_voted.any(axis=1)] = Category.ABSTAINED
-        if is_varying.any():
-            scores = centered[is_varying] / deviations[is_varying, None]
-            reference = np.median(scores, axis=0)
-            products = (scores * reference).sum(axis=1) / vote_counts[is_varying]
-            is_uncorrelated = products < MIN_CORRELATION * reference.std()
-            categories[np.flatnonzero(is_varying)[is_uncorrelated]] = Category.UNCORRELATED
-    is_calibrated = is_varying & (categories == Category.ELIGIBLE)
-    if settings.enable_calibration and is_calibrated.any():
-        gains[is_calibrated] = np.median(deviations[is_calibrated]) / deviations[is_calibrated]
-        offsets[is_calibrated] = np.median(means[is_calibrated]) - (gains * means)[is_calibrated]
-    return SiteStatistics(
-        categories[:, None],
-        np.rint(gains[:, None] * UNIT_GAIN).astype(np.int32),
-        np.rint(offsets[:, None] * UNIT_GAIN).astype(np.int32),
-    ).to_bytes()
+    categories = np.full(len(sample), Category.NOT_PERMITTED, dtype=np.uint8)
+    coefficients = np.outer([1.0, 0.0], np.ones(len(sample)))
+    categories[may_vote], coefficients[:, may_vote] = _analyze_permitted_sites(
+        Sample(sample[may_vote]), inputs.fault_budgets[finding_index], inputs.settings
+    )
+    gains, offsets = np.rint(coefficients[..., None] * UNIT_GAIN).astype(np.int32)
+    return SiteStatistics(categories[:, None], gains, offsets).to_bytes()
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
     """Merge the results of `analyze_finding`, in finding order."""
+    if len(analyses) != len(inputs.fault_budgets):
+        raise ValueError(f"got {len(analyses)} analyses; expected {len(inputs.fault_budgets)}")
     columns = [SiteStatistics.from_bytes(analysis) for analysis in analyses]
     return SiteStatistics(
         np.hstack([column.categories for column in columns]),
         np.hstack([column.gains for column in columns]),
         np.hstack([column.offsets for column in columns]),
     )
+
+
+def _analyze_permitted_sites(
+    sample: Sample, fault_budget: int, settings: AggregationSettings
+) -> tuple[Categories, Doubles]:
+    """Return the categories, and the gains and offsets [2, site]."""
+    site_count, image_count = sample.codes.shape
+    categories = np.full(site_count, Category.ELIGIBLE, dtype=np.uint8)
+    coefficients = np.outer([1.0, 0.0], np.ones(site_count))
+    has_votes = sample.vote_counts >= MIN_VOTE_SHARE * image_count
+    is_trusted = has_votes & (sample.deviations > MIN_DEVIATION_CODES)
+    if settings.enable_screening:
+        categories[~is_trusted] = Category.CONSTANT
+        categories[~has_votes] = Category.ABSTAINED
+    if not is_trusted.any():
+        return categories, coefficients
+
+    fit = sample.fit_consensus(is_trusted)
+    if settings.enable_screening:
+        is_correlated = is_trusted & (fit.correlations >= MIN_CORRELATION)
+        if is_correlated.any() and (is_correlated != is_trusted).any():
+            fit = sample.fit_consensus(is_correlated)
+        categories[is_trusted & (fit.correlations < MIN_CORRELATION)] = Category.UNCORRELATED
+        is_trusted = categories == Category.ELIGIBLE
+        if not is_trusted.any():
+            return categories, coefficients
+    reserve = get_reserve(int(is_trusted.sum()), site_count, fault_budget, settings)
+    categories[_select_weak_sites(categories, fit, reserve)] = Category.WEAK
+
+    importances = fit.compute_importances(is_trusted)
+    if settings.enable_collusion_filter:
+        rows = np.flatnonzero(is_trusted)
+        group_size = get_group_size(site_count, fault_budget, settings)
+        max_count = min(len(rows) - max(reserve, group_size), MAX_GROUP_COUNT * group_size)
+        signs = sample.compute_residual_signs(fit, rows)
+        flagged_rows = rows[find_separated_sites(signs, importances, group_size, max_count)]
+        categories[flagged_rows] = Category.CORRELATED_GROUP
+        is_trusted[flagged_rows] = False
+    if settings.enable_calibration:
+        coefficients[:, has_votes] = _fit_calibration(sample, fit, importances, is_trusted)[
+            :, has_votes
+        ]
+    return categories, coefficients
+
+
+def _select_weak_sites(categories: Categories, fit: ConsensusFit, reserve: int) -> NDArray[np.intp]:
+    """Return screened-out sites that fill a short roster up to `reserve`, best correlated first.
+
+    On such a roster, a weak vote is better than a withheld cell.
+    """
+    missing_count = max(reserve - int((categories == Category.ELIGIBLE).sum()), 0)
+    is_weak = (categories == Category.UNCORRELATED) & (fit.correlations > 0)
+    rows = np.flatnonzero(is_weak | (categories == Category.CONSTANT))
+    return rows[np.argsort(-fit.correlations[rows], kind="stable")[:missing_count]]
+
+
+def _fit_calibration(
+    sample: Sample, fit: ConsensusFit, importances: Doubles, is_trusted: Mask
+) -> Doubles:
+    """Return the gains and offsets [2, site] that give every site the same level and scale.
+
+    The level is measured where logits matter most. Combining votes cancels their independent
+    errors, which shrinks the scale by the typical correlation; the target scale undoes that.
+    """
+    weights = importances**2
+    levels = fit.intercepts + fit.slopes * (weights @ fit.reference / weights.sum())
+    correlation = np.clip(np.median(fit.correlations[is_trusted]), 1 / MAX_SHARPENING, 1)
+    gains = np.minimum(np.median(fit.scales[is_trusted]) / correlation / fit.scales, MAX_GAIN)
+    gains[sample.deviations <= MIN_DEVIATION_CODES] = 1
+    return np.stack([gains, np.median(levels[is_trusted]) - gains * levels])

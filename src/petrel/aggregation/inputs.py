@@ -1,16 +1,19 @@
-"""The public inputs of a round's aggregation, and the fault budget of each finding."""
+"""The public inputs of a round's aggregation, and the counts that follow from the fault budget."""
 
 from dataclasses import dataclass
 from fractions import Fraction
-from math import ceil, comb
+from math import ceil, comb, isqrt
 
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.aggregation.release import get_quorum
 from petrel.protocol.aggregation_settings import AggregationSettings
 
 ALGORITHM_VERSION = 1
 BUDGET_CONFIDENCE = Fraction(999, 1000)
+MIN_INFORMED_SHARE = 0.55
+RESERVE_MARGIN = 6
 
 
 @dataclass(frozen=True)
@@ -37,6 +40,28 @@ def compute_fault_budgets(rosters: NDArray[np.bool_], settings: AggregationSetti
         _compute_hypergeometric_quantile(site_count, faulty_count, member_count)
         for member_count in rosters.sum(axis=0).tolist()
     ]
+
+
+def get_group_size(permitted_count: int, fault_budget: int, settings: AggregationSettings) -> int:
+    """Return the likely number of faulty sites among those that uploaded and may vote.
+
+    Faulty sites are never absent, so the number stays near the budget when honest ones are.
+    """
+    expected_count = round(settings.max_faulty_fraction * permitted_count)
+    return min(fault_budget, max(expected_count, fault_budget - isqrt(2 * fault_budget)))
+
+
+def get_reserve(
+    informed_count: int, permitted_count: int, fault_budget: int, settings: AggregationSettings
+) -> int:
+    """Return the number of voters to preserve: a quorum even if all faulty ones abstain.
+
+    Where few permitted sites are informed, as for a rare finding without a roster, the faulty
+    ones may be close to a majority of them. Withholding is then safer, so nothing is preserved.
+    """
+    if informed_count < MIN_INFORMED_SHARE * permitted_count:
+        return 0
+    return get_quorum(fault_budget, settings) + fault_budget + RESERVE_MARGIN
 
 
 def get_shard_image_count(finding_count: int, settings: AggregationSettings) -> int:

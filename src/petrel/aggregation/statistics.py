@@ -26,6 +26,8 @@ class Category(IntEnum):
     CONSTANT = 3
     UNCORRELATED = 4
     CORRELATED_GROUP = 5
+    WEAK = 6
+    """Failed screening, but counts because the roster is short of voters."""
 
 
 class _StoredStatistics(msgspec.Struct):
@@ -49,7 +51,7 @@ class SiteStatistics:
 
     @cached_property
     def is_eligible(self) -> NDArray[np.bool_]:
-        return np.asarray(self.categories == Category.ELIGIBLE)
+        return np.isin(self.categories, (Category.ELIGIBLE, Category.WEAK))
 
     @cached_property
     def tables(self) -> Codes:

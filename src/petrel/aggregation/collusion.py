@@ -1,0 +1,73 @@
+"""The collusion filter: finds minorities of sites that deviate in a direction of their own.
+
+Honest sites differ from each other along many directions, but along each one they form a
+continuum. Colluders, and honest sites with a shared defect, form a cluster apart from the rest.
+The filter removes either kind, so a removal is no evidence of misconduct.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.consensus import Doubles, Mask
+
+MIN_SEPARATION = 3.5
+"""Distance of a group from the other sites, in standard deviations of those sites."""
+SITES_PER_RIDGE = 75
+REFINEMENT_COUNT = 2
+MAX_CANDIDATE_COUNT = 150
+SIMILARITY_STEPS = 2**12
+
+Floats = NDArray[np.float32]
+
+
+def find_separated_sites(
+    signs: NDArray[np.int8], importances: Doubles, group_size: int, max_count: int
+) -> Mask:
+    """Flag at most `max_count` sites, group by group, from residual `signs` [site, image]."""
+    is_flagged = np.zeros(len(signs), dtype=np.bool_)
+    if group_size < 2 or max_count <= group_size // 3:
+        return is_flagged
+    similarities = _compute_whitened_similarities(signs, importances)
+    while (remaining_count := max_count - int(is_flagged.sum())) > group_size // 3:
+        rows = np.flatnonzero(~is_flagged)
+        members = _find_group(similarities[rows][:, rows], group_size)[:remaining_count]
+        if not len(members):
+            break
+        is_flagged[rows[members]] = True
+    return is_flagged
+
+
+def _compute_whitened_similarities(signs: NDArray[np.int8], importances: Doubles) -> Floats:
+    """Return integer similarities in which every strong direction has about the same weight.
+
+    Without this, colluders hide by also moving along a direction in which honest sites vary
+    widely. Rounding removes the last bits of the inverse, which depend on the CPU.
+    """
+    vectors = signs * importances.astype(np.float32)
+    products = (vectors @ vectors.T).astype(np.float64)
+    norms = np.sqrt(np.maximum(products.diagonal(), 1))
+    ridge = len(signs) / SITES_PER_RIDGE
+    inverse = np.linalg.inv(products / np.outer(norms, norms) + ridge * np.eye(len(signs)))
+    similarities = np.rint(inverse * (-ridge * SIMILARITY_STEPS)).astype(np.float32)
+    np.fill_diagonal(similarities, 0)
+    return similarities
+
+
+def _find_group(similarities: Floats, group_size: int) -> NDArray[np.intp]:
+    """Return the members of the best separated group, most typical first; empty if none."""
+    # Each row of loadings projects all sites on one candidate group, first a single site.
+    loadings = similarities[:: -(-len(similarities) // MAX_CANDIDATE_COUNT)]
+    for _ in range(REFINEMENT_COUNT):
+        thresholds = np.partition(loadings, -group_size, axis=1)[:, -group_size, None]
+        loadings = (loadings >= thresholds).astype(np.float32) @ similarities
+    ordered = np.sort(loadings, axis=1).astype(np.float64)
+    centers, others = ordered[:, ordered.shape[1] // 2], ordered[:, :-group_size]
+    distances = ordered[:, -group_size:].mean(axis=1) - centers
+    variances = np.square(others).mean(axis=1) - others.mean(axis=1) ** 2
+    separations = distances / np.sqrt(np.maximum(variances, 1))
+    best = separations.argmax()
+    if separations[best] < MIN_SEPARATION:
+        return np.empty(0, dtype=np.intp)
+    members = np.argsort(-loadings[best], kind="stable")[: group_size + group_size // 5]
+    is_member: Mask = loadings[best, members] > centers[best] + distances[best] / 2
+    return members[is_member]

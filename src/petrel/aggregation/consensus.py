@@ -1,0 +1,92 @@
+"""The consensus of the sites on a sample, and each site's linear relation to it.
+
+Sums over images add integers that float64 represents exactly, so their order does not matter and
+every CPU computes the same result.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, get_decoding_table
+
+Doubles = NDArray[np.float64]
+Mask = NDArray[np.bool_]
+
+STEPS_PER_DEVIATION = 256
+MISSING_SCORE = 2**15 - 1
+MAX_IMPORTANCE = 31
+"""Keeps a sum of 16,384 products of importances exact in float32."""
+
+
+@dataclass(frozen=True)
+class ConsensusFit:
+    """Site i's code on image j is about intercepts[i] + slopes[i] * reference[j]."""
+
+    reference: Doubles
+    intercepts: Doubles
+    slopes: Doubles
+    scales: Doubles
+    """A site's standard deviation divided by that of the reference, on the images it voted on."""
+
+    @property
+    def correlations(self) -> Doubles:
+        return self.slopes / self.scales
+
+    def compute_importances(self, is_included: Mask) -> Doubles:
+        """Return an integer per image, proportional to sqrt(p (1 - p)) at the typical site's p.
+
+        A change of a logit matters little where p is near 0 or 1.
+        """
+        intercept = np.median(self.intercepts[is_included])
+        codes = np.rint(intercept + np.median(self.scales[is_included]) * self.reference)
+        table = get_decoding_table().astype(np.float64)
+        probabilities = table[codes.clip(0, MAX_CODE).astype(np.intp)]
+        deviations = np.sqrt(probabilities * (1 - probabilities))
+        return np.asarray(np.ceil(deviations / deviations.max() * MAX_IMPORTANCE))
+
+
+class Sample:
+    """One finding's votes [site, image] on the sampled images, with each site's moments."""
+
+    def __init__(self, codes: Codes) -> None:
+        self.codes = codes
+        self.has_voted: Mask = codes != NAN_CODE
+        self.vote_counts = self.has_voted.sum(axis=1)
+        self._voted = self.has_voted.astype(np.float64)
+        self._values = (codes * self.has_voted).astype(np.float64)
+        self._divisors = np.maximum(self.vote_counts, 1)
+        self.means: Doubles = self._values.sum(axis=1) / self._divisors
+        squares = np.einsum("ij,ij->i", self._values, self._values) / self._divisors
+        self.deviations: Doubles = np.sqrt(np.maximum(squares - self.means**2, 1e-6))
+
+    def fit_consensus(self, is_included: Mask) -> ConsensusFit:
+        """Regress every site on the median standard score of the included sites."""
+        reference = self._compute_median_scores(is_included)
+        means = self._voted @ reference / self._divisors
+        variances = np.maximum(self._voted @ reference**2 / self._divisors - means**2, 1e-6)
+        slopes = (self._values @ reference / self._divisors - self.means * means) / variances
+        scales = self.deviations / np.sqrt(variances)
+        return ConsensusFit(reference, self.means - slopes * means, slopes, scales)
+
+    def compute_residual_signs(self, fit: ConsensusFit, rows: NDArray[np.intp]) -> NDArray[np.int8]:
+        """Return 1 for a vote above the site's regression line, -1 below, 0 for an abstention."""
+        predicted = np.outer(fit.slopes[rows].astype(np.float32), fit.reference.astype(np.float32))
+        predicted += fit.intercepts[rows, None].astype(np.float32)
+        is_above = (self.codes[rows] > predicted).view(np.int8)
+        return np.asarray((2 * is_above - 1) * self.has_voted[rows], np.int8)
+
+    def _compute_median_scores(self, is_included: Mask) -> Doubles:
+        rows = np.flatnonzero(is_included)
+        tables = (np.arange(256) - self.means[rows, None]) / self.deviations[rows, None]
+        tables = np.rint(tables.clip(-100, 100) * STEPS_PER_DEVIATION).astype(np.int16)
+        tables[:, NAN_CODE] = MISSING_SCORE
+        scores = np.array(
+            [table.take(codes) for table, codes in zip(tables, self.codes[rows], strict=True)]
+        )
+        ordered = np.ascontiguousarray(scores.T)
+        ordered.sort(axis=1)
+        counts = self.has_voted[rows].sum(axis=0)
+        middle = np.take_along_axis(ordered, np.stack([(counts - 1) // 2, counts // 2], 1), axis=1)
+        return np.asarray(middle.sum(axis=1, dtype=np.float64) * (counts > 0))
