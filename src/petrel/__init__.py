@@ -1,1 +1,35 @@
 """Petrel: federated distillation without moving scans or weights."""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from petrel.client.errors import (
+        NotSavedError,
+        OutcomeUnknownError,
+        PredictionError,
+        RoundAbandonedError,
+        TeacherTimeoutError,
+    )
+    from petrel.client.site import Client
+    from petrel.client.teacher import Teacher
+    from petrel.protocol.errors import PetrelError
+
+__all__ = [
+    "Client",
+    "NotSavedError",
+    "OutcomeUnknownError",
+    "PetrelError",
+    "PredictionError",
+    "RoundAbandonedError",
+    "Teacher",
+    "TeacherTimeoutError",
+]
+
+
+def __getattr__(name: str) -> Any:
+    """Import on first use, so that `petrel --help` does not load NumPy."""
+    if name not in __all__:
+        raise AttributeError(f"module 'petrel' has no attribute {name!r}")
+    module_name = {"Client": "site", "Teacher": "teacher"}.get(name, "errors")
+    return getattr(importlib.import_module(f"petrel.client.{module_name}"), name)

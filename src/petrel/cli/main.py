@@ -8,6 +8,11 @@ import click
 from petrel.protocol.errors import PetrelError
 
 COMMANDS: dict[str, tuple[str, str]] = {
+    "upload": ("upload:upload", "Upload a site's predictions and print the receipt."),
+    "download": ("download:download", "Download and verify the teacher."),
+    "validate": ("validate:validate", "Check a prediction file without uploading it."),
+    "check": ("check:check", "Test a site's DNS, proxy, TLS, credentials and proxy set."),
+    "proxy-set": ("proxy_set:proxy_set", "Export the image IDs and findings as a CSV template."),
     "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),
     "node": ("node:node", "Run one node, or declare silent nodes lost."),
     "site": ("site:site", "Enrol, list, schedule, rotate and revoke sites."),

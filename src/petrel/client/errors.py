@@ -8,11 +8,13 @@ from petrel.protocol.errors import RETRYABLE_STATUSES, ApiError, ErrorCode, Petr
 class TransportError(PetrelError):
     """No node answered a request, so its effect is unknown.
 
-    `is_permanent` is true if a retry at the same endpoint cannot succeed.
+    `is_permanent` is true if a retry at the same endpoint cannot succeed. `status` is the HTTP
+    status of a proxy's error page.
     """
 
-    def __init__(self, message: str, *, is_permanent: bool = False) -> None:
+    def __init__(self, message: str, *, is_permanent: bool = False, status: int | None = None) -> None:
         super().__init__(message)
+        self.status = status
         self.is_permanent = is_permanent
 
 
@@ -37,3 +39,31 @@ class ProblemError(ApiError):
     def retry_after_seconds(self) -> float:
         value = self.headers.get("Retry-After", "")
         return float(value) if value.isdecimal() else 0.0
+
+
+class NotSavedError(PetrelError):
+    """The upload is not saved, and no request that was sent can still save it."""
+
+
+class PredictionError(NotSavedError, ValueError):
+    """The predictions are invalid; nothing was sent."""
+
+
+class OutcomeUnknownError(PetrelError):
+    """The upload may be saved. Uploading the same predictions again never counts them twice."""
+
+
+class RoundAbandonedError(PetrelError):
+    """An operator abandoned the round, so it has no teacher version."""
+
+
+class TeacherTimeoutError(PetrelError, TimeoutError):
+    """No teacher version of the round was published within the timeout."""
+
+
+class StateError(PetrelError):
+    """The state directory is unwritable, damaged or written by a newer release."""
+
+
+class UnknownImageError(PetrelError, LookupError):
+    """An image ID is not in the proxy set."""

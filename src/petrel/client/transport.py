@@ -174,7 +174,7 @@ class Transport:
         self.endpoints = sorted(self.endpoints, key=lambda other: other is not endpoint)
 
     def record_failure(self, endpoint: Endpoint, error: ProblemError | TransportError) -> None:
-        """Move `endpoint` to the end of the order, and delay its next use."""
+        """Demote `endpoint`, and delay its next use."""
         delay = min(0.1 * 2 ** min(endpoint.failure_count, 10), MAX_BACKOFF_SECONDS)
         delayed_endpoints = [endpoint]
         if isinstance(error, ProblemError):
@@ -186,6 +186,9 @@ class Transport:
         for delayed_endpoint in delayed_endpoints:
             delayed_endpoint.retry_at = time.monotonic() + delay * random.uniform(1, 1.25)
         endpoint.failure_count += 1
+        self.demote_endpoint(endpoint)
+
+    def demote_endpoint(self, endpoint: Endpoint) -> None:
         self.endpoints = sorted(self.endpoints, key=lambda other: other is endpoint)
 
     def _probe_liveness(self, endpoint: Endpoint) -> Response:

@@ -1,0 +1,139 @@
+"""Options and progress output shared by the commands that a site runs."""
+
+import functools
+import math
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+
+from petrel.cli.options import ca_file_option, credentials_option, json_option
+from petrel.client.predictions import ReadOptions
+from petrel.client.site import DEFAULT_RETRY_SECONDS, Client
+from petrel.client.state import STATE_DIRECTORY_VARIABLE
+
+Command = Callable[..., None]
+
+LOG_INTERVAL_SECONDS = 5
+TERMINAL_INTERVAL_SECONDS = 0.2
+
+
+class Seconds(click.FloatRange):
+    name = "seconds"
+
+    def __init__(self) -> None:
+        super().__init__(min=0)
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if math.isnan(seconds := super().convert(value, param, ctx)):
+            self.fail(f"{value!r} is not a number of seconds", param, ctx)
+        return seconds
+
+
+def pass_client(retry_seconds: float = DEFAULT_RETRY_SECONDS) -> Callable[[Command], Command]:
+    """Add the connection options; the command receives `client` and `as_json`."""
+
+    def decorate(command: Command) -> Command:
+        @credentials_option
+        @ca_file_option
+        @click.option(
+            "--state-directory",
+            type=click.Path(file_okay=False, path_type=Path),
+            envvar=STATE_DIRECTORY_VARIABLE,
+            show_envvar=True,
+            help="Holds pending uploads and the cached teacher. Default: ~/.local/state/petrel.",
+        )
+        @click.option(
+            "--retry-seconds",
+            type=Seconds(),
+            default=retry_seconds,
+            show_default=True,
+            help="Give up after this long without progress on any endpoint.",
+        )
+        @json_option
+        @functools.wraps(command)
+        def run(
+            credentials_path: Path,
+            ca_file: Path | None,
+            state_directory: Path | None,
+            retry_seconds: float,
+            **arguments: Any,
+        ) -> None:
+            with Client.from_credentials(
+                credentials_path,
+                state_directory=state_directory,
+                ca_file=ca_file,
+                retry_seconds=retry_seconds,
+            ) as client:
+                command(client=client, **arguments)
+
+        return run
+
+    return decorate
+
+
+def pass_read_options(command: Command) -> Command:
+    """Add the options of the prediction readers; the command receives `options`."""
+
+    @click.option(
+        "--column",
+        "assignments",
+        multiple=True,
+        metavar="SOURCE=FINDING",
+        help="Read the column SOURCE as FINDING. Repeatable.",
+    )
+    @click.option(
+        "--ignore-column",
+        "ignored_columns",
+        multiple=True,
+        metavar="NAME",
+        help="Skip a column. Repeatable.",
+    )
+    @click.option("--id-column", metavar="NAME", help="The column of image IDs.")
+    @click.option(
+        "--input-scale",
+        type=click.Choice(["probabilities", "logits"]),
+        default="probabilities",
+        show_default=True,
+    )
+    @click.option("--allow-partial", is_flag=True, help="Abstain on images that have no row.")
+    @functools.wraps(command)
+    def run(assignments: tuple[str, ...], **arguments: Any) -> None:
+        columns: dict[str, str] = {}
+        for assignment in assignments:
+            source, separator, finding = assignment.rpartition("=")
+            if not separator or columns.setdefault(source, finding) != finding:
+                raise click.BadParameter(
+                    f"{assignment!r}: expected SOURCE=FINDING, once per SOURCE",
+                    param_hint="--column",
+                )
+        names = ("ignored_columns", "id_column", "input_scale", "allow_partial")
+        options = ReadOptions(columns, **{name: arguments.pop(name) for name in names})
+        command(options=options, **arguments)
+
+    return run
+
+
+class ProgressPrinter:
+    """A ProgressCallback that rewrites one line on a terminal, and logs seldom otherwise."""
+
+    def __init__(self, verb: str) -> None:
+        self._verb = verb
+        self._is_terminal = sys.stderr.isatty()
+        self._printed_at = time.monotonic()
+
+    def __call__(self, byte_count: int, total_byte_count: int) -> None:
+        is_complete = byte_count == total_byte_count
+        interval = TERMINAL_INTERVAL_SECONDS if self._is_terminal else LOG_INTERVAL_SECONDS
+        if not is_complete and time.monotonic() - self._printed_at < interval:
+            return
+        self._printed_at = time.monotonic()
+        line = (
+            f"{self._verb} {byte_count / 1e6:.1f} of {total_byte_count / 1e6:.1f} MB "
+            f"({byte_count / max(1, total_byte_count):.0%})"
+        )
+        prefix = "\r" if self._is_terminal else ""
+        click.echo(prefix + line, err=True, nl=is_complete or not self._is_terminal)

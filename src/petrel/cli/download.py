@@ -1,0 +1,52 @@
+"""`petrel download`."""
+
+from pathlib import Path
+
+import click
+
+from petrel.cli.client_support import ProgressPrinter, Seconds, pass_client
+from petrel.cli.options import print_json
+from petrel.client.site import Client
+
+
+@click.command()
+@click.option(
+    "--output",
+    "output_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    required=True,
+    help="A .csv or .parquet file, with image IDs; any other name gets the .npy format.",
+)
+@click.option(
+    "--wait-for-round",
+    "round_number",
+    type=click.IntRange(min=1),
+    help="Wait for the teacher of this round or a later one.",
+)
+@click.option("--timeout", type=Seconds(), default=3600, show_default=True, help="Of that wait.")
+@pass_client()
+def download(
+    client: Client, output_path: Path, round_number: int | None, timeout: float, as_json: bool
+) -> None:
+    """Download the latest teacher, verify it, and write it atomically."""
+    if not output_path.parent.is_dir():
+        raise click.ClickException(f"the directory of --output {output_path} does not exist")
+    progress = ProgressPrinter("Downloaded")
+    if round_number is None:
+        teacher = client.get_latest_teacher(on_progress=progress)
+    else:
+        teacher = client.wait_for_teacher(round_number, timeout, on_progress=progress)
+    if teacher is None:
+        raise click.ClickException(
+            "no teacher version is published yet; wait for one with --wait-for-round"
+        )
+    teacher.save(output_path)
+    if as_json:
+        print_json(teacher.manifest)
+        return
+    coverage = sum(teacher.manifest.coverage) / len(teacher.findings)
+    click.echo(
+        f"Wrote version {teacher.version} (round {teacher.round}) to {output_path}: "
+        f"{teacher.manifest.image_count} images x {len(teacher.findings)} findings, "
+        f"{coverage:.1%} of the labels published."
+    )

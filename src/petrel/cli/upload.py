@@ -1,0 +1,74 @@
+"""`petrel upload`."""
+
+import dataclasses
+import math
+import os
+from pathlib import Path
+from typing import NoReturn
+
+import click
+
+from petrel.cli.client_support import ProgressPrinter, pass_client, pass_read_options
+from petrel.cli.options import print_json
+from petrel.client.errors import OutcomeUnknownError
+from petrel.client.predictions import ReadOptions
+from petrel.client.site import Client
+from petrel.protocol.errors import PetrelError
+
+EXIT_STATUSES = {"not_saved": 1, "unknown": os.EX_TEMPFAIL}
+
+
+@click.command()
+@click.argument("file", type=click.Path(path_type=Path))
+@click.option(
+    "--round",
+    "round_number",
+    type=click.IntRange(min=1),
+    help="Upload to this round only. Default: the open round.",
+)
+@click.option("--wait", "should_wait", is_flag=True, help="If no round is open, wait for the next.")
+@pass_read_options
+@pass_client()
+def upload(
+    client: Client,
+    file: Path,
+    options: ReadOptions,
+    round_number: int | None,
+    should_wait: bool,
+    as_json: bool,
+) -> None:
+    """Upload the predictions in FILE (.npy, .npz, CSV or Parquet) and print the receipt.
+
+    Exit status: 0 saved, 1 not saved, 75 unknown. After 75, run the same command again: it never
+    counts the predictions twice.
+    """
+    try:
+        receipt = client.upload_predictions(
+            file,
+            **dataclasses.asdict(options),
+            round_number=round_number,
+            wait_seconds=math.inf if should_wait else 0,
+            on_progress=ProgressPrinter("Uploaded"),
+        )
+    except OutcomeUnknownError as error:
+        _exit_with_outcome("unknown", str(error), as_json)
+    except PetrelError as error:
+        _exit_with_outcome("not_saved", str(error), as_json)
+    except KeyboardInterrupt:
+        _exit_with_outcome("unknown", "interrupted; run the same command again", as_json)
+    if as_json:
+        print_json(receipt)
+        return
+    click.echo(
+        f"Saved in round {receipt.round} for {receipt.site}.\n"
+        f"  saved at         {receipt.saved_at:%Y-%m-%d %H:%M:%S %Z}\n"
+        f"  sha256           {receipt.sha256}\n"
+        f"  idempotency key  {receipt.idempotency_key}"
+    )
+
+
+def _exit_with_outcome(outcome: str, detail: str, as_json: bool) -> NoReturn:
+    if as_json:
+        print_json({"outcome": outcome, "detail": detail})
+    click.echo(f"{'Outcome unknown' if outcome == 'unknown' else 'Not saved'}: {detail}", err=True)
+    raise SystemExit(EXIT_STATUSES[outcome])

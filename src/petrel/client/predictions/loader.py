@@ -1,0 +1,134 @@
+"""From any supported source to codes in the order of the proxy set."""
+
+import os
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.client.errors import PredictionError
+from petrel.client.predictions.files import read_file
+from petrel.client.predictions.options import ReadOptions
+from petrel.client.predictions.values import convert_to_probabilities
+from petrel.client.proxy_set import ProxySet
+from petrel.protocol.codes import NAN_CODE, Codes, encode_by_finding
+
+BLOCK_CELL_COUNT = 2**17
+"""Blocks of this size are checked, encoded and transposed within the CPU cache."""
+
+
+@dataclass(frozen=True, eq=False)
+class Predictions:
+    """Checked predictions. `codes` is [finding, image]."""
+
+    proxy_set: ProxySet = field(repr=False)
+    codes: Codes = field(repr=False)
+    missing_row_count: int = 0
+    repeated_row_count: int = 0
+
+    def list_abstained_findings(self) -> list[str]:
+        is_abstained = self.codes.min(axis=1) == NAN_CODE
+        return [self.proxy_set.findings[index] for index in np.flatnonzero(is_abstained)]
+
+    def list_warnings(self, approved_findings: Collection[str] | None = None) -> list[str]:
+        """Describe what the upload leaves out, and what the cluster will ignore."""
+        warnings = []
+        if abstained := self.list_abstained_findings():
+            warnings.append(f"No values for {', '.join(abstained)}: the site abstains on them.")
+        if self.missing_row_count:
+            warnings.append(f"No row for {self.missing_row_count} images: the site abstains on them.")
+        if self.repeated_row_count:
+            warnings.append(f"Ignored {self.repeated_row_count} rows that repeat an earlier row.")
+        if approved_findings is not None:
+            counted = {*approved_findings, *abstained}
+            if ignored := [name for name in self.proxy_set.findings if name not in counted]:
+                warnings.append(
+                    f"The site is not approved for {', '.join(ignored)}: those values do not count."
+                )
+        return warnings
+
+
+def load_predictions(
+    source: Any, proxy_set: ProxySet, options: ReadOptions | None = None
+) -> Predictions:
+    """Read an array, tensor, DataFrame, Arrow table, mapping of columns or path.
+
+    Raises PredictionError, which names the row, the column and the remedy.
+    """
+    options = options or ReadOptions()
+    if not isinstance(source, str | os.PathLike):
+        return _load_object(source, proxy_set, options)
+    try:
+        content = read_file(Path(source).expanduser(), proxy_set, options)
+        return _load_object(content, proxy_set, options)
+    except PredictionError as error:
+        raise PredictionError(f"{source}: {error}") from error
+
+
+def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Predictions:
+    if isinstance(source, np.ndarray) and source.dtype.names:
+        source = {name: source[name] for name in source.dtype.names}
+    if isinstance(source, Mapping) or hasattr(source, "columns"):
+        # pyarrow takes longer to import than a full-size array takes to upload.
+        from petrel.client.predictions.tables import match_table
+
+        matched = match_table(source, proxy_set, options)
+        predictions = Predictions(
+            proxy_set, matched.codes, matched.missing_row_count, matched.repeated_row_count
+        )
+    else:
+        predictions = Predictions(proxy_set, _encode_array(_to_array(source), proxy_set, options))
+    if not options.allow_partial and predictions.codes.min() == NAN_CODE:
+        raise PredictionError(
+            "every value is empty or NaN; to abstain on everything, pass --allow-partial"
+        )
+    return predictions
+
+
+def _to_array(source: Any) -> NDArray[Any]:
+    if hasattr(source, "detach"):
+        # NumPy has no bfloat16, and cannot read a tensor that is on a GPU or has a gradient.
+        tensor = source.detach().cpu()
+        source = tensor.float() if tensor.is_floating_point() else tensor
+    try:
+        array = np.asanyarray(source)
+    except ValueError as error:
+        raise PredictionError("the predictions are not a rectangular array") from error
+    if array.dtype.kind != "f" and array.dtype.name != "bfloat16":
+        raise PredictionError(
+            f"dtype is {array.dtype}; expected floating-point probabilities, with NaN to abstain"
+        )
+    return np.asarray(np.ma.filled(array, np.nan))
+
+
+def _encode_array(array: NDArray[Any], proxy_set: ProxySet, options: ReadOptions) -> Codes:
+    if options.columns or options.ignored_columns or options.id_column:
+        raise PredictionError("an array has no column names; remove the column options")
+    image_count, finding_count = proxy_set.shape
+    if finding_count == 1 and array.ndim == 1:
+        array = array[:, np.newaxis]
+    if array.shape != proxy_set.shape:
+        remedy = "to send some images or findings only, use a table with image IDs, or NaN"
+        if array.shape == (finding_count, image_count):
+            remedy = "the array is transposed, so use predictions.T"
+        elif array.size == 0:
+            remedy = "the array is empty"
+        raise PredictionError(
+            f"shape is {array.shape}; expected (image_count, finding_count) = {proxy_set.shape}: "
+            f"{remedy}"
+        )
+    codes = np.empty((finding_count, image_count), np.uint8)
+    block_row_count = max(1, BLOCK_CELL_COUNT // finding_count)
+    for start in range(0, image_count, block_row_count):
+
+        def describe_cell(row_index: int, column_index: int, start: int = start) -> str:
+            finding = proxy_set.findings[column_index]
+            return f"row {start + row_index}, column {column_index} ({finding!r})"
+
+        rows = slice(start, start + block_row_count)
+        block = convert_to_probabilities(array[rows], options.input_scale, describe_cell)
+        codes[:, rows] = encode_by_finding(block)
+    return codes

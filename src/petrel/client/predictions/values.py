@@ -1,0 +1,40 @@
+"""The range check of prediction values, shared by arrays and tables."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.client.errors import PredictionError
+from petrel.client.predictions.options import InputScale
+
+
+def convert_to_probabilities(
+    values: NDArray[Any], input_scale: InputScale, describe_cell: Callable[..., str]
+) -> NDArray[Any]:
+    """Return float16 or float32 probabilities. `describe_cell` receives an invalid cell's index.
+
+    Wider floats pass through float32, as parsed text does, so every form gives the same codes.
+    """
+    with np.errstate(over="ignore", invalid="ignore"):
+        if values.dtype != np.float16 or input_scale == "logits":
+            values = values.astype(np.float32, copy=False)
+        if input_scale == "logits":
+            is_invalid = np.isinf(values)
+        elif values.dtype == np.float16 and values.view(np.uint16).max(initial=0) <= 0x3C00:
+            # 0x3C00 is 1.0. Comparing bit patterns avoids NumPy's slow float16 arithmetic.
+            return values
+        else:
+            is_invalid = (values < 0) | (values > 1)
+        if not is_invalid.any():
+            return 1 / (1 + np.exp(-values)) if input_scale == "logits" else values
+    index = np.unravel_index(is_invalid.argmax(), is_invalid.shape)
+    if np.isinf(values[index]):
+        raise PredictionError(
+            f"{describe_cell(*index)}: the value is infinite; use a finite one, or NaN to abstain"
+        )
+    raise PredictionError(
+        f"{describe_cell(*index)}: the value is outside [0, 1]; if the values are logits, pass "
+        "--input-scale logits, and if they are percentages, divide them by 100"
+    )

@@ -1,0 +1,133 @@
+"""The checks of `petrel check`. Each names the first layer that fails between a site and a node."""
+
+import socket
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime
+from typing import Literal
+
+import msgspec
+
+from petrel.client.endpoint import Endpoint, run_in_background
+from petrel.client.errors import ProblemError
+from petrel.client.proxy_set import load_proxy_set
+from petrel.client.site import Client
+from petrel.protocol.errors import ErrorCode, PetrelError
+from petrel.protocol.messages import Manifest, ProxySetInfo
+from petrel.protocol.signatures import decode_signed
+
+TIMEOUT_SECONDS = 5
+
+
+class CheckResult(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A failure of one endpoint is a warning while another one works."""
+
+    name: str
+    status: Literal["ok", "warning", "failed"]
+    detail: str
+    endpoint: str | None = None
+
+
+def run_preflight(client: Client) -> list[CheckResult]:
+    endpoints = sorted(client.transport.endpoints, key=lambda endpoint: endpoint.url)
+    pending = [run_in_background(_build_endpoint_check(endpoint)) for endpoint in endpoints]
+    results = [result for future in pending for result in future.result()]
+    failed_urls = {result.endpoint for result in results if result.status == "failed"}
+    if failed_urls >= {endpoint.url for endpoint in endpoints}:
+        return results
+    for endpoint in endpoints:
+        if endpoint.url in failed_urls:
+            client.transport.demote_endpoint(endpoint)
+    results = [
+        msgspec.structs.replace(result, status="warning") if result.status == "failed" else result
+        for result in results
+    ]
+    return [*results, *_run_checks(_get_site_checks(client))]
+
+
+def _run_checks(checks: dict[str, Callable[[], str]], url: str | None = None) -> Iterator[CheckResult]:
+    """Stop at the first failure, which would cause the later ones."""
+    for name, check in checks.items():
+        try:
+            yield CheckResult(name, "ok", check(), url)
+        except (PetrelError, OSError) as error:
+            yield CheckResult(name, "failed", str(error), url)
+            return
+
+
+def _build_endpoint_check(endpoint: Endpoint) -> Callable[[], list[CheckResult]]:
+    first_hop = endpoint.proxy_url or endpoint.address
+    host = (first_hop.host or "").strip("[]")
+    port = first_hop.port or (443 if first_hop.scheme == "https" else 80)
+
+    def resolve_host() -> str:
+        try:
+            addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        except (OSError, UnicodeError) as error:
+            raise PetrelError(f"cannot resolve {host}: {error}") from error
+        return f"{host} is {addresses[0][4][0]}"
+
+    def connect_to_host() -> str:
+        try:
+            socket.create_connection((host, port), TIMEOUT_SECONDS).close()
+        except OSError as error:
+            raise PetrelError(f"cannot connect to {host}:{port}: {error}") from error
+        return f"through {host}:{port}" if endpoint.proxy_url else "direct, without HTTPS_PROXY"
+
+    def request_path(path: str, detail: str) -> str:
+        endpoint.fetch_response(
+            "GET", path, connect_timeout=TIMEOUT_SECONDS, read_timeout=TIMEOUT_SECONDS
+        )
+        return detail
+
+    checks: dict[str, Callable[[], str]] = {
+        "DNS": resolve_host,
+        "proxy" if endpoint.proxy_url else "connection": connect_to_host,
+        "TLS": lambda: request_path("/healthz", "the certificate is trusted"),
+        "credentials": lambda: request_path("/v1/proxy-set", "the token is accepted"),
+    }
+    return lambda: list(_run_checks(checks, endpoint.url))
+
+
+def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
+    transport = client.transport
+
+    def describe_site() -> str:
+        site = client.get_site()
+        return f"{site.site}, approved for {len(site.findings)} findings"
+
+    def write_state() -> str:
+        with client.state.lock_directory(client.state.root):
+            return f"{client.state.root.parent} is writable"
+
+    def verify_proxy_set() -> str:
+        info = transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
+        load_proxy_set(info, transport, client.state)
+        return f"{info.image_count} images x {len(info.findings)} findings, verified"
+
+    def describe_round() -> str:
+        current = client.get_current_round()
+        clock_offset = (datetime.now(UTC) - current.server_time).total_seconds()
+        schedule = (
+            f"is open until {current.deadline:%Y-%m-%d %H:%M:%S %Z}"
+            if current.state == "open"
+            else f"opens at {current.opens_at:%Y-%m-%d %H:%M:%S %Z}"
+        )
+        return f"round {current.round} {schedule}; local clock offset {clock_offset:+.0f} s"
+
+    def verify_manifest() -> str:
+        try:
+            response = transport.send_request("GET", "/v1/teachers/latest")
+        except ProblemError as error:
+            if error.code is not ErrorCode.NO_TEACHER:
+                raise
+            return "no version is published yet"
+        manifest = decode_signed(response.body, Manifest, transport.credentials.signing_public_keys)
+        return f"version {manifest.version} has a valid signature"
+
+    return {
+        "site": describe_site,
+        "state": write_state,
+        "proxy set": verify_proxy_set,
+        "round": describe_round,
+        "teacher": verify_manifest,
+    }

@@ -1,0 +1,78 @@
+"""A site's verified copy of the proxy set."""
+
+import csv
+import io
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.client.download import download_file
+from petrel.client.errors import UnknownImageError
+from petrel.client.state import StateDirectory
+from petrel.client.transport import Transport
+from petrel.protocol.errors import VerificationError
+from petrel.protocol.messages import ProxySetInfo
+from petrel.protocol.proxy_set import compute_proxy_set_id
+
+MAX_IMAGE_ID_BYTES = 4096
+
+
+@dataclass(frozen=True)
+class ProxySet:
+    """The images and findings, in the row and column order of uploads and teachers."""
+
+    id: str
+    image_count: int
+    findings: list[str]
+    image_id_file: bytes = field(repr=False)
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.image_count, len(self.findings)
+
+    @cached_property
+    def image_ids(self) -> list[str]:
+        return self.image_id_file.decode().split("\n")[:-1]
+
+    @cached_property
+    def _row_indices(self) -> dict[str, int]:
+        return dict(zip(self.image_ids, range(self.image_count), strict=True))
+
+    def get_row_indices(self, image_ids: Iterable[Any]) -> NDArray[np.intp]:
+        """Return the row of each ID, compared as text; raise UnknownImageError."""
+        if isinstance(image_ids, str):
+            raise TypeError("image_ids is one string; expected a sequence of image IDs")
+        values = image_ids.tolist() if hasattr(image_ids, "tolist") else image_ids
+        row_indices = np.array([self._row_indices.get(str(value), -1) for value in values], np.intp)
+        if (row_indices < 0).any():
+            raise UnknownImageError(
+                f"image_ids[{row_indices.argmin()}] is not in the proxy set; expected IDs such as "
+                f"{self.image_ids[0]!r} (for row indices, use teacher.labels[row_indices])"
+            )
+        return row_indices
+
+    def build_template(self) -> bytes:
+        """Return a CSV file with the header `image_id,FINDING,...` and empty cells."""
+        output = io.StringIO()
+        writer = csv.writer(output, lineterminator="\n")
+        writer.writerow(["image_id", *self.findings])
+        empty_cells = ("",) * len(self.findings)
+        writer.writerows((image_id, *empty_cells) for image_id in self.image_ids)
+        return output.getvalue().encode()
+
+
+def load_proxy_set(info: ProxySetInfo, transport: Transport, state: StateDirectory) -> ProxySet:
+    """Return the proxy set from the cache or the cluster, verified against its ID."""
+    path = state.get_proxy_set_path(info.id)
+    content = state.read_cache(path)
+    if content is None or compute_proxy_set_id(content, info.findings) != info.id:
+        max_size = info.image_count * MAX_IMAGE_ID_BYTES
+        content = download_file(transport, "/v1/proxy-set/image-ids", max_size)
+        if compute_proxy_set_id(content, info.findings) != info.id:
+            raise VerificationError(f"the downloaded image IDs do not match proxy set {info.id}")
+        state.write_cache(path, content)
+    return ProxySet(info.id, info.image_count, info.findings, content)

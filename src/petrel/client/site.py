@@ -1,0 +1,252 @@
+"""The site SDK."""
+
+import logging
+import math
+import os
+from collections.abc import Collection, Mapping
+from functools import partial
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+
+from petrel.client.download import ProgressCallback, ignore_progress
+from petrel.client.errors import NotSavedError, PredictionError, ProblemError, TransportError
+from petrel.client.predictions import InputScale, Predictions, ReadOptions, load_predictions
+from petrel.client.proxy_set import ProxySet, load_proxy_set
+from petrel.client.receipts import look_up_receipt
+from petrel.client.state import StateDirectory
+from petrel.client.teacher import Teacher
+from petrel.client.teacher_store import TeacherStore
+from petrel.client.teacher_wait import ManifestWaiter
+from petrel.client.transport import Transport
+from petrel.client.upload import upload_body
+from petrel.client.validation import ValidationReport, build_report
+from petrel.protocol.credentials import Credentials, read_credentials
+from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
+from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt, RoundInfo, SiteInfo
+from petrel.protocol.signatures import decode_signed
+from petrel.protocol.upload_body import build_codes_body
+
+StrPath = str | os.PathLike[str]
+
+DEFAULT_RETRY_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+class Enrolment(msgspec.Struct, frozen=True):
+    """What the cluster last reported for a token. `site` is None for an operator's token."""
+
+    site: SiteInfo | None
+    proxy_set: ProxySetInfo
+
+
+class Client:
+    """One site's connection to a cluster. Use one instance per thread.
+
+    A call fails once it has made no progress on any endpoint for `retry_seconds`. `ca_file` is
+    trusted in addition to the cluster's CA. `state_directory` must outlive the job.
+    """
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        *,
+        state_directory: StrPath | None = None,
+        ca_file: StrPath | None = None,
+        retry_seconds: float = DEFAULT_RETRY_SECONDS,
+    ) -> None:
+        self.transport = Transport(
+            credentials, retry_seconds=retry_seconds, ca_file=Path(ca_file) if ca_file else None
+        )
+        self._public_keys = credentials.signing_public_keys
+        self.state = StateDirectory(Path(state_directory) if state_directory else None)
+        self._enrolment_path = self.state.get_token_path(credentials.token)
+        self._teachers = TeacherStore(self.transport, self.state)
+        self._proxy_set: ProxySet | None = None
+
+    @classmethod
+    def from_credentials(
+        cls,
+        path: StrPath,
+        *,
+        state_directory: StrPath | None = None,
+        ca_file: StrPath | None = None,
+        retry_seconds: float = DEFAULT_RETRY_SECONDS,
+    ) -> Self:
+        return cls(
+            read_credentials(Path(path).expanduser()),
+            state_directory=state_directory,
+            ca_file=ca_file,
+            retry_seconds=retry_seconds,
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.transport.close()
+
+    def get_site(self) -> SiteInfo:
+        """Return the site's name and approved findings."""
+        return self.transport.send_request("GET", "/v1/site").decode(SiteInfo)
+
+    def get_proxy_set(self) -> ProxySet:
+        """Return the image IDs and findings: the cached ones if the cluster does not answer."""
+        return self._load_proxy_set(self._refresh_enrolment().proxy_set)
+
+    def get_current_round(self) -> RoundInfo:
+        """Return the open round or, if none is open, the next one."""
+        return self.transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo)
+
+    def get_receipt(self, round_number: int) -> Receipt | None:
+        """Return the site's verified receipt. None is final only once the round is closed."""
+        send_get = partial(self.transport.send_request, "GET")
+        return look_up_receipt(send_get, round_number, self._public_keys).receipt
+
+    def upload_predictions(
+        self,
+        predictions: Any,
+        *,
+        columns: Mapping[str, str] | None = None,
+        ignored_columns: Collection[str] = (),
+        id_column: str | None = None,
+        input_scale: InputScale = "probabilities",
+        allow_partial: bool = False,
+        round_number: int | None = None,
+        wait_seconds: float = 0,
+        on_progress: ProgressCallback = ignore_progress,
+    ) -> Receipt:
+        """Upload an array, tensor, DataFrame, file or `Predictions`; return the verified receipt.
+
+        `columns` to `allow_partial` are those of ReadOptions. The upload goes to `round_number`,
+        by default the open round, and waits up to `wait_seconds` for it to open.
+
+        Raises NotSavedError (PredictionError for invalid input) or OutcomeUnknownError. After the
+        latter, or a crash, the same call returns the original receipt if the upload was saved.
+        """
+        try:
+            enrolment = self._refresh_enrolment()
+            proxy_set = self._load_proxy_set(enrolment.proxy_set)
+        except PetrelError as error:
+            raise NotSavedError(str(error)) from error
+        if enrolment.site is None:
+            raise NotSavedError("these are an operator's credentials; uploads need a site's")
+        if not isinstance(predictions, Predictions):
+            options = ReadOptions(
+                columns or {}, ignored_columns, id_column, input_scale, allow_partial
+            )
+            predictions = load_predictions(predictions, proxy_set, options)
+        for warning in predictions.list_warnings(enrolment.site.findings):
+            logger.warning("%s", warning)
+        return upload_body(
+            self.transport,
+            self.state,
+            enrolment.site,
+            predictions.proxy_set.id,
+            build_codes_body(predictions.codes),
+            round_number=round_number,
+            wait_seconds=wait_seconds,
+            on_progress=on_progress,
+        )
+
+    def validate_predictions(self, predictions: Any, **options: Any) -> ValidationReport:
+        """Check predictions locally, with the reader options of `upload_predictions`.
+
+        Offline, the cached proxy set and teacher are used.
+        """
+        enrolment = self._refresh_enrolment()
+        proxy_set = self._load_proxy_set(enrolment.proxy_set)
+        try:
+            loaded = load_predictions(predictions, proxy_set, ReadOptions(**options))
+        except PredictionError as error:
+            return ValidationReport(False, [str(error)], [], None, [])
+        warnings = loaded.list_warnings(enrolment.site.findings if enrolment.site else None)
+        try:
+            teacher = self.get_latest_teacher()
+        except (ProblemError, TransportError) as error:
+            warnings.append(f"Cannot get the latest teacher: {error}")
+            newest = self._read_newest_manifest(enrolment)
+            codes = self._teachers.read_cached_codes(newest) if newest else None
+            teacher = Teacher(newest, proxy_set, codes) if newest and codes is not None else None
+        return build_report(loaded, warnings, teacher)
+
+    def get_latest_teacher(self, *, on_progress: ProgressCallback = ignore_progress) -> Teacher | None:
+        """Return the latest version, never older than one seen, or None before the first."""
+        try:
+            response = self.transport.send_request("GET", "/v1/teachers/latest")
+        except ProblemError as error:
+            if error.code is not ErrorCode.NO_TEACHER:
+                raise
+            newest = self._read_newest_manifest(self._refresh_enrolment())
+            return self._fetch_teacher(newest, on_progress) if newest else None
+        manifest = decode_signed(response.body, Manifest, self._public_keys)
+        return self._fetch_teacher(manifest, on_progress)
+
+    def wait_for_teacher(
+        self,
+        round_number: int,
+        timeout: float | None = None,
+        *,
+        on_progress: ProgressCallback = ignore_progress,
+    ) -> Teacher:
+        """Return the verified teacher of `round_number` or a later round.
+
+        Waits through outages for up to `timeout` seconds, not counting the download, and then
+        raises TeacherTimeoutError. Raises RoundAbandonedError if the round will have no teacher.
+        """
+        newest = None
+        # Whatever does not depend on the new version is loaded before the wait.
+        if (enrolment := self.state.read_record(self._enrolment_path, Enrolment)) is not None:
+            self._load_proxy_set(enrolment.proxy_set)
+            if (newest := self._read_newest_manifest(enrolment)) is not None:
+                self._teachers.load_cache(newest.cluster_id)
+        waiter = ManifestWaiter(self.transport, round_number, newest.version if newest else 0)
+        manifest = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
+        return self._fetch_teacher(manifest, on_progress)
+
+    def _read_newest_manifest(self, enrolment: Enrolment) -> Manifest | None:
+        return self.state.read_newest_manifest(enrolment.site.cluster_id) if enrolment.site else None
+
+    def _fetch_teacher(self, manifest: Manifest, on_progress: ProgressCallback) -> Teacher:
+        manifest = self.state.record_manifest(manifest)
+        codes = self._teachers.fetch_codes(manifest, on_progress)
+        proxy_set = self._proxy_set
+        if proxy_set is None or proxy_set.id != manifest.proxy_set:
+            proxy_set = self.get_proxy_set()
+        if proxy_set.id != manifest.proxy_set:
+            raise VerificationError(f"teacher version {manifest.version} has another proxy set")
+        return Teacher(manifest, proxy_set, codes)
+
+    def _load_proxy_set(self, info: ProxySetInfo) -> ProxySet:
+        if self._proxy_set is None or self._proxy_set.id != info.id:
+            self._proxy_set = load_proxy_set(info, self.transport, self.state)
+        return self._proxy_set
+
+    def _refresh_enrolment(self) -> Enrolment:
+        """Ask the cluster, and fall back to the stored answer.
+
+        Files can then be checked offline, and a retried upload always reaches its record.
+        """
+        stored = self.state.read_record(self._enrolment_path, Enrolment)
+        send_get = partial(self.transport.send_request, "GET", retry_seconds=0 if stored else None)
+        try:
+            proxy_set = send_get("/v1/proxy-set").decode(ProxySetInfo)
+            try:
+                site = send_get("/v1/site").decode(SiteInfo)
+            except ProblemError as error:
+                if error.code is not ErrorCode.FORBIDDEN:
+                    raise
+                site = None
+        except (ProblemError, TransportError) as error:
+            if stored is None:
+                raise
+            logger.info("Using the cached proxy set: %s", error)
+            return stored
+        if (enrolment := Enrolment(site, proxy_set)) != stored:
+            self.state.write_record(self._enrolment_path, enrolment)
+        return enrolment

@@ -1,0 +1,183 @@
+"""The state directory: what a site's job must remember across crashes and restarts.
+
+    v1/tokens/<token hash>.json                 the site and proxy set last reported for a token
+    v1/proxy-sets/<id>                          cached image IDs
+    v1/clusters/<id>/newest.json                the newest manifest seen
+    v1/clusters/<id>/<version>.codes            the cached teacher
+    v1/clusters/<id>/uploads/<site>/<sha256>    the idempotency key and progress of one upload
+
+Records are synced and replaced atomically. Caches are verified on use, so they are not synced.
+"""
+
+import fcntl
+import hashlib
+import logging
+import os
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO, TypeVar
+
+import msgspec
+import platformdirs
+
+from petrel.client.errors import StateError
+from petrel.protocol.messages import Manifest, SiteInfo
+
+T = TypeVar("T")
+
+STATE_DIRECTORY_VARIABLE = "PETREL_STATE_DIRECTORY"
+FORMAT_VERSION = "v1"
+TEMPORARY_SUFFIX = ".petrel-tmp"
+MAX_TEMPORARY_AGE_SECONDS = 3600
+
+logger = logging.getLogger(__name__)
+
+
+@contextmanager
+def replace_atomically(path: Path, *, should_sync: bool = True) -> Iterator[BinaryIO]:
+    """Yield a temporary file that replaces `path` if the block succeeds."""
+    temporary_path = path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
+    try:
+        with temporary_path.open("xb") as file:
+            yield file
+            file.flush()
+            if should_sync:
+                os.fsync(file.fileno())
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    if should_sync:
+        _sync_directory(path.parent)
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _create_directory(directory: Path) -> None:
+    if not directory.is_dir():
+        _create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        _sync_directory(directory.parent)
+
+
+def _hash_name(name: str) -> str:
+    """Map a name that the server chose to a safe file name."""
+    return hashlib.sha256(name.encode()).hexdigest()[:32]
+
+
+class StateDirectory:
+    """Any number of processes, sites and clusters may share one directory."""
+
+    def __init__(self, directory: Path | None = None) -> None:
+        default = os.environ.get(STATE_DIRECTORY_VARIABLE) or platformdirs.user_state_dir("petrel")
+        self.root = Path(directory or default).absolute() / FORMAT_VERSION
+
+    def get_token_path(self, token: str) -> Path:
+        return self.root / "tokens" / f"{_hash_name(token)}.json"
+
+    def get_proxy_set_path(self, proxy_set_id: str) -> Path:
+        return self.root / "proxy-sets" / _hash_name(proxy_set_id)
+
+    def get_upload_directory(self, site: SiteInfo) -> Path:
+        return self._get_cluster_directory(site.cluster_id) / "uploads" / _hash_name(site.site)
+
+    def read_record(self, path: Path, record_type: type[T]) -> T | None:
+        with self._translate_errors():
+            try:
+                return msgspec.json.decode(path.read_bytes(), type=record_type)
+            except FileNotFoundError:
+                return None
+            except msgspec.DecodeError as error:
+                raise StateError(f"{path} is damaged ({error}); delete it to go on") from error
+
+    def write_record(self, path: Path, record: msgspec.Struct) -> None:
+        with self._translate_errors():
+            _create_directory(path.parent)
+            with replace_atomically(path) as file:
+                file.write(msgspec.json.encode(record))
+
+    def read_cache(self, path: Path) -> bytes | None:
+        with suppress(OSError):
+            return path.read_bytes()
+        return None
+
+    def write_cache(self, path: Path, content: bytes | memoryview) -> None:
+        """Cache `content`. A failure costs a later download, so it is only logged."""
+        try:
+            _create_directory(path.parent)
+            for leftover in path.parent.glob(f".*{TEMPORARY_SUFFIX}"):
+                with suppress(FileNotFoundError):
+                    if time.time() - leftover.stat().st_mtime > MAX_TEMPORARY_AGE_SECONDS:
+                        leftover.unlink()
+            with replace_atomically(path, should_sync=False) as file:
+                file.write(content)
+        except OSError as error:
+            logger.warning("Cannot cache %s: %s", path, error)
+
+    @contextmanager
+    def lock_directory(self, directory: Path, waiting_message: str = "") -> Iterator[None]:
+        """Exclude other threads and processes. The kernel releases a dead process's lock."""
+        with self._translate_errors():
+            _create_directory(directory)
+            file = (directory / ".lock").open("ab")
+        with file:
+            with self._translate_errors():
+                try:
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    if waiting_message:
+                        logger.warning("%s", waiting_message)
+                    fcntl.flock(file, fcntl.LOCK_EX)
+            yield
+
+    def record_manifest(self, manifest: Manifest) -> Manifest:
+        """Durably record `manifest` unless a newer one was seen; return the newest."""
+        directory = self._get_cluster_directory(manifest.cluster_id)
+        with self.lock_directory(directory):
+            newest = self.read_newest_manifest(manifest.cluster_id)
+            if newest is not None and newest.version >= manifest.version:
+                return newest
+            self.write_record(directory / "newest.json", manifest)
+            return manifest
+
+    def read_newest_manifest(self, cluster_id: str) -> Manifest | None:
+        return self.read_record(self._get_cluster_directory(cluster_id) / "newest.json", Manifest)
+
+    def read_teacher_codes(self, cluster_id: str) -> tuple[int, bytes] | None:
+        """Return the newest cached version and its unverified codes."""
+        for version, path in sorted(self._list_teachers(cluster_id).items(), reverse=True):
+            if (content := self.read_cache(path)) is not None:
+                return version, content
+        return None
+
+    def write_teacher_codes(self, manifest: Manifest, content: memoryview) -> None:
+        directory = self._get_cluster_directory(manifest.cluster_id)
+        self.write_cache(directory / f"{manifest.version}.codes", content)
+        for _, path in sorted(self._list_teachers(manifest.cluster_id).items())[:-1]:
+            with suppress(OSError):
+                path.unlink()
+
+    def _list_teachers(self, cluster_id: str) -> dict[int, Path]:
+        paths = self._get_cluster_directory(cluster_id).glob("*.codes")
+        return {int(path.stem): path for path in paths if path.stem.isdecimal()}
+
+    def _get_cluster_directory(self, cluster_id: str) -> Path:
+        return self.root / "clusters" / _hash_name(cluster_id)
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise StateError(
+                f"cannot use the state directory: {error}; choose a writable, persistent one with "
+                f"--state-directory or {STATE_DIRECTORY_VARIABLE}"
+            ) from error

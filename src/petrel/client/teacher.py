@@ -1,0 +1,102 @@
+"""A verified teacher version, and the checks that produce one. Nothing here uses the network."""
+
+import hashlib
+import os
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.client.proxy_set import ProxySet
+from petrel.client.state import replace_atomically
+from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
+from petrel.protocol.errors import PetrelError, VerificationError
+from petrel.protocol.messages import Manifest
+from petrel.protocol.teacher_files import apply_delta, build_labels_header
+
+BLOCK_CELL_COUNT = 2**18
+
+
+def verify_codes(manifest: Manifest, content: bytes | Codes) -> Codes:
+    """Return `content` as read-only codes [image, finding]; raise VerificationError."""
+    buffer = content if isinstance(content, bytes) else content.data
+    if hashlib.sha256(buffer).hexdigest() != manifest.codes_sha256:
+        raise VerificationError(f"teacher version {manifest.version} does not match its manifest")
+    codes = np.frombuffer(buffer, np.uint8).reshape(manifest.image_count, len(manifest.findings))
+    codes.flags.writeable = False
+    return codes
+
+
+def verify_deltas(manifest: Manifest, ancestor_codes: Codes, deltas: Iterable[bytes]) -> Codes:
+    """Apply the deltas of consecutive versions, oldest first, and verify the result."""
+    codes = ancestor_codes
+    for delta in deltas:
+        codes = apply_delta(codes, delta)
+    return verify_codes(manifest, codes)
+
+
+@dataclass(frozen=True, eq=False)
+class Teacher:
+    """One immutable version. It holds no connection, so data loader workers can use it."""
+
+    manifest: Manifest
+    proxy_set: ProxySet = field(repr=False)
+    codes: Codes = field(repr=False)
+
+    @property
+    def version(self) -> int:
+        return self.manifest.version
+
+    @property
+    def round(self) -> int:
+        return self.manifest.round
+
+    @property
+    def findings(self) -> list[str]:
+        return self.manifest.findings
+
+    @property
+    def image_ids(self) -> list[str]:
+        return self.proxy_set.image_ids
+
+    @cached_property
+    def labels(self) -> NDArray[np.float16]:
+        """Probabilities [image, finding]; NaN marks a withheld cell."""
+        return decode_codes(self.codes)
+
+    def get_batch(self, image_ids: Iterable[Any]) -> tuple[NDArray[np.float32], NDArray[np.bool_]]:
+        """Return `labels` and `is_published`, both [len(image_ids), finding].
+
+        A label is NaN wherever `is_published` is false. Raises UnknownImageError.
+        """
+        codes = self.codes[self.proxy_set.get_row_indices(image_ids)]
+        return decode_codes(codes).astype(np.float32), codes != NAN_CODE
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Atomically write a `.npy`, `.csv` or `.parquet` file. Tables include the image IDs."""
+        path = Path(path)
+        try:
+            with replace_atomically(path) as file:
+                if path.suffix.lower() in (".csv", ".parquet"):
+                    from petrel.client.teacher_table import write_teacher_table
+
+                    write_teacher_table(self, file, is_csv=path.suffix.lower() == ".csv")
+                    return
+                header = build_labels_header(*self.codes.shape)
+                file.write(header)
+                digest = hashlib.sha256(header)
+                cells = self.codes.reshape(-1)
+                for start in range(0, cells.size, BLOCK_CELL_COUNT):
+                    block = decode_codes(cells[start : start + BLOCK_CELL_COUNT]).data
+                    digest.update(block)
+                    file.write(block)
+                if digest.hexdigest() != self.manifest.sha256:
+                    raise VerificationError(
+                        f"the labels of version {self.version} do not match the manifest's sha256"
+                    )
+        except OSError as error:
+            raise PetrelError(f"cannot write {path}: {error.strerror or error}") from error

@@ -1,0 +1,141 @@
+"""Waiting for the manifest of a round's teacher.
+
+Two nodes are polled at once, so one that goes silent delays nothing and needs no heartbeat.
+"""
+
+import math
+import time
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import suppress
+from functools import partial
+
+from petrel.client.endpoint import Endpoint, Response, run_in_background
+from petrel.client.errors import (
+    ProblemError,
+    RoundAbandonedError,
+    TeacherTimeoutError,
+    TransportError,
+)
+from petrel.client.receipts import look_up_receipt
+from petrel.client.transport import Transport
+from petrel.protocol.errors import ErrorCode
+from petrel.protocol.messages import Manifest
+from petrel.protocol.signatures import decode_signed
+
+POLL_COUNT = 2
+POLL_SECONDS = 20
+"""Below the 30 s or 60 s after which proxies commonly drop an idle connection."""
+PREFERRED_NODE_GRACE_SECONDS = 0.25
+"""Without it, the node that answers first would serve twice its share of the downloads."""
+MIN_ANSWER_SECONDS = 5.0
+"""A shorter timeout still lets the cluster answer once."""
+
+
+class ManifestWaiter:
+    """One wait for a manifest with at least `min_round` and `min_version`."""
+
+    def __init__(self, transport: Transport, min_round: int, min_version: int) -> None:
+        self._transport = transport
+        self._public_keys = transport.credentials.signing_public_keys
+        self._min_round = min_round
+        self._min_version = min_version
+        self._polls: dict[Endpoint, Future[Manifest | None]] = {}
+        self._after_version: int | None = None
+        """None until a node has reported its latest version."""
+        self._errors: dict[Endpoint, ProblemError | TransportError] = {}
+
+    def wait_for_manifest(self, timeout: float) -> Manifest:
+        """Return the manifest, and make the transport prefer a node that reported it."""
+        deadline = time.monotonic() + timeout
+        first_answer_deadline = max(deadline, time.monotonic() + MIN_ANSWER_SECONDS)
+        while True:
+            limit = first_answer_deadline if self._after_version is None else deadline
+            if time.monotonic() >= limit:
+                causes = "".join(f"; {error}" for error in self._errors.values())
+                raise TeacherTimeoutError(
+                    f"no teacher of round {self._min_round} arrived within {timeout:g} s{causes}"
+                )
+            next_start_at = self._start_polls(deadline)
+            wait_seconds = max(0, min(limit, next_start_at) - time.monotonic())
+            if not self._polls:
+                time.sleep(wait_seconds)
+                continue
+            wait(self._polls.values(), min(wait_seconds, 3600), FIRST_COMPLETED)
+            if (manifest := self._collect_polls()) is not None:
+                return manifest
+
+    def _start_polls(self, deadline: float) -> float:
+        """Start the missing polls; return when the backoff of another endpoint ends."""
+        next_start_at = math.inf
+        for endpoint in self._transport.endpoints:
+            if len(self._polls) == POLL_COUNT:
+                return math.inf
+            if endpoint in self._polls:
+                continue
+            if endpoint.retry_at > time.monotonic():
+                next_start_at = min(next_start_at, endpoint.retry_at)
+                continue
+            poll_seconds = math.ceil(max(0, min(POLL_SECONDS, deadline - time.monotonic())))
+            poll = partial(self._poll_node, endpoint, self._after_version, poll_seconds)
+            self._polls[endpoint] = run_in_background(poll)
+        return math.inf if len(self._polls) == POLL_COUNT else next_start_at
+
+    def _collect_polls(self) -> Manifest | None:
+        preferred = next(filter(self._polls.__contains__, self._transport.endpoints))
+        for endpoint in [endpoint for endpoint, poll in self._polls.items() if poll.done()]:
+            try:
+                manifest = self._polls.pop(endpoint).result()
+            except (ProblemError, TransportError) as error:
+                self._record_failure(endpoint, error)
+                continue
+            self._errors.pop(endpoint, None)
+            endpoint.failure_count = 0
+            self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)
+            if manifest and manifest.round >= self._min_round and manifest.version >= self._min_version:
+                if (poll := self._polls.get(preferred)) is not None:
+                    wait([poll], PREFERRED_NODE_GRACE_SECONDS)
+                    if poll.done() and poll.exception() is None:
+                        endpoint = preferred
+                self._transport.record_success(endpoint)
+                return manifest
+        return None
+
+    def _record_failure(self, endpoint: Endpoint, error: ProblemError | TransportError) -> None:
+        if isinstance(error, ProblemError) and not error.is_retryable:
+            raise error
+        self._errors[endpoint] = error
+        if len(self._errors) == len(self._transport.endpoints) and all(
+            isinstance(error, TransportError) and error.is_permanent
+            for error in self._errors.values()
+        ):
+            raise error
+        self._transport.record_failure(endpoint, error)
+
+    def _poll_node(
+        self, endpoint: Endpoint, after_version: int | None, poll_seconds: int
+    ) -> Manifest | None:
+        """Runs in a background thread."""
+        timeout = self._transport.stall_seconds * 2 ** min(1 + endpoint.failure_count, 3)
+
+        def send_get(path: str, wait_seconds: int = 0) -> Response:
+            return endpoint.fetch_response(
+                "GET", path, connect_timeout=timeout, read_timeout=wait_seconds + timeout
+            )
+
+        try:
+            if after_version is None:
+                response = send_get("/v1/teachers/latest")
+            else:
+                # An operator's token has no receipts, so it learns of no abandoned round.
+                lookup = None
+                with suppress(ProblemError):
+                    lookup = look_up_receipt(send_get, self._min_round, self._public_keys)
+                if lookup is not None and lookup.round_state == "abandoned":
+                    raise RoundAbandonedError(f"round {self._min_round} was abandoned")
+                query = f"after={after_version}&wait={poll_seconds}"
+                response = send_get(f"/v1/teachers/latest?{query}", poll_seconds)
+        except ProblemError as error:
+            if error.code is ErrorCode.NO_TEACHER:
+                return None
+            raise
+        return decode_signed(response.body, Manifest, self._public_keys)

@@ -1,0 +1,154 @@
+"""One upload from start to outcome: saved, not saved or unknown."""
+
+import hashlib
+import logging
+import secrets
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from petrel.client.download import ProgressCallback
+from petrel.client.errors import NotSavedError, OutcomeUnknownError, ProblemError, StateError
+from petrel.client.receipts import look_up_receipt
+from petrel.client.state import StateDirectory
+from petrel.client.transport import Transport
+from petrel.client.upload_transfer import UploadRecord, UploadTransfer
+from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
+from petrel.protocol.messages import Receipt, RoundInfo, SiteInfo
+from petrel.protocol.signatures import decode_signed
+
+MAX_RECORD_COUNT = 64
+"""The server remembers the keys of as many uploads."""
+MIN_ROUND_POLL_SECONDS = 0.2
+MAX_ROUND_POLL_SECONDS = 30
+
+logger = logging.getLogger(__name__)
+
+
+def upload_body(
+    transport: Transport,
+    state: StateDirectory,
+    site: SiteInfo,
+    proxy_set_id: str,
+    body: bytes,
+    *,
+    round_number: int | None,
+    wait_seconds: float,
+    on_progress: ProgressCallback,
+) -> Receipt:
+    """Return the verified receipt, or raise NotSavedError or OutcomeUnknownError.
+
+    A body keeps its idempotency key until a receipt is obtained. The jobs of one site that share
+    the state directory upload one at a time, and concurrent ones with one body share the receipt.
+    """
+    sha256 = hashlib.sha256(body).hexdigest()
+    directory = state.get_upload_directory(site)
+    path = directory / sha256
+    earlier_record = state.read_record(path, UploadRecord)
+    with state.lock_directory(directory, "Waiting for another upload of this site to end."):
+        record = state.read_record(path, UploadRecord)
+        if record is not None and record.receipt is not None and record != earlier_record:
+            return record.receipt
+        if record is None or record.receipt is not None or record.proxy_set != proxy_set_id:
+            record = UploadRecord(secrets.token_hex(16), proxy_set_id, sha256)
+        save_record = partial(state.write_record, path)
+        transfer = UploadTransfer(transport, body, record, save_record, on_progress)
+        try:
+            receipt = Uploader(transport, transfer, site).obtain_receipt(round_number, wait_seconds)
+        except PetrelError as error:
+            if transfer.record.unresolved_round is None and not isinstance(error, VerificationError):
+                raise NotSavedError(str(error)) from error
+            raise OutcomeUnknownError(
+                f"{error}. The upload may be saved in round {transfer.record.round}; upload the "
+                "same predictions again to find out, they will not count twice"
+            ) from error
+        with suppress(StateError, OSError):
+            transfer.update_record(receipt=receipt, unresolved_round=None)
+            _delete_old_records(directory)
+        return receipt
+
+
+def _delete_old_records(directory: Path) -> None:
+    paths = sorted(directory.glob("[!.]*"), key=lambda path: path.stat().st_mtime)
+    for path in paths[:-MAX_RECORD_COUNT]:
+        path.unlink()
+
+
+class Uploader:
+    """Chooses the round of a transfer, and resolves what earlier requests left unknown."""
+
+    def __init__(self, transport: Transport, transfer: UploadTransfer, site: SiteInfo) -> None:
+        self._transport = transport
+        self._transfer = transfer
+        self._site = site
+        self._public_keys = transport.credentials.signing_public_keys
+
+    def obtain_receipt(self, requested_round: int | None, wait_seconds: float) -> Receipt:
+        deadline = time.monotonic() + wait_seconds
+        unresolved_round = self._transfer.record.unresolved_round
+        if unresolved_round is not None and (receipt := self._find_receipt(unresolved_round)):
+            logger.warning("An earlier run saved these predictions in round %d.", receipt.round)
+            return receipt
+        closed_round = 0
+        while True:
+            round_number = self._wait_for_round(requested_round, closed_round, deadline)
+            try:
+                document = self._transfer.send_body(round_number)
+            except ProblemError as error:
+                if error.code not in (ErrorCode.ALREADY_UPLOADED, ErrorCode.ROUND_CLOSED):
+                    raise
+                if receipt := self._find_receipt(round_number):
+                    return receipt
+                if error.code is ErrorCode.ALREADY_UPLOADED or requested_round is not None:
+                    raise
+                closed_round = round_number
+                continue
+            receipt = decode_signed(document, Receipt, self._public_keys)
+            if not self._is_own_receipt(receipt):
+                raise VerificationError("the receipt describes another upload")
+            return receipt
+
+    def _is_own_receipt(self, receipt: Receipt) -> bool:
+        record = self._transfer.record
+        expected = (self._site.site, record.proxy_set, record.sha256)
+        return (receipt.site, receipt.proxy_set, receipt.sha256) == expected
+
+    def _find_receipt(self, round_number: int) -> Receipt | None:
+        """Return the round's receipt if it covers this body, under whichever key."""
+        send_get = partial(self._transport.send_request, "GET")
+        lookup = look_up_receipt(send_get, round_number, self._public_keys)
+        if lookup.receipt is not None and self._is_own_receipt(lookup.receipt):
+            return msgspec.structs.replace(lookup.receipt, round_state=None, teacher_version=None)
+        if lookup.is_final and self._transfer.record.unresolved_round == round_number:
+            self._transfer.update_record(unresolved_round=None)
+        return None
+
+    def _wait_for_round(self, requested_round: int | None, closed_round: int, deadline: float) -> int:
+        """Return a round that has opened; raise PetrelError if none opens before `deadline`."""
+        announced_round = None
+        while True:
+            current = self._transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo)
+            round_number = current.round if requested_round is None else requested_round
+            last_opened_round = current.round - (current.state != "open")
+            if closed_round < round_number <= last_opened_round:
+                return round_number
+            if round_number > current.round:
+                raise PetrelError(f"round {round_number} is not open; the current is {current.round}")
+            delay = (current.opens_at - current.server_time).total_seconds()
+            schedule = (
+                f"round {current.round} opens at {current.opens_at:%Y-%m-%d %H:%M:%S %Z} "
+                f"(in {max(0, delay):.0f} s)"
+            )
+            # A round that is due opens within moments, unless the cluster is failing over.
+            overdue_deadline = deadline + self._transport.retry_seconds
+            if time.monotonic() + max(0, delay) > (deadline if delay > 1 else overdue_deadline):
+                raise PetrelError(
+                    f"no round is open: {schedule}; wait for it with --wait (Python: wait_seconds)"
+                )
+            if announced_round != current.round and delay > 1:
+                announced_round = current.round
+                logger.warning("Waiting: %s.", schedule)
+            time.sleep(min(max(delay, MIN_ROUND_POLL_SECONDS), MAX_ROUND_POLL_SECONDS))

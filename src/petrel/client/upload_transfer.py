@@ -1,0 +1,151 @@
+"""The resumable transfer of one body into one round."""
+
+import base64
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from petrel.client.download import ProgressCallback
+from petrel.client.endpoint import Endpoint, Response
+from petrel.client.errors import ProblemError, TransportError
+from petrel.client.transport import Transport
+from petrel.protocol import messages
+from petrel.protocol.errors import ErrorCode
+from petrel.protocol.messages import Receipt, UploadProgress
+from petrel.protocol.upload_body import CODES_MEDIA_TYPE
+
+MIN_CHUNK_BYTES = 2**16
+INITIAL_CHUNK_BYTES = 2**20
+"""The default request size limit of nginx."""
+MAX_CHUNK_BYTES = 2**24
+FAST_CHUNK_SECONDS = 0.5
+"""A buffering proxy loses the whole chunk at a cut, so chunks grow only while they are fast."""
+
+
+class UploadRecord(msgspec.Struct, frozen=True):
+    """The durable state of one upload.
+
+    Invariant: before a request that can save the upload is sent, `unresolved_round` names its
+    round. It is reset only when no such request can take effect any more.
+    """
+
+    idempotency_key: str
+    proxy_set: str
+    sha256: str
+    round: int | None = None
+    upload_id: str | None = None
+    unresolved_round: int | None = None
+    receipt: Receipt | None = None
+
+
+class UploadTransfer:
+    """Sends `body` in chunks. `save_record` persists each change of `record`."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        body: bytes,
+        record: UploadRecord,
+        save_record: Callable[[UploadRecord], None],
+        on_progress: ProgressCallback,
+    ) -> None:
+        self.record = record
+        self._transport = transport
+        self._body = body
+        self._save_record = save_record
+        self._on_progress = on_progress
+        self._offset = 0
+        self._max_chunk_size = MAX_CHUNK_BYTES
+
+    def update_record(self, **changes: object) -> None:
+        record = msgspec.structs.replace(self.record, **changes)
+        if record != self.record:
+            self._save_record(record)
+            self.record = record
+
+    def send_body(self, round_number: int) -> bytes:
+        """Return the unverified receipt document."""
+        if self.record.round != round_number:
+            self.update_record(round=round_number, upload_id=None)
+        self._offset = 0
+        return self._transport.call_with_retries(
+            self._send_remainder, get_progress=lambda: self._offset
+        )
+
+    def _send_remainder(self, endpoint: Endpoint) -> bytes:
+        response = self._query_progress(endpoint)
+        if response is None:
+            response = self._create_upload(endpoint)
+            if response.status == 200:
+                return response.body
+        chunk_size = INITIAL_CHUNK_BYTES
+        while True:
+            progress = response.decode(UploadProgress)
+            self.update_record(upload_id=progress.upload_id)
+            self._offset = progress.offset
+            self._on_progress(progress.offset, len(self._body))
+            chunk_size = min(chunk_size, self._max_chunk_size)
+            started_at = time.monotonic()
+            response = self._send_chunk(endpoint, chunk_size)
+            if response.status != 202:
+                self._on_progress(len(self._body), len(self._body))
+                return response.body
+            if time.monotonic() - started_at < FAST_CHUNK_SECONDS:
+                chunk_size *= 4
+
+    def _get_upload_path(self) -> str:
+        return f"/v1/rounds/{self.record.round}/uploads/{self.record.upload_id}"
+
+    def _query_progress(self, endpoint: Endpoint) -> Response | None:
+        """Return None if there is no attempt to continue."""
+        if self.record.upload_id is None:
+            return None
+        try:
+            return self._transport.send_once(endpoint, "GET", self._get_upload_path())
+        except ProblemError as error:
+            if error.code is ErrorCode.UPLOAD_NOT_FOUND or error.status == 503:
+                return None
+            raise
+
+    def _create_upload(self, endpoint: Endpoint) -> Response:
+        digest = base64.b64encode(bytes.fromhex(self.record.sha256)).decode()
+        headers = {
+            messages.IDEMPOTENCY_KEY_HEADER: self.record.idempotency_key,
+            messages.PROXY_SET_HEADER: self.record.proxy_set,
+            messages.UPLOAD_LENGTH_HEADER: str(len(self._body)),
+            "Content-Type": CODES_MEDIA_TYPE,
+            "Content-Digest": f"sha-256=:{digest}:",
+        }
+        path = f"/v1/rounds/{self.record.round}/uploads"
+        return self._transport.send_once(endpoint, "POST", path, headers=headers)
+
+    def _send_chunk(self, endpoint: Endpoint, chunk_size: int) -> Response:
+        chunk = self._body[self._offset : self._offset + chunk_size]
+        headers = {
+            messages.UPLOAD_OFFSET_HEADER: str(self._offset),
+            "Content-Type": "application/octet-stream",
+        }
+        unresolved_round = self.record.unresolved_round
+        if self._offset + len(chunk) == len(self._body):
+            self.update_record(unresolved_round=self.record.round)
+        try:
+            return self._transport.send_once(
+                endpoint, "PATCH", self._get_upload_path(), headers=headers, body=chunk
+            )
+        except ProblemError as error:
+            if error.code not in (ErrorCode.OUTCOME_UNKNOWN, ErrorCode.INTERNAL_ERROR):
+                self.update_record(unresolved_round=unresolved_round)
+            if error.code in (
+                ErrorCode.OFFSET_MISMATCH,
+                ErrorCode.UPLOAD_NOT_FOUND,
+                ErrorCode.TRUNCATED_BODY,
+            ):
+                raise TransportError(f"{endpoint.url}: {error}") from error
+            raise
+        except TransportError as error:
+            if error.status == 413:
+                self.update_record(unresolved_round=unresolved_round)
+                self._max_chunk_size = max(MIN_CHUNK_BYTES, len(chunk) // 4)
+                error.is_permanent = len(chunk) <= MIN_CHUNK_BYTES
+            raise
