@@ -45,5 +45,6 @@ def export(client: Client, output_path: Path | None, as_json: bool) -> None:
         print_json(summary)
     else:
         click.echo(
-            f"Wrote {current.image_count} images x {len(current.findings)} findings to {output_path}."
+            f"Wrote {current.image_count} images x {len(current.findings)} findings to "
+            f"{output_path}."
         )

@@ -175,7 +175,7 @@ class Endpoint:
                 f"{self.url}: HTTP {status} {response.reason} without a problem document, "
                 "probably from a proxy",
                 is_permanent=status < 500 and status not in (408, 429),
- status=status,
+                status=status,
             )
         try:
             code = ErrorCode(problem.code)  # type: ignore[call-arg]

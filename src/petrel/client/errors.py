@@ -12,7 +12,9 @@ class TransportError(PetrelError):
     status of a proxy's error page.
     """
 
-    def __init__(self, message: str, *, is_permanent: bool = False, status: int | None = None) -> None:
+    def __init__(
+        self, message: str, *, is_permanent: bool = False, status: int | None = None
+    ) -> None:
         super().__init__(message)
         self.status = status
         self.is_permanent = is_permanent

@@ -44,7 +44,9 @@ def run_preflight(client: Client) -> list[CheckResult]:
     return [*results, *_run_checks(_get_site_checks(client))]
 
 
-def _run_checks(checks: dict[str, Callable[[], str]], url: str | None = None) -> Iterator[CheckResult]:
+def _run_checks(
+    checks: dict[str, Callable[[], str]], url: str | None = None
+) -> Iterator[CheckResult]:
     """Stop at the first failure, which would cause the later ones."""
     for name, check in checks.items():
         try:

@@ -175,7 +175,9 @@ class Client:
             teacher = Teacher(newest, proxy_set, codes) if newest and codes is not None else None
         return build_report(loaded, warnings, teacher)
 
-    def get_latest_teacher(self, *, on_progress: ProgressCallback = ignore_progress) -> Teacher | None:
+    def get_latest_teacher(
+        self, *, on_progress: ProgressCallback = ignore_progress
+    ) -> Teacher | None:
         """Return the latest version, never older than one seen, or None before the first."""
         try:
             response = self.transport.send_request("GET", "/v1/teachers/latest")
@@ -210,7 +212,9 @@ class Client:
         return self._fetch_teacher(manifest, on_progress)
 
     def _read_newest_manifest(self, enrolment: Enrolment) -> Manifest | None:
-        return self.state.read_newest_manifest(enrolment.site.cluster_id) if enrolment.site else None
+        return (
+            self.state.read_newest_manifest(enrolment.site.cluster_id) if enrolment.site else None
+        )
 
     def _fetch_teacher(self, manifest: Manifest, on_progress: ProgressCallback) -> Teacher:
         manifest = self.state.record_manifest(manifest)

@@ -91,7 +91,11 @@ class ManifestWaiter:
             self._errors.pop(endpoint, None)
             endpoint.failure_count = 0
             self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)
-            if manifest and manifest.round >= self._min_round and manifest.version >= self._min_version:
+            if (
+                manifest
+                and manifest.round >= self._min_round
+                and manifest.version >= self._min_version
+            ):
                 if (poll := self._polls.get(preferred)) is not None:
                     wait([poll], PREFERRED_NODE_GRACE_SECONDS)
                     if poll.done() and poll.exception() is None:

@@ -59,7 +59,9 @@ def upload_body(
         try:
             receipt = Uploader(transport, transfer, site).obtain_receipt(round_number, wait_seconds)
         except PetrelError as error:
-            if transfer.record.unresolved_round is None and not isinstance(error, VerificationError):
+            if transfer.record.unresolved_round is None and not isinstance(
+                error, VerificationError
+            ):
                 raise NotSavedError(str(error)) from error
             raise OutcomeUnknownError(
                 f"{error}. The upload may be saved in round {transfer.record.round}; upload the "
@@ -126,7 +128,9 @@ class Uploader:
             self._transfer.update_record(unresolved_round=None)
         return None
 
-    def _wait_for_round(self, requested_round: int | None, closed_round: int, deadline: float) -> int:
+    def _wait_for_round(
+        self, requested_round: int | None, closed_round: int, deadline: float
+    ) -> int:
         """Return a round that has opened; raise PetrelError if none opens before `deadline`."""
         announced_round = None
         while True:
@@ -136,7 +140,9 @@ class Uploader:
             if closed_round < round_number <= last_opened_round:
                 return round_number
             if round_number > current.round:
-                raise PetrelError(f"round {round_number} is not open; the current is {current.round}")
+                raise PetrelError(
+                    f"round {round_number} is not open; the current is {current.round}"
+                )
             delay = (current.opens_at - current.server_time).total_seconds()
             schedule = (
                 f"round {current.round} opens at {current.opens_at:%Y-%m-%d %H:%M:%S %Z} "

@@ -16,7 +16,9 @@ MIN_CORRELATION = 0.05
 STANDARD_ERROR_COUNT = 4
 """A correlation, or a difference of two, counts only beyond this many standard errors."""
 
-Verdict = Literal["agrees", "inverted", "swapped", "resembles_other", "uncorrelated", "not_compared"]
+Verdict = Literal[
+    "agrees", "inverted", "swapped", "resembles_other", "uncorrelated", "not_compared"
+]
 
 
 class FindingComparison(msgspec.Struct, frozen=True):
@@ -38,17 +40,21 @@ class ValidationReport(msgspec.Struct, frozen=True):
     findings: list[FindingComparison]
 
 
-def build_report(predictions: Predictions, warnings: list[str], teacher: Teacher | None) -> ValidationReport:
+def build_report(
+    predictions: Predictions, warnings: list[str], teacher: Teacher | None
+) -> ValidationReport:
     if teacher is None:
         warnings = [*warnings, "There is no teacher to compare with; only the format is checked."]
         return ValidationReport(True, [], warnings, None, [])
     results = compare_with_teacher(predictions.codes, teacher.codes, teacher.findings)
-    problems, finding_warnings = _describe_results(results)
+    problems, finding_warnings = describe_results(results)
     warnings = [*warnings, *finding_warnings]
     return ValidationReport(not problems, problems, warnings, teacher.version, results)
 
 
-def compare_with_teacher(codes: Codes, teacher_codes: Codes, findings: list[str]) -> list[FindingComparison]:
+def compare_with_teacher(
+    codes: Codes, teacher_codes: Codes, findings: list[str]
+) -> list[FindingComparison]:
     """Compare `codes` [finding, image] with `teacher_codes` [image, finding]."""
     rows = np.flatnonzero(codes.min(axis=0) != NAN_CODE)
     if len(rows) > SAMPLE_IMAGE_COUNT:
@@ -70,7 +76,9 @@ def compare_with_teacher(codes: Codes, teacher_codes: Codes, findings: list[str]
             results.append(FindingComparison(finding, "not_compared"))
             continue
         if matches_other[index]:
-            verdict = "swapped" if matches_other[other] and is_compared[other] else "resembles_other"
+            verdict = (
+                "swapped" if matches_other[other] and is_compared[other] else "resembles_other"
+            )
         elif matches_itself[index]:
             verdict = "agrees" if correlation > 0 else "inverted"
         best_match = findings[other] if matches_other[index] else None
@@ -90,7 +98,7 @@ def _correlate(left: Codes, right: Codes) -> tuple[NDArray[np.float64], NDArray[
     return covariances / np.sqrt(np.maximum(left_variances * right_variances, 1)), counts
 
 
-def _describe_results(results: list[FindingComparison]) -> tuple[list[str], list[str]]:
+def describe_results(results: list[FindingComparison]) -> tuple[list[str], list[str]]:
     """Return the problems and the warnings."""
     problems: list[str] = []
     warnings: list[str] = []

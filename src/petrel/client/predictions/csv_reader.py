@@ -99,7 +99,9 @@ def _find_header(content: bytes, proxy_set: ProxySet, options: ReadOptions) -> H
 
     def score_header(header: Header) -> tuple[int, int]:
         keys = [normalize_name(name) for name in header.names[:MAX_COLUMN_COUNT] if name]
-        known_count = sum(not known_names.isdisjoint([key, PROBABILITY_PREFIX.sub("", key)]) for key in keys)
+        known_count = sum(
+            not known_names.isdisjoint([key, PROBABILITY_PREFIX.sub("", key)]) for key in keys
+        )
         # A row of a transposed table starts with one finding, and has only numbers after it.
         text_count = sum(re.fullmatch(r"[\d.,_e+]*", key) is None for key in keys)
         return known_count, text_count

@@ -18,7 +18,7 @@ from petrel.client.predictions.options import ReadOptions
 from petrel.client.proxy_set import ProxySet
 
 GZIP_MAGIC = b"\x1f\x8b"
-ZIP_MAGIC = b"PK"
+ZIP_MAGICS = (b"PK\x03\x04", b"PK\x05\x06")
 PARQUET_MAGIC = b"PAR1"
 PICKLE_MAGIC = b"\x80"
 FORMATS = "save the predictions as .npy, .npz, CSV or Parquet"
@@ -36,7 +36,7 @@ def read_file(path: Path, proxy_set: ProxySet, options: ReadOptions) -> Any:
         _check_size(path.stat().st_size, max_size)
         with path.open("rb") as file:
             is_compressed = file.peek(2).startswith(GZIP_MAGIC)
-            content = (gzip.open(file) if is_compressed else file).read(max_size + 1)
+            content = (gzip.GzipFile(fileobj=file) if is_compressed else file).read(max_size + 1)
     except (EOFError, zlib.error, gzip.BadGzipFile) as error:
         raise PredictionError("the gzip file is truncated or damaged; write it again") from error
     except OSError as error:
@@ -48,7 +48,7 @@ def read_file(path: Path, proxy_set: ProxySet, options: ReadOptions) -> Any:
         raise PredictionError(f"the file is a pickle, which could run code when read; {FORMATS}")
     if content.startswith(npy_format.MAGIC_PREFIX):
         return _read_npy(content)
-    if content.startswith(ZIP_MAGIC + b"\x03\x04") or content.startswith(ZIP_MAGIC + b"\x05\x06"):
+    if content.startswith(ZIP_MAGICS):
         return _read_npz(content, proxy_set)
     if content.startswith(PARQUET_MAGIC):
         from petrel.client.predictions.arrow import read_parquet

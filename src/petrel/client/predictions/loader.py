@@ -39,7 +39,9 @@ class Predictions:
         if abstained := self.list_abstained_findings():
             warnings.append(f"No values for {', '.join(abstained)}: the site abstains on them.")
         if self.missing_row_count:
-            warnings.append(f"No row for {self.missing_row_count} images: the site abstains on them.")
+            warnings.append(
+                f"No row for {self.missing_row_count} images: the site abstains on them."
+            )
         if self.repeated_row_count:
             warnings.append(f"Ignored {self.repeated_row_count} rows that repeat an earlier row.")
         if approved_findings is not None:

@@ -49,7 +49,9 @@ def map_columns(
     column_names: Sequence[str], findings: Sequence[str], options: ReadOptions
 ) -> tuple[dict[int, int], list[int]]:
     """Return column index -> finding index, and the columns that are neither that nor ignored."""
-    excluded = {find_column(name, column_names, "--ignore-column") for name in options.ignored_columns}
+    excluded = {
+        find_column(name, column_names, "--ignore-column") for name in options.ignored_columns
+    }
     if options.id_column is not None:
         excluded.add(find_column(options.id_column, column_names, "--id-column"))
     finding_indices = {}

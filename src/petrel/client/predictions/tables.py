@@ -104,14 +104,18 @@ def _check_orientation(table: SourceTable, proxy_set: ProxySet) -> None:
         return
     for column_index in (0, len(table.names) - 1):
         cells = [table.names[column_index], *table.columns[column_index].to_pylist()]
-        finding_count = sum(names.find_name(str(cell), proxy_set.findings) is not None for cell in cells)
+        finding_count = sum(
+            names.find_name(str(cell), proxy_set.findings) is not None for cell in cells
+        )
         if finding_count > 1 or finding_count == len(proxy_set.findings) < len(table.names) - 2:
             raise PredictionError(
                 "the table is transposed; write one row per image and one column per finding"
             )
 
 
-def _select_id_column(table: SourceTable, candidates: list[int], image_index: ImageIndex) -> int | None:
+def _select_id_column(
+    table: SourceTable, candidates: list[int], image_index: ImageIndex
+) -> int | None:
     """Prefer a customary name, then a named column with known IDs, then an unnamed one."""
     for id_name in names.ID_COLUMN_NAMES:
         for index in candidates:
