@@ -78,4 +78,4 @@ class ImageIndex:
 
 
 def _find_indices(values: Any, candidates: Any) -> NDArray[np.int32]:
-    return np.array(pc.index_in(values.cast(pa.large_string()), candidates).fill_null(-1))
+    return np.asarray(pc.index_in(values.cast(pa.large_string()), candidates).fill_null(-1)).copy()

@@ -74,7 +74,7 @@ def _read_npy(content: bytes) -> NDArray[Any]:
             shape, is_fortran_order, dtype = npy_format.read_array_header_1_0(stream)
         else:
             shape, is_fortran_order, dtype = npy_format.read_array_header_2_0(stream)
-    except (ValueError, SyntaxError, TokenError) as error:
+    except (ValueError, TypeError, SyntaxError, TokenError) as error:
         raise PredictionError("the .npy header is truncated or damaged; write it again") from error
     if dtype.hasobject:
         raise PredictionError(
@@ -101,9 +101,12 @@ def _read_npz(content: bytes, proxy_set: ProxySet) -> NDArray[Any] | dict[str, N
                 raise PredictionError(f"the file is a workbook or ZIP archive; {FORMATS}")
             total_size = sum(member.file_size for member in archive.infolist())
             _check_size(total_size, get_max_file_size(proxy_set))
-            arrays = {name.removesuffix(".npy"): _read_npy(archive.read(name)) for name in names}
-    except (zipfile.BadZipFile, zlib.error, EOFError) as error:
+            members = {name.removesuffix(".npy"): archive.read(name) for name in names}
+    except PredictionError:
+        raise
+    except (zipfile.BadZipFile, zlib.error, EOFError, ValueError, RuntimeError) as error:
         raise PredictionError("the .npz file is truncated or damaged; write it again") from error
+    arrays = {name: _read_npy(member) for name, member in members.items()}
     if len(arrays) == 1:
         return arrays.popitem()[1]
     if all(array.ndim == 1 for array in arrays.values()):

@@ -128,7 +128,7 @@ def _select_id_column(
         # A row counter must not match IDs such as 0000, 0001: that would match by position.
         is_row_counter = pc.all(pc.equal(cells, row_counter)).as_py()
         find_rows = image_index.find_exact_rows if is_row_counter else image_index.find_rows
-        if 2 * (find_rows(cells) >= 0).sum() > len(cells):
+        if 2 * len(set(find_rows(cells).tolist()) - {-1}) >= max(1, len(cells)):
             return index
     return None
 
