@@ -43,7 +43,7 @@ def convert_table(source: Any) -> SourceTable:
             table = pa.table([_convert_column(c) for c in source.values()], list(map(str, source)))
         else:
             table = _restore_range_index(pa.table(source))
-    except (pa.ArrowException, ValueError, TypeError) as error:
+    except (pa.ArrowException, ValueError, TypeError, KeyError) as error:
         raise PredictionError(
             f"the table cannot be read ({type(error).__name__}); expected columns of equal length "
             "that each hold numbers or text"
@@ -93,6 +93,8 @@ def read_parquet(content: bytes, max_cell_count: int) -> Any:
                 f"the table has more than {max_cell_count} cells, the limit for this proxy set; "
                 "keep only the image IDs and the findings"
             )
-        return file.read()
-    except (pa.ArrowException, OSError) as error:
+        table = file.read()
+        table.validate(full=True)
+        return table
+    except (pa.ArrowException, OSError, UnicodeError) as error:
         raise PredictionError("the Parquet file is truncated or damaged; write it again") from error
