@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import random
+import subprocess
 
 import psutil
 import pytest
 
 from petrel.metadata.etcd_client import EtcdError
-from petrel.metadata.membership import wal
+from petrel.metadata.membership import recovery, start_rules, wal
 from petrel.metadata.membership.etcd_admin import EtcdAdmin
 from tests.metadata.member_cluster import MemberCluster
 
@@ -167,6 +168,45 @@ async def test_logs_with_snapshots_and_several_segments_recover(tmp_path):
         cluster.erase_disk(0)
         cluster.start(0, 1, 2)
         await cluster.check_receipts()
+
+
+async def test_receipts_are_lost_without_the_spare_log_rule(tmp_path, monkeypatch):
+    """The control for the test of this sequence in tests/metadata: etcd alone loses them."""
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(2)
+        cluster.pause(1)
+        cluster.back_up_disk(1)
+        cluster.resume(1)
+        await cluster.write_receipts(0)
+        await cluster.kill(0, 1)
+        cluster.restore_disk(1)
+        for module in (start_rules, recovery):
+            monkeypatch.setattr(module, "get_silent_nodes", lambda *arguments: [])
+        cluster.start(1, 2)
+        with pytest.raises(AssertionError, match="lost on node"):
+            await cluster.check_receipts()
+
+
+async def test_member_returns_after_its_disk_was_full(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(0)
+        volume_path = cluster.get_etcd_path(0).parent
+        command = ["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", volume_path]
+        if subprocess.run(command, capture_output=True).returncode != 0:
+            pytest.skip("mounting a tmpfs is not permitted")
+        try:
+            cluster.start(0)
+            await cluster.wait_until_serving()
+            with contextlib.suppress(OSError), (volume_path / "filler").open("wb", 0) as file:
+                while True:
+                    file.write(bytes(2**20))
+            await cluster.write_receipts(1, size=150_000)
+            await cluster.wait_for_status(0, "no space left on device")
+            (volume_path / "filler").unlink()
+            await cluster.check_receipts()
+        finally:
+            await cluster.kill(0)
+            subprocess.run(["umount", "--lazy", volume_path], check=True)
 
 
 async def write_and_check_receipts(cluster, generator):

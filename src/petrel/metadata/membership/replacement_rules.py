@@ -6,15 +6,13 @@ first authorized by a compare-and-swap on one record, only at N voters or for a 
 after the previously authorized member is gone. etcd itself admits one learner at a time.
 """
 
-from dataclasses import dataclass
 from enum import Enum, auto
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
 
-@dataclass(frozen=True)
-class Member:
+class Member(NamedTuple):
     """`node_index` is None for a detached voter, which keeps its vote count but has no address."""
 
     member_id: int
@@ -41,8 +39,7 @@ class Action(Enum):
     ABORT = auto()
 
 
-@dataclass(frozen=True)
-class Step:
+class Step(NamedTuple):
     """WRITE_RECORD and FINISH write `record`, on condition that it is unchanged since the read."""
 
     action: Action

@@ -6,7 +6,6 @@ members, collects their logs, and starts a set that cannot elect a leader that l
 """
 
 from collections.abc import Mapping, Set
-from dataclasses import dataclass
 from typing import NamedTuple
 
 
@@ -18,16 +17,14 @@ class LogState(NamedTuple):
     current_term: int
 
 
-@dataclass(frozen=True)
-class RecoveryPlan:
+class RecoveryPlan(NamedTuple):
     """Start `node_indices` at `term`, which no earlier leader can have had."""
 
     node_indices: tuple[int, ...]
     term: int
 
 
-@dataclass(frozen=True)
-class StartGate:
+class StartGate(NamedTuple):
     """Which permissions to start are still valid. Never stored, so no disk can replay one.
 
     A recovery relies on every reporter staying stopped unless its plan names it. So each of its
@@ -38,7 +35,7 @@ class StartGate:
     recovery_id: str | None = None
 
     def join_recovery(self, recovery_id: str) -> "StartGate":
-        return StartGate(self.generation + 1, recovery_id)
+        return self._replace(generation=self.generation + 1, recovery_id=recovery_id)
 
     def confirm_recovery(self, recovery_id: str) -> "StartGate | None":
         """Return None if the member has started or joined another recovery since its report.
@@ -56,7 +53,7 @@ class StartGate:
         return self.generation == generation
 
     def record_start(self) -> "StartGate":
-        return StartGate(self.generation + 1)
+        return self._replace(generation=self.generation + 1, recovery_id=None)
 
 
 def get_quorum_size(node_count: int) -> int:

@@ -1,0 +1,39 @@
+"""The log reader and writer, against logs that a real etcd wrote and reads."""
+
+import pytest
+
+from petrel.metadata.membership import wal
+from tests.metadata.member_cluster import MemberCluster
+
+
+async def test_log_tail_matches_etcd_and_tells_torn_writes_from_damage(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        wal_directory = cluster.get_etcd_path(0) / "member" / "wal"
+        await cluster.write_receipts(0, 5, size=3000)
+        status = await cluster.clients[0].call("maintenance/status", {})
+        await cluster.kill(0)
+        tail = wal.read_log_tail(wal_directory)
+        term, index = int(status["raftTerm"]), int(status["raftIndex"])
+        assert tail.state == (term, index, term)
+
+        with tail.path.open("rb") as file:
+            content = file.read(tail.end_offset)
+        last_value_offset = content.rindex(b"value of")
+        sector_offset = last_value_offset + 1024 - last_value_offset % 512
+
+        tail.path.write_bytes(content[:last_value_offset] + b"w" + content[last_value_offset + 1 :])
+        with pytest.raises(wal.CorruptLogError, match="damaged record"):
+            wal.read_log_tail(wal_directory)
+
+        torn_content = content[:sector_offset] + bytes(512) + content[sector_offset + 512 :]
+        for interrupted_content in (content[:sector_offset], torn_content):
+            tail.path.write_bytes(interrupted_content)
+            assert wal.read_log_tail(wal_directory).state == (term, index - 1, term)
+
+        cluster.receipts.popitem()
+        wal.raise_term(wal.read_log_tail(wal_directory), 1000)
+        assert wal.read_log_tail(wal_directory).state == (term, index - 1, 1000)
+        cluster.start(0)
+        await cluster.check_receipts()
+        status = await cluster.clients[0].call("maintenance/status", {})
+        assert int(status["raftTerm"]) > 1000
