@@ -1,0 +1,218 @@
+"""One site's requests on asyncio, with the endpoint order and the timeouts of the SDK.
+
+The SDK blocks and holds each teacher in memory, so one process cannot run hundreds of its clients
+at full size.
+"""
+
+import asyncio
+import random
+import ssl
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from petrel.client.errors import ProblemError
+from petrel.client.teacher_wait import POLL_COUNT, POLL_SECONDS, PREFERRED_NODE_GRACE_SECONDS
+from petrel.client.transport import (
+    MAX_BACKOFF_SECONDS,
+    MAX_STALL_SECONDS,
+    MIN_STALL_SECONDS,
+    order_endpoints,
+)
+from petrel.protocol.credentials import Credentials
+from petrel.protocol.errors import ErrorCode, Problem
+from petrel.protocol.messages import IDEMPOTENCY_KEY_HEADER, PROXY_SET_HEADER, Manifest, Receipt
+from petrel.protocol.signatures import decode_signed
+from petrel.simulation.load.bodies import Body
+
+T = TypeVar("T")
+
+
+class SiteClient:
+    """Retries until it is cancelled or a node refuses for good; counts failures by cause."""
+
+    def __init__(
+        self, credentials: Credentials, tls_context: ssl.SSLContext, failure_counts: Counter[str]
+    ) -> None:
+        self._public_keys = credentials.signing_public_keys
+        self._urls = order_endpoints(credentials)
+        self._failure_counts = failure_counts
+        self._stall_seconds = MIN_STALL_SECONDS
+        self._progress_count = 0
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls_context),
+            headers={"Authorization": f"Bearer {credentials.token}"},
+            timeout=aiohttp.ClientTimeout(),
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def upload_body(
+        self,
+        round_number: int,
+        proxy_set_id: str,
+        idempotency_key: str,
+        body: Body,
+        open_stream: Callable[[], AsyncIterator[memoryview]],
+    ) -> Receipt:
+        """Send the chunks of `open_stream()`; before each retry, ask for the receipt."""
+        headers = {
+            IDEMPOTENCY_KEY_HEADER: idempotency_key,
+            PROXY_SET_HEADER: proxy_set_id,
+            "Content-Type": body.media_type,
+            "Content-Length": str(body.size),
+        }
+        is_retry = False
+
+        async def report_progress() -> AsyncIterator[memoryview]:
+            async for chunk in open_stream():
+                yield chunk
+                self._progress_count += 1
+
+        async def send_body(url: str) -> bytes:
+            nonlocal is_retry
+            if is_retry:
+                query = {"idempotency_key": idempotency_key}
+                async with self._session.get(f"{url}/v1/receipt", params=query) as response:
+                    if response.status != 404:
+                        return await _read_body(response)
+            is_retry = True
+            async with self._session.put(
+                f"{url}/v1/rounds/{round_number}/upload", data=report_progress(), headers=headers
+            ) as response:
+                return await _read_body(response)
+
+        reply = await self._call_with_retries(
+            partial(self._call_with_probes, send_body), self._urls
+        )
+        return decode_signed(reply, Receipt, self._public_keys)
+
+    async def wait_for_manifest(self, parent_version: int) -> Manifest:
+        """Poll two nodes until a version exceeds `parent_version`; then prefer one that had it."""
+        orders = [self._urls[index:] + self._urls[:index] for index in range(POLL_COUNT)]
+        polls = [asyncio.create_task(self._poll_manifest(parent_version, urls)) for urls in orders]
+        try:
+            await asyncio.wait(polls, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait(polls[:1], timeout=PREFERRED_NODE_GRACE_SECONDS)
+            index = next(index for index, poll in enumerate(polls) if poll.done())
+            self._urls = orders[index]
+            return polls[index].result()
+        finally:
+            for poll in polls:
+                poll.cancel()
+
+    async def download_file(self, path: str, consume_chunk: Callable[[int, bytes], None]) -> int:
+        """Pass each (offset, chunk) to `consume_chunk`, resuming on failover; return the size."""
+        offset = 0
+
+        async def read_remainder(url: str) -> None:
+            nonlocal offset
+            headers = {"Range": f"bytes={offset}-"} if offset else {}
+            async with self._session.get(
+                url + path, headers=headers, timeout=self._get_timeout()
+            ) as response:
+                await _check_status(response)
+                async for chunk, _ in response.content.iter_chunks():
+                    consume_chunk(offset, chunk)
+                    offset += len(chunk)
+
+        await self._call_with_retries(read_remainder, self._urls)
+        return offset
+
+    async def _poll_manifest(self, parent_version: int, urls: list[str]) -> Manifest:
+        async def poll_node(url: str) -> Manifest | None:
+            async with self._session.get(
+                f"{url}/v1/teachers/latest",
+                params={"after": parent_version, "wait": POLL_SECONDS},
+                timeout=self._get_timeout(POLL_SECONDS),
+            ) as response:
+                if response.status == 404:
+                    return None
+                return decode_signed(await _read_body(response), Manifest, self._public_keys)
+
+        while True:
+            manifest = await self._call_with_retries(poll_node, urls)
+            if manifest is not None and manifest.version > parent_version:
+                return manifest
+
+    def _get_timeout(self, wait_seconds: float = 0) -> aiohttp.ClientTimeout:
+        seconds = self._stall_seconds
+        return aiohttp.ClientTimeout(connect=seconds, sock_read=wait_seconds + seconds)
+
+    async def _call_with_retries(
+        self, operation: Callable[[str], Awaitable[T]], urls: list[str]
+    ) -> T:
+        """Call `operation` with the first of `urls`, which moves to the end after a failure."""
+        retry_times = dict.fromkeys(urls, 0.0)
+        attempt_counts: Counter[str] = Counter()
+        while True:
+            url = urls[0]
+            if (delay := retry_times[url] - time.monotonic()) > 0:
+                await asyncio.sleep(delay)
+            delay = min(0.1 * 2 ** min(attempt_counts[url], 10), MAX_BACKOFF_SECONDS)
+            try:
+                result = await operation(url)
+            except ProblemError as error:
+                if not error.is_retryable:
+                    raise
+                self._failure_counts[error.code.value] += 1
+                delay = max(delay, error.retry_after_seconds)
+            except TimeoutError:
+                self._failure_counts["timeout"] += 1
+                self._stall_seconds = min(1.5 * self._stall_seconds, MAX_STALL_SECONDS)
+            except (aiohttp.ClientError, OSError):
+                self._failure_counts["connection_error"] += 1
+            else:
+                self._stall_seconds = max(0.9 * self._stall_seconds, MIN_STALL_SECONDS)
+                return result
+            attempt_counts[url] += 1
+            retry_times[url] = time.monotonic() + delay * random.uniform(1, 1.25)
+            urls.append(urls.pop(0))
+
+    async def _call_with_probes(self, operation: Callable[[str], Awaitable[T]], url: str) -> T:
+        """Raise TimeoutError if the request stalls and the node ignores a liveness probe."""
+        request = asyncio.ensure_future(operation(url))
+        monitor = asyncio.ensure_future(self._monitor_liveness(url))
+        try:
+            await asyncio.wait([request, monitor], return_when=asyncio.FIRST_COMPLETED)
+            if not request.done():
+                monitor.result()
+            return request.result()
+        finally:
+            request.cancel()
+            monitor.cancel()
+            await asyncio.gather(request, monitor, return_exceptions=True)
+
+    async def _monitor_liveness(self, url: str) -> None:
+        while True:
+            progress_count = self._progress_count
+            await asyncio.sleep(self._stall_seconds)
+            if self._progress_count > progress_count:
+                continue
+            try:
+                async with (
+                    asyncio.timeout(self._stall_seconds),
+                    self._session.get(f"{url}/healthz") as response,
+                ):
+                    await response.read()
+            except TimeoutError:
+                if self._progress_count == progress_count:
+                    raise
+
+
+async def _check_status(response: aiohttp.ClientResponse) -> None:
+    if not response.ok:
+        problem = msgspec.json.decode(await response.read(), type=Problem)
+        code = msgspec.convert(problem.code, ErrorCode)
+        raise ProblemError(code, problem.detail, response.status, dict(response.headers))
+
+
+async def _read_body(response: aiohttp.ClientResponse) -> bytes:
+    await _check_status(response)
+    return await response.read()

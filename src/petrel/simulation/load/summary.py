@@ -1,0 +1,142 @@
+"""The JSON line that each load machine prints per round, and the figures over all machines."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from petrel.protocol.errors import PetrelError
+from petrel.simulation.load.check import CheckResult
+from petrel.simulation.load.resources import ResourceUsage
+
+
+class WorkerReport(msgspec.Struct, frozen=True, omit_defaults=True, tag="round"):
+    """One machine's part of one round. Names ending in `_at` are Unix times.
+
+    `downloaded_ms` counts from `closed_at`. `upload_cpu_seconds` and `download_cpu_seconds` are
+    those of the busiest load process. Only worker 0 reports `resources`.
+    """
+
+    round: int
+    worker_index: int
+    worker_count: int
+    body_format: str
+    teacher_file: str
+    teacher_file_bytes: int
+    started_at: float
+    last_receipt_at: float
+    closed_at: float
+    published_at: float
+    first_manifest_at: float
+    verify_seconds: float
+    upload_cpu_seconds: float
+    download_cpu_seconds: float
+    missing_receipt_count: int
+    failure_counts: dict[str, int]
+    receipt_latency_ms: list[int]
+    downloaded_ms: list[int]
+    resources: ResourceUsage | None = None
+
+
+Record = WorkerReport | CheckResult
+
+
+def parse_records(lines: Iterable[str]) -> list[Record]:
+    """Return the records among `lines`, which may include progress messages."""
+    decoder: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record)
+    return [decoder.decode(line) for line in lines if line.startswith('{"type":')]
+
+
+def summarize_records(records: list[Record]) -> list[dict[str, Any]]:
+    """Return the figures of each round; raise PetrelError unless every machine reported it."""
+    checks = {record.round: record for record in records if isinstance(record, CheckResult)}
+    reports_by_round = defaultdict(list)
+    for record in records:
+        if isinstance(record, WorkerReport):
+            reports_by_round[record.round].append(record)
+    return [
+        _summarize_round(reports, checks.get(round_number))
+        for round_number, reports in sorted(reports_by_round.items())
+    ]
+
+
+def format_table(summaries: list[dict[str, Any]]) -> str:
+    """Return one row per figure and one column per round."""
+    names = dict.fromkeys(name for summary in summaries for name in summary)
+    return "\n".join(
+        f"{name:<32}" + "".join(f" {summary.get(name, '-')!s:>10}" for summary in summaries)
+        for name in names
+    )
+
+
+def _summarize_round(reports: list[WorkerReport], check: CheckResult | None) -> dict[str, Any]:
+    reports.sort(key=lambda report: report.worker_index)
+    first = reports[0]
+    worker_indices = [report.worker_index for report in reports]
+    if worker_indices != list(range(first.worker_count)):
+        raise PetrelError(
+            f"round {first.round} has reports from workers {worker_indices}; expected one from "
+            f"each of {first.worker_count}"
+        )
+    latencies = np.concatenate([report.receipt_latency_ms for report in reports]) / 1000
+    downloads = np.concatenate([report.downloaded_ms for report in reports]) / 1000
+    waits = np.concatenate(
+        [np.divide(report.downloaded_ms, 1000) + report.verify_seconds for report in reports]
+    )
+    started_at = min(report.started_at for report in reports)
+    burst_seconds = max(report.last_receipt_at for report in reports) - started_at
+    # `published_at` is signed before the commit, so it would understate the time to publish.
+    publish_seconds = min(report.first_manifest_at for report in reports) - first.closed_at
+    figures: dict[str, Any] = {
+        "round": first.round,
+        "body_format": first.body_format,
+        "teacher_file": first.teacher_file,
+        "teacher_file_mb": first.teacher_file_bytes / 1e6,
+        "receipt_count": len(latencies),
+        "missing_receipt_count": sum(report.missing_receipt_count for report in reports),
+        "teacher_wait_p50_seconds": np.percentile(waits, 50),
+        "teacher_wait_p99_seconds": np.percentile(waits, 99),
+        "of_which_verify_seconds": max(report.verify_seconds for report in reports),
+        "close_to_publish_seconds": publish_seconds,
+        "burst_seconds": burst_seconds,
+        "start_to_close_seconds": first.closed_at - started_at,
+        "receipt_latency_p50_seconds": np.percentile(latencies, 50),
+        "receipt_latency_p99_seconds": np.percentile(latencies, 99),
+        "receipt_latency_max_seconds": latencies.max(),
+        **_summarize_resources(first.resources),
+        "checked_cell_count": check.checked_cell_count if check else "UNCHECKED",
+    }
+    if check:
+        figures["withheld_checked_cell_count"] = check.withheld_cell_count
+        figures["eligible_honest_fraction"] = check.eligible_honest_fraction
+        figures["eligible_bad_fraction"] = check.eligible_bad_fraction
+    figures |= {
+        "load_start_skew_seconds": max(report.started_at for report in reports) - started_at,
+        "load_upload_cpu_fraction": max(report.upload_cpu_seconds for report in reports)
+        / (first.published_at - started_at),
+        "load_download_cpu_fraction": max(report.download_cpu_seconds for report in reports)
+        / max(0.001, downloads.max() - publish_seconds),
+    }
+    failure_counts = sum((Counter(report.failure_counts) for report in reports), Counter[str]())
+    figures |= {f"retries_{cause}": count for cause, count in sorted(failure_counts.items())}
+    return {
+        name: round(float(value), 2) if isinstance(value, float) else value
+        for name, value in figures.items()
+    }
+
+
+def _summarize_resources(usage: ResourceUsage | None) -> dict[str, float]:
+    if usage is None or not usage.peak_resident_mib:
+        return {}
+    return {
+        "measured_node_count": len(usage.peak_resident_mib),
+        "server_cpu_seconds": usage.cpu_seconds,
+        "of_which_etcd_cpu_seconds": usage.etcd_cpu_seconds,
+        "node_peak_memory_min_mib": min(usage.peak_resident_mib),
+        "node_peak_memory_max_mib": max(usage.peak_resident_mib),
+        "network_received_gb": usage.network_received_bytes / 1e9,
+        "network_sent_gb": usage.network_sent_bytes / 1e9,
+        "disk_written_gb": usage.disk_written_bytes / 1e9,
+    }
