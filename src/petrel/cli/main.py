@@ -13,6 +13,8 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "validate": ("validate:validate", "Check a prediction file without uploading it."),
     "check": ("check:check", "Test a site's DNS, proxy, TLS, credentials and proxy set."),
     "proxy-set": ("proxy_set:proxy_set", "Export the image IDs and findings as a CSV template."),
+    "demo": ("demo:demo", "Run a local cluster with simulated sites, and write a report."),
+    "simulate": ("simulate:simulate", "Run simulated sites against a cluster."),
     "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),
     "node": ("node:node", "Run one node, or declare silent nodes lost."),
     "site": ("site:site", "Enrol, list, schedule, rotate and revoke sites."),
