@@ -159,10 +159,9 @@ def _build_pool(
     levels += (means * LEVELS_PER_LOGIT).astype(np.float32)
     logits = np.arange(MIN_LOGIT, MAX_LOGIT, 1 / LEVELS_PER_LOGIT)
     table = (1 / (1 + np.exp(-logits))).astype("<f2")
-    pool: NDArray[np.float16]
     pool = table.take(levels.astype(np.int32), mode="clip").reshape(-1, truth.shape[1])
     pool[generator.integers(len(pool), size=round(profile.abstention_rate * len(pool)))] = np.nan
-    return pool
+    return np.asarray(pool, np.float16)
 
 
 def _build_npy_header(image_count: int, finding_count: int) -> bytes:
