@@ -1,7 +1,10 @@
 import math
 
+import numpy as np
 import pytest
+from dp_accounting import ZCDpEvent
 from dp_accounting.pld import privacy_loss_distribution
+from dp_accounting.rdp import RdpAccountant
 
 from petrel.aggregation.accounting import build_privacy_report, compute_epsilon, describe_privacy
 from petrel.protocol.aggregation_settings import AggregationSettings
@@ -52,6 +55,14 @@ def test_report_is_a_tight_bound_on_the_exact_discrete_gaussian_loss(tier, versi
     assert exact_epsilon <= loss.cumulative_epsilon <= 1.1 * exact_epsilon
     total_variation = distribution.get_delta_for_epsilon(0)
     assert loss.max_guess_accuracy == pytest.approx((1 + total_variation) / 2, abs=0.002)
+
+
+@pytest.mark.parametrize("rho", [1e-4, 0.002, 0.03, 0.63, 17, 270, 1e5])
+@pytest.mark.parametrize("delta", [1e-3, 1e-6, 1e-12])
+def test_epsilon_equals_that_of_dp_accounting(rho, delta):
+    accountant = RdpAccountant(orders=1 + np.geomspace(0.011, 1e5, 3000))
+    expected = accountant.compose(ZCDpEvent(rho)).get_epsilon(delta)
+    assert compute_epsilon(rho, delta) == pytest.approx(expected, rel=1e-3)
 
 
 def test_epsilon_is_finite_for_negligible_noise():

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from statistics import NormalDist
 
 import msgspec
+import numpy as np
 
 from petrel.aggregation.noise import KEPT_COUNT_PER_TIER, MAX_TIER, get_sigma_codes
 from petrel.aggregation.release import get_clip_radius_codes
@@ -94,12 +95,13 @@ def build_privacy_report(privacy: PrivacyParameters, delta: float = DEFAULT_DELT
 
 
 def compute_epsilon(rho: float, delta: float) -> float:
-    """Return the epsilon of (epsilon, delta)-differential privacy that rho-zCDP implies."""
-    # Imported here because it takes longer to import than the rest of a node.
-    from dp_accounting.rdp import compute_epsilon as convert_renyi_divergences
+    """Return the epsilon of (epsilon, delta)-differential privacy that rho-zCDP implies.
 
+    Every Renyi order gives a valid bound; this takes the best. The tests check it against
+    dp-accounting, which is too heavy a dependency for nodes and sites (journal/privacy.md).
+    """
     if not 0 < delta < 1:
         raise ValueError(f"delta is {delta}; expected a value in (0, 1)")
-    orders = [1 + math.exp(exponent / 20) for exponent in range(-90, 200)]
-    epsilon, _ = convert_renyi_divergences(orders, [order * rho for order in orders], delta)
-    return float(epsilon)
+    orders = 1 + np.geomspace(0.011, 1e5, 400)
+    epsilons = orders * rho + np.log1p(-1 / orders) - np.log(delta * orders) / (orders - 1)
+    return max(float(epsilons.min()), 0.0)
