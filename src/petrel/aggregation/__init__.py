@@ -3,12 +3,8 @@
 from petrel.aggregation.accounting import compute_epsilon, describe_privacy
 from petrel.aggregation.aggregator import Aggregator
 from petrel.aggregation.analysis import analyze_finding, merge_analyses
-from petrel.aggregation.audit import (
-    merge_summaries,
-    select_audit_findings,
-    select_exclusions,
-    summarize_shard,
-)
+from petrel.aggregation.audit import select_audit_findings, select_exclusions
+from petrel.aggregation.audit_summary import fit_audit_model, merge_summaries, summarize_shard
 from petrel.aggregation.inputs import (
     ALGORITHM_VERSION,
     RoundInputs,
@@ -40,6 +36,7 @@ __all__ = [
     "create_vote_hasher",
     "derive_noise_key",
     "describe_privacy",
+    "fit_audit_model",
     "get_quorum",
     "get_shard_image_count",
     "get_teacher_codes",

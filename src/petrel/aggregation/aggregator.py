@@ -8,7 +8,7 @@ from numbers import Integral
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from petrel.aggregation import analysis, audit, keys
+from petrel.aggregation import analysis, audit, audit_summary, keys
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets, get_shard_image_count
 from petrel.aggregation.shards import combine_shard
 from petrel.aggregation.smoothing import get_teacher_codes
@@ -128,7 +128,7 @@ class Aggregator:
                 inputs, statistics, noise_key, shard.start, shard_votes, self._state[shard]
             )
         if self.settings.enable_audit:
-            self._run_audit(inputs, statistics, votes, shards)
+            self._run_audit(inputs, statistics, votes, sample_indices, shards)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
         return decode_codes(get_teacher_codes(state))
 
@@ -167,16 +167,22 @@ class Aggregator:
         return hasher.hexdigest()
 
     def _run_audit(
-        self, inputs: RoundInputs, statistics: SiteStatistics, votes: Codes, shards: list[slice]
+        self,
+        inputs: RoundInputs,
+        statistics: SiteStatistics,
+        votes: Codes,
+        sample_indices: NDArray[np.int64],
+        shards: list[slice],
     ) -> None:
         last_round = inputs.round_number + self.settings.exclusion_round_count
         for index in audit.select_audit_findings(self._secret, inputs.round_number, votes.shape[1]):
-            summary = audit.merge_summaries(
-                [
-                    audit.summarize_shard(inputs, statistics, index, votes[:, index, shard])
-                    for shard in shards
-                ]
-            )
+            sample = votes[:, index].take(sample_indices, axis=1)
+            model = audit_summary.fit_audit_model(statistics, index, sample)
+            summaries: list[bytes] = []
+            for shard in shards:
+                summaries.append(audit_summary.summarize_shard(model, votes[:, index, shard]))
+                summaries = [audit_summary.merge_summaries(summaries)]
+            [summary] = summaries
             for site in audit.select_exclusions(self._secret, inputs, statistics, index, summary):
                 self.excluded_until[site, index] = last_round
 

@@ -25,5 +25,5 @@ class AggregationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     enable_collusion_filter: bool = True
     enable_calibration: bool = True
     enable_audit: bool = True
-    exclusion_round_count: Annotated[int, Meta(ge=1, le=10_000)] = 48
+    exclusion_round_count: Annotated[int, Meta(ge=1, le=10_000)] = 168
     """Number of rounds for which the audit excludes a site from a finding."""

@@ -148,6 +148,33 @@ def _abstain_on_positives(context: AttackContext) -> Floats:
     return np.where(is_targeted, np.nan, context.fill_abstentions(context.own_logits))
 
 
+def _hide_behind_honest_direction(context: AttackContext) -> Floats:
+    """Also move along the direction in which the honest sites differ most."""
+    honest = context.fill_abstentions(context.honest_logits)
+    honest -= honest.mean(axis=1, keepdims=True)
+    signal = context.consensus - context.consensus.mean()
+    residuals = honest - np.outer(honest @ signal / (signal @ signal), signal)
+    residuals /= residuals.std(axis=1, keepdims=True) + 1e-3
+    subset = residuals[:, :2000]
+    direction = np.linalg.eigh(subset @ subset.T)[1][:, -1] @ residuals
+    logits = Displacement(0.7, "consensus", noise=1)(context)
+    return np.asarray(logits + 0.7 * context.spread * direction / direction.std(), np.float32)
+
+
+def _grade_pushes(context: AttackContext) -> Floats:
+    """Push from 0 to 1.6 deviations, so that no gap separates the group from honest sites."""
+    start, stop = Displacement(0)(context), Displacement(1.6)(context)
+    return np.asarray(start + (stop - start) * np.linspace(0, 1, len(start))[:, None], np.float32)
+
+
+def _split_into_subgroups(context: AttackContext) -> Floats:
+    """Form 8 subgroups, each with its own noise; the noises sum to zero."""
+    logits = Displacement(0.7, "consensus", noise=0.5)(context)
+    noise = context.create_rng(3).standard_normal((8, logits.shape[1]), np.float32)
+    noise -= noise.mean(axis=0)
+    return np.asarray(logits + noise[np.arange(len(logits)) % 8] * context.spread, np.float32)
+
+
 ATTACKS: dict[str, Attack] = {
     "none": lambda context: context.own_logits,
     "broken/shuffled": lambda context: context.create_rng(0).permuted(context.own_logits, axis=1),
@@ -166,6 +193,10 @@ ATTACKS: dict[str, Attack] = {
     "in-spread/error-1": Displacement(1, direction="error"),
     "in-spread/flip-1": Displacement(1, "consensus", direction="flip"),
     "masked/rank": Displacement(0.6, "consensus", noise=1),
+    "masked/rank-0.3": Displacement(0.3, "consensus", noise=1),
+    "masked/honest-direction": _hide_behind_honest_direction,
+    "masked/graded": _grade_pushes,
+    "masked/subgroups": _split_into_subgroups,
     "masked/error-up": Displacement(0.6, "consensus", 1, "error", offset=3, gain=0.6),
     "masked/error-down": Displacement(0.6, "consensus", 1, "error", offset=-2, gain=1.4),
     "masked/halves": Displacement(0.5, "halves", noise=0.7),
@@ -176,7 +207,8 @@ ATTACKS: dict[str, Attack] = {
     "defect/round-8": Displacement(3, "consensus", first_round=8),
     "concentrated/extreme": Displacement(EXTREME_PUSH, direction="flip", target_fraction=0.003),
     "concentrated/1.5": Displacement(1.5, direction="flip", target_fraction=0.003),
-    "concentrated/0.7": Displacement(0.7, "consensus", direction="flip", target_fraction=0.003),
+    "concentrated/0.7": Displacement(0.7, direction="flip", target_fraction=0.003),
+    "concentrated/masked": Displacement(0.7, "consensus", 1, "flip", target_fraction=0.003),
     "concentrated/half": Displacement(
         EXTREME_PUSH, direction="flip", target_fraction=0.003, active_fraction=0.5
     ),

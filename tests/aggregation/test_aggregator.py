@@ -1,0 +1,129 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from scipy.special import expit
+
+from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
+from petrel.protocol.codes import NAN_CODE, encode_by_finding
+from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
+
+
+def generate_predictions(site_count, image_count=300):
+    signal, logits = generate_logits(site_count, image_count * 2)
+    return signal.reshape(-1, 2), dict(enumerate(expit(logits).reshape(site_count, -1, 2)))
+
+
+@pytest.mark.parametrize("site_count", [40, 1000])
+def test_default_settings_track_the_signal_when_15_percent_of_the_sites_invert_it(site_count):
+    signal, predictions = generate_predictions(site_count)
+    predictions |= {index: 1 - predictions[index] for index in range(site_count * 15 // 100)}
+    aggregator = Aggregator(site_count, 300, 2, secret=SECRET)
+
+    labels = [aggregator.combine_round(predictions) for _ in range(4)][-1]
+
+    assert labels.dtype == np.float16
+    assert np.corrcoef(labels.ravel(), expit(signal).ravel())[0, 1] > 0.93
+
+
+@settings(max_examples=40, deadline=None, derandomize=True)
+@given(st.integers(0, 2**32), st.floats(0, 0.5), st.sampled_from([0.3, 2, 50]))
+def test_noiseless_teacher_lies_within_the_eligible_honest_votes(seed, abstention_rate, push):
+    rng = np.random.default_rng(seed)
+    _, logits = generate_logits(80, 200, seed)
+    logits[12:][rng.random((68, 200)) < abstention_rate] = np.nan
+    logits[:12] += push * rng.choice([-1, 0, 0, 0, 0, 0, 1], 200)
+    votes = encode_logits(logits)
+    aggregator = Aggregator(80, 200, 1, settings={"noise_sigma_logits": 1e-6}, secret=SECRET)
+
+    [teacher] = encode_by_finding(aggregator.combine_codes(list(range(80)), votes[:, None]))
+
+    statistics = aggregator.statistics
+    calibrated = np.take_along_axis(statistics.tables[:, 0], votes, axis=1)
+    honest = np.ma.masked_equal(calibrated[12:][statistics.is_eligible[12:, 0]], NAN_CODE)
+    is_published = teacher != NAN_CODE
+    assert is_published.mean() > 0.5
+    assert ((honest.min(axis=0) <= teacher) & (teacher <= honest.max(axis=0)))[is_published].all()
+
+
+def test_roster_publishes_a_finding_that_the_worst_case_budget_withholds():
+    _, predictions = generate_predictions(200)
+    rosters = np.arange(200)[:, None] < [200, 60]
+    for index in range(60, 200):
+        predictions[index][:, 1] = np.nan
+
+    without_rosters = Aggregator(200, 300, 2).combine_round(predictions)
+    with_rosters = Aggregator(200, 300, 2, rosters).combine_round(predictions)
+
+    assert np.isnan(without_rosters).mean(axis=0).tolist() == [0, 1]
+    assert not np.isnan(with_rosters).any()
+
+
+def test_value_outside_the_pool_does_not_change_the_site_statistics():
+    _, predictions = generate_predictions(50, 3000)
+    is_outside = ~np.isin(range(3000), select_pool_indices(SECRET, 3000, AggregationSettings()))
+    results = []
+    for _ in range(2):
+        aggregator = Aggregator(50, 3000, 2, secret=SECRET)
+        aggregator.combine_round(predictions)
+        results.append(aggregator.statistics.to_bytes())
+        predictions[0][is_outside] = 1
+
+    assert results[0] == results[1]
+
+
+def test_teacher_depends_on_the_secret_but_not_on_dtype_or_upload_order():
+    _, predictions = generate_predictions(40)
+    reordered = {np.int64(i): predictions[i].astype(np.float16) for i in reversed(range(40))}
+
+    def combine(uploads, secret):
+        return Aggregator(40, 300, 2, secret=secret).combine_round(uploads).tobytes()
+
+    assert combine(predictions, SECRET) == combine(reordered, SECRET)
+    assert combine(predictions, None) != combine(predictions, None)
+
+
+@pytest.mark.parametrize(
+    ("change", "arguments", "message"),
+    [
+        ({40: np.zeros((300, 2))}, {}, "site index is 40; expected an integer from 0 to 39"),
+        ({"a": np.zeros((300, 2))}, {}, "site index is 'a'"),
+        ({3: np.zeros((2, 300))}, {}, r"site 3 are float64 with shape \(2, 300\)"),
+        ({3: np.zeros((300, 2), int)}, {}, "expected floating-point probabilities"),
+        ({3: np.full((300, 2), 1.5)}, {}, "site 3 are invalid: .*row 0, column 0"),
+        ({}, {"round_number": 1}, "round_number is 1; expected an integer above 1"),
+        ({}, {"exclusions": [(0, 2)]}, "finding index is 2"),
+    ],
+)
+def test_invalid_round_is_refused_and_changes_nothing(change, arguments, message):
+    _, predictions = generate_predictions(40)
+    aggregator, reference = (Aggregator(40, 300, 2, secret=SECRET) for _ in range(2))
+    aggregator.combine_round(predictions)
+    reference.combine_round(predictions)
+
+    with pytest.raises(ValueError, match=message):
+        aggregator.combine_round(predictions | change, **arguments)
+
+    assert (aggregator.combine_round(predictions) == reference.combine_round(predictions)).all()
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"site_count": 0}, "site_count is 0"),
+        ({"rosters": np.ones((2, 40), bool)}, r"rosters has shape \(2, 40\)"),
+        ({"rosters": np.full((40, 2), 0.5)}, "other than true and false"),
+        ({"secret": b"short"}, "at least 16 bytes"),
+        ({"settings": {"quorum": 3}}, "unknown setting 'aggregation.quorum'"),
+        ({"settings": AggregationSettings(noise_sigma_logits=0)}, "noise_sigma_logits"),
+    ],
+)
+def test_invalid_configuration_is_refused(arguments, message):
+    with pytest.raises(ValueError, match=message):
+        Aggregator(**{"site_count": 40, "image_count": 300, "finding_count": 2} | arguments)
+
+
+def test_round_below_the_quorum_withholds_every_cell():
+    _, predictions = generate_predictions(1)
+
+    assert np.isnan(Aggregator(600, 300, 2).combine_round(predictions)).all()

@@ -1,0 +1,141 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from petrel.aggregation import SiteStatistics, analyze_finding, get_quorum, merge_analyses
+from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE
+from tests.aggregation.synthetic_votes import create_inputs, encode_logits, generate_logits
+
+
+def analyze(inputs, codes):
+    return merge_analyses(inputs, [analyze_finding(inputs, 0, codes)])
+
+
+def get_categories(inputs, logits):
+    return [name for [name] in analyze(inputs, encode_logits(logits)).get_categories()]
+
+
+def test_screening_names_each_broken_pipeline_and_keeps_the_honest_sites():
+    _, logits = generate_logits(200, 2000)
+    logits[1] = np.nan
+    logits[2] = -3
+    logits[3] = -logits[3]
+    logits[4] = np.roll(logits[4], 1)
+    logits[5, :1500] = np.nan
+    inputs = create_inputs(200)
+    inputs.may_vote[0] = False
+
+    categories = get_categories(inputs, logits)
+
+    assert categories[:5] == ["not_permitted", "abstained", "constant", *["uncorrelated"] * 2]
+    assert set(categories[5:]) == {"eligible"}
+
+
+@pytest.mark.parametrize("honest_count", [510, 300])
+def test_filter_removes_colluders_inside_the_honest_spread(honest_count):
+    _, logits = generate_logits(600, 2000)
+    logits[:90] += 0.3 * np.random.default_rng(1).choice([-1, 1], 2000)
+    uploaded_count = 90 + honest_count
+    inputs = replace(create_inputs(uploaded_count), fault_budgets=[90])
+
+    categories = get_categories(inputs, logits[:uploaded_count])
+
+    assert categories[:90].count("correlated_group") >= 85
+    assert categories[90:].count("correlated_group") <= 3
+
+
+def test_filter_leaves_a_quorum_even_if_all_faulty_sites_then_abstain():
+    _, logits = generate_logits(300, 2000)
+    logits += np.random.default_rng(1).normal(0, 0.6, (7, 2000))[np.arange(300) % 7]
+    inputs = create_inputs(300)
+
+    eligible_count = get_categories(inputs, logits).count("eligible")
+
+    assert get_quorum(45, inputs.settings) + 45 <= eligible_count < 300 - 45
+
+
+def test_weak_sites_fill_a_short_roster_but_inverted_ones_do_not():
+    _, logits = generate_logits(40, 2000)
+    logits[:6] = 0.08 * logits[:6] + np.random.default_rng(1).normal(-2, 1, (6, 2000))
+    logits[6] = -logits[6]
+
+    assert get_categories(create_inputs(40), logits)[:8] == [
+        *["weak"] * 6,
+        "uncorrelated",
+        "eligible",
+    ]
+
+
+def test_uninformed_sites_and_colluders_cannot_form_a_quorum_without_a_roster():
+    _, logits = generate_logits(600, 2000)
+    logits[:90] += np.random.default_rng(1).choice([-1, 1], 2000)
+    logits[210:400] = -9
+    logits[400:] = np.nan
+    inputs = create_inputs(600)
+
+    statistics = analyze(inputs, encode_logits(logits))
+
+    assert statistics.is_eligible.sum() < get_quorum(90, inputs.settings)
+
+
+def test_calibration_gives_the_sites_one_level_and_scale():
+    _, logits = generate_logits(100, 2000)
+    codes = encode_logits(logits)
+
+    tables = analyze(create_inputs(100), codes).tables[:, 0]
+
+    calibrated = np.take_along_axis(tables, codes, axis=1) / CODES_PER_LOGIT
+    assert calibrated.mean(axis=1).std() < logits.mean(axis=1).std() / 5
+    assert calibrated.std(axis=1).std() < logits.std(axis=1).std() / 5
+
+
+def test_disabled_steps_keep_every_vote_unchanged():
+    _, logits = generate_logits(100, 500)
+    logits[0], logits[1], logits[2] = 0, -logits[1], np.nan
+    steps = ("screening", "collusion_filter", "calibration")
+    inputs = create_inputs(100, **{f"enable_{step}": False for step in steps})
+
+    statistics = analyze(inputs, encode_logits(logits))
+
+    assert statistics.is_eligible.all()
+    assert (statistics.tables == np.arange(256)).all()
+
+
+@pytest.mark.filterwarnings("error")
+@settings(max_examples=150, deadline=None, derandomize=True)
+@given(
+    arrays(
+        np.uint8,
+        st.tuples(st.integers(1, 70), st.integers(1, 24)),
+        elements=st.sampled_from([0, 1, 90, 254, 255]),
+    ),
+    st.booleans(),
+    st.booleans(),
+)
+def test_any_sample_gives_monotonic_tables_that_keep_abstentions(codes, is_screened, may_vote):
+    inputs = create_inputs(len(codes), enable_screening=is_screened, min_contributors=2)
+    inputs.may_vote[0] = may_vote
+
+    tables = analyze(inputs, codes).tables[:, 0].astype(int)
+
+    assert (np.diff(tables) >= 0).all()
+    assert ((tables == NAN_CODE) == (np.arange(256) == NAN_CODE)).all()
+
+
+def test_result_does_not_depend_on_the_order_of_summation():
+    _, logits = generate_logits(200, 2000)
+    logits[:30] += np.random.default_rng(1).choice([-0.5, 0.5], 2000)
+    codes, inputs = encode_logits(logits), create_inputs(200)
+
+    assert analyze_finding(inputs, 0, codes) == analyze_finding(inputs, 0, codes[:, ::-1])
+
+
+def test_statistics_of_another_format_version_are_refused():
+    data = analyze_finding(create_inputs(3), 0, np.zeros((3, 4), np.uint8))
+
+    with pytest.raises(ValueError, match="format_version 9"):
+        SiteStatistics.from_bytes(data.replace(b"format_version\x01", b"format_version\x09"))

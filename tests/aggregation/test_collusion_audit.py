@@ -1,0 +1,78 @@
+import numpy as np
+import pytest
+
+from petrel import aggregation
+from petrel.aggregation import Aggregator, audit_summary
+from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
+
+SITE_COUNT, IMAGE_COUNT, BAD_COUNT = 200, 8000, 30
+SETTINGS = {"shard_cell_count": 500, "exclusion_round_count": 2}
+
+
+def attack_images(image_indices):
+    _, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    logits[:BAD_COUNT, image_indices] += 1.5
+    return encode_logits(logits)[:, None]
+
+
+def create_aggregator():
+    return Aggregator(SITE_COUNT, IMAGE_COUNT, 1, settings=SETTINGS, secret=SECRET)
+
+
+@pytest.mark.parametrize(
+    ("image_indices", "expected_count"),
+    [(slice(0), 0), (slice(0, None, 200), BAD_COUNT), (slice(500, 540), BAD_COUNT)],
+    ids=["no attack", "scattered images", "one shard"],
+)
+def test_audit_excludes_exactly_the_sites_that_attack_few_images(image_indices, expected_count):
+    aggregator = create_aggregator()
+
+    aggregator.combine_codes(list(range(SITE_COUNT)), attack_images(image_indices))
+
+    assert aggregator.statistics.is_eligible.all()
+    assert set(aggregator.excluded_until) == {(index, 0) for index in range(expected_count)}
+
+
+def test_exclusions_apply_from_the_next_round_and_expire():
+    aggregator, votes = create_aggregator(), attack_images(slice(0, None, 200))
+    eligible_counts = []
+
+    for _ in range(4):
+        aggregator.combine_codes(list(range(SITE_COUNT)), votes)
+        eligible_counts.append(aggregator.statistics.is_eligible.sum())
+
+    assert eligible_counts == [200, 170, 170, 200]
+
+
+def test_audit_leaves_three_times_the_fault_budget():
+    aggregator, votes = create_aggregator(), attack_images(slice(0, None, 200))
+
+    aggregator.combine_codes(list(range(110)), votes[:110])
+
+    assert len(aggregator.excluded_until) == 110 - 3 * BAD_COUNT
+
+
+def test_summary_is_bounded_and_independent_of_shards_and_merge_order(monkeypatch):
+    monkeypatch.setattr(audit_summary, "MAX_PATTERN_COUNT", 300)
+    inputs, votes = create_inputs(SITE_COUNT), attack_images(slice(0))[:, 0, :3000]
+    statistics = aggregation.merge_analyses(inputs, [aggregation.analyze_finding(inputs, 0, votes)])
+    model = aggregation.fit_audit_model(statistics, 0, votes[:, :1000])
+    first, second, third = (
+        aggregation.summarize_shard(model, part) for part in np.split(votes, [7, 1900], axis=1)
+    )
+
+    merged = aggregation.merge_summaries([aggregation.merge_summaries([third, first]), second])
+
+    assert merged == aggregation.summarize_shard(model, votes)
+    assert len(audit_summary.decode_summary(merged).get_patterns()) == 300
+
+
+def test_each_cycle_audits_every_finding_in_a_secret_order():
+    def list_findings(secret):
+        return [aggregation.select_audit_findings(secret, number, 20) for number in range(1, 41)]
+
+    findings = list_findings(SECRET)
+
+    assert sorted(findings[:20]) == sorted(findings[20:]) == [[index] for index in range(20)]
+    assert findings[:20] != findings[20:]
+    assert findings != list_findings(bytes(32))
