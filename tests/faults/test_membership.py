@@ -54,8 +54,9 @@ DISK_FAULTS = {
 
 
 async def wait_until_stored(cluster, index):
-    """etcd writes its database in batches."""
-    await cluster.wait_until(lambda: b"value of" in get_database_path(cluster, index).read_bytes())
+    """etcd writes its database in batches, and a pending batch would overwrite any damage."""
+    last_value = list(cluster.receipts.values())[-1]
+    await cluster.wait_until(lambda: last_value in get_database_path(cluster, index).read_bytes())
 
 
 @pytest.mark.parametrize("stopped_indices", [(0,), (0, 1, 2)], ids=["one_node", "all_nodes"])
@@ -122,6 +123,20 @@ async def test_node_rejoins_although_another_died_during_its_replacement(tmp_pat
         cluster.start(*cluster.indices)
         await cluster.check_receipts()
         assert sorted(await cluster.get_voter_ids(0)) == list(range(5))
+
+
+async def test_majority_restored_from_backups_continues_from_the_surviving_log(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        for index in (0, 1):
+            cluster.pause(index)
+            cluster.back_up_disk(index)
+            cluster.resume(index)
+        await cluster.write_receipts(2)
+        await cluster.kill(0, 1)
+        for index in (0, 1):
+            cluster.restore_disk(index)
+        cluster.start(0, 1)
+        await cluster.check_receipts()
 
 
 async def test_pause_of_a_majority_restarts_no_member(tmp_path):

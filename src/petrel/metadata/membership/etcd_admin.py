@@ -32,11 +32,12 @@ class EtcdAdmin:
     def __init__(self, nodes: list[NodeAddress], node_index: int, context: ssl.SSLContext) -> None:
         self._nodes = nodes
         self._peer_url = nodes[node_index].etcd_peer_url
-        self._context = context
+        self._peer_session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context))
         self._client = EtcdClient(nodes[node_index].etcd_client_url, context)
 
     async def close(self) -> None:
         await self._client.close()
+        await self._peer_session.close()
 
     async def has_leader(self) -> bool:
         """Return whether the member follows a leader, without any traffic between members."""
@@ -118,11 +119,9 @@ class EtcdAdmin:
 
     async def _call_peer_port(self, path: str, request: object, timeout_seconds: float) -> Any:
         try:
-            async with aiohttp.request(
-                "GET",
+            async with self._peer_session.get(
                 self._peer_url + path,
                 json=request,
-                ssl=self._context,
                 timeout=aiohttp.ClientTimeout(total=timeout_seconds),
                 raise_for_status=True,
             ) as response:

@@ -90,6 +90,7 @@ class EtcdProcess:
 
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         self._process = process
+        self._is_stopping = False
         self._output_lines: deque[str] = deque(maxlen=RETAINED_LINE_COUNT)
         self._reader = asyncio.create_task(self._read_output())
 
@@ -120,7 +121,8 @@ class EtcdProcess:
     @property
     def has_failed(self) -> bool:
         """Whether etcd ended by itself. It exits with status 0 when its member is removed."""
-        return self._process.returncode not in (None, -signal.SIGKILL, -signal.SIGTERM)
+        is_signalled = self._process.returncode in (-signal.SIGKILL, -signal.SIGTERM)
+        return self.has_exited and not is_signalled and not self._is_stopping
 
     def get_exit_cause(self) -> str:
         """Return the most specific message of the last lines, else the exit status."""
@@ -138,6 +140,7 @@ class EtcdProcess:
 
     async def terminate(self) -> None:
         """Stop etcd, and give a leader a moment to hand over its leadership."""
+        self._is_stopping = True
         try:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 self._process.terminate()
@@ -147,6 +150,7 @@ class EtcdProcess:
 
     async def kill(self) -> None:
         """Return once the process has ended. etcd syncs before it acknowledges anything."""
+        self._is_stopping = self._is_stopping or not self.has_exited
         with contextlib.suppress(ProcessLookupError):
             self._process.kill()
         await self.wait()

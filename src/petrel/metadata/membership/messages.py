@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from petrel.metadata.membership.start_rules import LogState
-from petrel.protocol.errors import UnavailableError
+from petrel.protocol.errors import ApiError
 
 Reply = TypeVar("Reply")
 
@@ -84,7 +84,7 @@ class Peers:
         """Return None if the node declines or does not answer."""
         try:
             reply = await self._send(node_index, msgspec.json.encode(request))
-        except UnavailableError:
+        except ApiError:
             return None
         return None if reply == b"null" else msgspec.json.decode(reply, type=reply_type)
 

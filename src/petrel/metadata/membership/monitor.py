@@ -1,7 +1,9 @@
 """Watching one run of etcd: when it may serve, and when its data must be replaced."""
 
 import asyncio
+import contextlib
 import random
+import time
 
 import structlog
 
@@ -22,6 +24,8 @@ from petrel.metadata.membership.start_rules import get_quorum_size
 STARTUP_POLL_INTERVAL_SECONDS = 0.1
 PROBE_INTERVAL_SECONDS = 0.5
 HASH_INTERVAL_SECONDS = 10.0
+HASH_REUSE_SECONDS = 1.0
+MAX_COMPARISON_DELAY_SECONDS = 3.0
 STALL_CHECK_INTERVAL_SECONDS = 3.0
 MAX_STALL_COUNT = 10
 # These exits say nothing about the data.
@@ -57,6 +61,9 @@ class MemberMonitor:
         self._admin = admin
         self._peers = peers
         self._expected_member_id = expected_member_id
+        self._hash_lock = asyncio.Lock()
+        self._last_hash: KeyHash | None = None
+        self._last_hash_time = 0.0
 
     async def run(self) -> None:
         """Return once the process has ended."""
@@ -74,6 +81,22 @@ class MemberMonitor:
         if self.process.has_failed and not self.is_verified and not is_environment_error:
             self._member.record_damage(f"etcd failed to start: {self.process.get_exit_cause()}")
 
+    async def answer_hash_request(self, revision: int) -> KeyHash | None:
+        """After a recovery, all members ask at once, mostly for the same revision."""
+        if not self.has_committed:
+            return None
+        async with self._hash_lock:
+            is_recent = time.monotonic() < self._last_hash_time + HASH_REUSE_SECONDS
+            if is_recent and self._last_hash and self._last_hash.revision == revision:
+                return self._last_hash
+            # etcd refuses a revision that it has compacted, even if it is the current one.
+            for requested_revision in (revision, 0):
+                with contextlib.suppress(EtcdError):
+                    self._last_hash = await self._admin.compute_key_hash(requested_revision)
+                    self._last_hash_time = time.monotonic()
+                    return self._last_hash
+        return None
+
     async def _track_leader(self) -> None:
         while True:
             self.has_leader = await self._admin.has_leader()
@@ -88,9 +111,11 @@ class MemberMonitor:
 
     async def _verify_data(self) -> None:
         """etcd's database has no checksums, so compare its content with the other members'."""
+        delay_seconds = STARTUP_POLL_INTERVAL_SECONDS
         while not self.is_verified:
             try:
                 await self._catch_up()
+                delay_seconds = min(1.5 * delay_seconds, MAX_COMPARISON_DELAY_SECONDS)
                 self.status = "The etcd member is comparing its data with the other members."
                 match_count = get_fault_tolerance(self._peers.node_count)
                 self.is_verified = await self._compare_hashes(
@@ -100,7 +125,7 @@ class MemberMonitor:
                 pass
             except OSError as error:
                 self.status = f"The etcd member cannot record its start: {error}."
-            await asyncio.sleep(0 if self.is_verified else STARTUP_POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(0 if self.is_verified else delay_seconds)
         logger.info("etcd_serving")
         self.has_leader = True
         self.status = "The etcd member is serving."

@@ -63,11 +63,12 @@ def plan_replacement_step(
     members_by_id = {member.member_id: member for member in members}
     if new_member_id is not None and new_member_id not in members_by_id:
         return Step(Action.ABORT)
+    if record.owner_index != node_index and is_owner_active:
+        # Helping would slow the owner down: Raft drops a change while another is pending.
+        return Step(Action.WAIT)
     if record.removal_id in members_by_id:
         return Step(Action.REMOVE, record.removal_id)
     if record.owner_index != node_index:
-        if is_owner_active:
-            return Step(Action.WAIT)
         return Step(Action.WRITE_RECORD, record=ReplacementRecord(node_index))
     if new_member_id is not None and not members_by_id[new_member_id].is_learner:
         # The write also defeats any pending authorization to remove this member as a learner.

@@ -1,7 +1,6 @@
 """The loop that keeps the node's etcd member running."""
 
 import asyncio
-import contextlib
 import ssl
 import time
 from collections.abc import Awaitable, Callable
@@ -18,7 +17,7 @@ from petrel.metadata.membership.etcd_binary import find_etcd_binary
 from petrel.metadata.membership.etcd_process import EtcdOptions, EtcdProcess
 from petrel.metadata.membership.local_member import LocalMember
 from petrel.metadata.membership.member_directory import MemberDirectory
-from petrel.metadata.membership.messages import KeyHash, NodeStatus, StatusRequest
+from petrel.metadata.membership.messages import NodeStatus, StatusRequest
 from petrel.metadata.membership.monitor import MemberMonitor
 from petrel.metadata.membership.recovery import RecoveryCoordinator
 from petrel.metadata.membership.replacement import Replacement
@@ -37,7 +36,7 @@ class MemberSupervisor:
     """Runs the local etcd member, and starts it only when that cannot erase a commit.
 
     `ask_peer(node_index, message)` must return the result of that node's `handle_message`, or
-    raise UnavailableError within a few seconds.
+    raise ApiError within a few seconds.
     """
 
     def __init__(
@@ -232,7 +231,8 @@ class MemberSupervisor:
                 case StatusRequest():
                     return self._get_node_status(member)
                 case messages.HashRequest(revision):
-                    return await self._compute_key_hash(revision)
+                    monitor = self._get_live_monitor()
+                    return await monitor.answer_hash_request(revision) if monitor else None
                 case messages.JoinRecovery(recovery_id):
                     return None if self._has_leader() else await member.join_recovery(recovery_id)
                 case messages.ConfirmRecovery(recovery_id):
@@ -253,16 +253,6 @@ class MemberSupervisor:
             is_replacing=self._is_replacing,
             lost_nodes=member.lost_nodes,
         )
-
-    async def _compute_key_hash(self, revision: int) -> KeyHash | None:
-        monitor = self._get_live_monitor()
-        if monitor is not None and monitor.has_committed:
-            # etcd refuses a revision that it has compacted, even if it is the current one.
-            for requested_revision in (revision, 0):
-                with contextlib.suppress(EtcdError):
-                    admin = self._get_admin(self._peers.node_index)
-                    return await admin.compute_key_hash(requested_revision)
-        return None
 
     def _get_live_monitor(self) -> MemberMonitor | None:
         monitor = self._monitor

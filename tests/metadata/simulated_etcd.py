@@ -1,0 +1,134 @@
+"""An in-memory etcd behind an unreliable network, and an event loop with virtual time."""
+
+import asyncio
+import selectors
+from base64 import b64decode
+
+from petrel.metadata.etcd_client import EtcdError, KeyChange
+from petrel.metadata.transaction import Snapshot
+
+
+class VirtualTimeLoop(asyncio.SelectorEventLoop):
+    """Jumps to the next timer instead of waiting for it."""
+
+    def __init__(self):
+        loop = self
+
+        class Selector(selectors.SelectSelector):
+            def select(self, timeout=None):
+                loop.now += timeout
+                return []
+
+        self.now = 0.0
+        super().__init__(Selector())
+
+    def time(self):
+        return self.now
+
+
+class SimulatedEtcd:
+    """Applies the JSON of `kv/txn`. `check_commit(changes)` runs before each commit."""
+
+    def __init__(self, check_commit, ignored_prefix=None):
+        self.snapshot = Snapshot()
+        self.history = []
+        self.changed = asyncio.Event()
+        self._entries = {}
+        self._check_commit = check_commit
+        self._ignored_prefix = ignored_prefix
+
+    def apply_transaction(self, request):
+        if not all(map(self._evaluate_comparison, request["compare"])):
+            return {}
+        revision = len(self.history) + 1
+        changes = []
+        for operation in request["success"]:
+            if put := operation.get("request_put"):
+                key, value = b64decode(put["key"]).decode(), b64decode(put["value"])
+                changes.append(KeyChange(key, value, revision))
+            else:
+                entries = self._select_entries(operation["request_delete_range"])
+                changes += [KeyChange(entry.key, None, revision) for entry in entries]
+        assert len({change.key for change in changes}) == len(changes), "etcd refuses duplicates"
+        if changes:
+            self._check_commit(changes)
+            for change in changes:
+                self._entries[change.key] = change
+                if change.value is None:
+                    del self._entries[change.key]
+            self.snapshot.apply_changes(changes)
+            self.history.append(changes)
+            self.changed.set()
+            self.changed = asyncio.Event()
+        return {"succeeded": True}
+
+    def _select_entries(self, key_range):
+        start = b64decode(key_range["key"]).decode()
+        if "range_end" not in key_range:
+            return [self._entries[start]] if start in self._entries else []
+        stop = b64decode(key_range["range_end"]).decode()
+        return [entry for key, entry in self._entries.items() if start <= key < stop]
+
+    def _evaluate_comparison(self, comparison):
+        key = b64decode(comparison["key"]).decode()
+        if self._ignored_prefix and key.startswith(self._ignored_prefix):
+            return True
+        revisions = [entry.revision for entry in self._select_entries(comparison)] or [0]
+        if comparison["result"] == "EQUAL":
+            return revisions == [comparison["mod_revision"]]
+        return max(revisions) < comparison["mod_revision"]
+
+
+class UnreliableClient:
+    """Stands in for EtcdClient: it delays, loses and postpones requests, replies and events."""
+
+    MAX_POSTPONEMENT_SECONDS = 20
+
+    def __init__(self, etcd, generator):
+        self._etcd = etcd
+        self._generator = generator
+        self._partition_end = 0.0
+
+    async def call(self, method, request):
+        assert method == "kv/txn"
+        await self._cross_network()
+        if self._generator.random() < 0.1:
+            delay = self.MAX_POSTPONEMENT_SECONDS * self._generator.random() ** 3
+            asyncio.get_running_loop().call_later(delay, self._etcd.apply_transaction, request)
+            self._start_partition(probability=0.2)
+            raise EtcdError("the request is postponed")
+        response = self._etcd.apply_transaction(request)
+        await self._cross_network()
+        return response
+
+    async def get_revision(self):
+        await self._cross_network()
+        revision = len(self._etcd.history)
+        await self._cross_network()
+        return revision
+
+    async def read_prefix(self, prefix, revision):
+        entries = {c.key: c for changes in self._etcd.history[:revision] for c in changes}
+        await self._cross_network()
+        return [entry for entry in entries.values() if entry.value is not None]
+
+    async def watch_prefix(self, prefix, revision):
+        while True:
+            while revision == len(self._etcd.history):
+                await self._etcd.changed.wait()
+            stop = len(self._etcd.history)
+            await self._cross_network()
+            yield [change for changes in self._etcd.history[revision:stop] for change in changes]
+            revision = stop
+
+    def _start_partition(self, probability):
+        if self._generator.random() < probability:
+            self._partition_end = asyncio.get_running_loop().time() + self._generator.uniform(0, 7)
+
+    async def _cross_network(self):
+        await asyncio.sleep(0.3 * self._generator.random() ** 4)
+        if asyncio.get_running_loop().time() < self._partition_end:
+            await asyncio.sleep(1)
+            raise EtcdError("the node is cut off")
+        if self._generator.random() < 0.03:
+            raise EtcdError("the message is lost")
