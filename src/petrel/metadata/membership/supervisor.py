@@ -63,6 +63,7 @@ class MemberSupervisor:
         self._admins: dict[int, EtcdAdmin] = {}
         self._member: LocalMember | None = None
         self._monitor: MemberMonitor | None = None
+        self._used_peer_indices: set[int] = set()
         self._is_replacing = False
         self._new_member_id: int | None = None
         self._restart_delay_seconds = 0.0
@@ -151,6 +152,7 @@ class MemberSupervisor:
         self._set_status(f"The etcd member has stopped: {process.get_exit_cause()}.")
         if monitor.is_verified:
             self._restart_delay_seconds = 0
+            self._used_peer_indices.clear()
         if process.has_failed:
             await asyncio.sleep(self._restart_delay_seconds)
             self._restart_delay_seconds = min(
@@ -160,20 +162,14 @@ class MemberSupervisor:
     async def _try_to_start(self, member: LocalMember, recovery: RecoveryCoordinator) -> None:
         # A barrier counts only if the member was stopped, at this generation, before it began.
         generation = member.gate.generation
-        statuses = {}
-        node_indices = range(self._peers.node_count)
-        async with self._peers.stream_replies(node_indices, StatusRequest(), NodeStatus) as replies:
-            async for node_index, status in replies:
-                statuses[node_index] = status
-                if status.has_leader:
-                    break
+        statuses, peer_index = await self._select_peer(lambda status: status.has_leader)
         member.lost_nodes -= statuses.keys()
         if not member.gate.is_barrier_valid(generation) or member.is_running:
             return
-        if statuses and statuses[node_index].has_leader:
+        if peer_index is not None:
             recovery.reset_timer()
             member.end_outage()
-            await self._start_with_quorum(member, self._get_admin(node_index), generation)
+            await self._start_with_quorum(member, self._get_admin(peer_index), generation)
             return
         sentence = await recovery.recover_if_due(statuses)
         self._set_status(f"{sentence[:-1]} (here, {member.damage})." if member.damage else sentence)
@@ -213,14 +209,27 @@ class MemberSupervisor:
             self._is_replacing = False
 
     async def _find_serving_peer(self) -> EtcdAdmin | None:
-        peers = self._peers
-        async with peers.stream_replies(
-            peers.other_indices, StatusRequest(), NodeStatus
-        ) as replies:
-            async for node_index, status in replies:
-                if status.is_serving and status.has_leader:
-                    return self._get_admin(node_index)
-        return None
+        _, peer_index = await self._select_peer(lambda s: s.is_serving and s.has_leader)
+        return None if peer_index is None else self._get_admin(peer_index)
+
+    async def _select_peer(
+        self, is_suitable: Callable[[NodeStatus], bool]
+    ) -> tuple[dict[int, NodeStatus], int | None]:
+        """Return the statuses and a suitable node; without one, the status of all that answer.
+
+        Successive calls take turns, since a node that answers first may still have a slow member.
+        """
+        statuses = {}
+        node_indices = range(self._peers.node_count)
+        async with self._peers.stream_replies(node_indices, StatusRequest(), NodeStatus) as replies:
+            async for index, status in replies:
+                statuses[index] = status
+                if is_suitable(status) and index not in self._used_peer_indices:
+                    self._used_peer_indices.add(index)
+                    return statuses, index
+        suitable_indices = [index for index, status in statuses.items() if is_suitable(status)]
+        self._used_peer_indices = set(suitable_indices[:1])
+        return statuses, next(iter(suitable_indices), None)
 
     async def _handle_request(self, request: messages.Request) -> object:
         member = self._member
