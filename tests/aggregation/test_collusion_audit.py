@@ -53,7 +53,8 @@ def test_audit_leaves_three_times_the_fault_budget():
 
 
 def test_summary_is_bounded_and_independent_of_shards_and_merge_order(monkeypatch):
-    monkeypatch.setattr(audit_summary, "MAX_PATTERN_COUNT", 300)
+    monkeypatch.setattr(audit_summary, "UNUSUAL_IMAGE_COUNT", 300)
+    monkeypatch.setattr(audit_summary, "RANDOM_IMAGE_COUNT", 500)
     inputs, votes = create_inputs(SITE_COUNT), attack_images(slice(0))[:, 0, :3000]
     statistics = aggregation.merge_analyses(inputs, [aggregation.analyze_finding(inputs, 0, votes)])
     model = aggregation.fit_audit_model(statistics, 0, votes[:, :1000])
@@ -64,7 +65,9 @@ def test_summary_is_bounded_and_independent_of_shards_and_merge_order(monkeypatc
     merged = aggregation.merge_summaries([aggregation.merge_summaries([third, first]), second])
 
     assert merged == aggregation.summarize_shard(model, votes)
-    assert len(audit_summary.decode_summary(merged).get_patterns()) == 300
+    summary = audit_summary.decode_summary(merged)
+    assert len(summary.get_patterns(summary.unusual_selection)) == 300
+    assert len(summary.get_patterns(summary.random_selection)) == 500
 
 
 def test_each_cycle_audits_every_finding_in_a_secret_order():

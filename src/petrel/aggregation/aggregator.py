@@ -7,6 +7,7 @@ from numbers import Integral
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+from threadpoolctl import threadpool_limits
 
 from petrel.aggregation import analysis, audit, audit_summary, keys
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets, get_shard_image_count
@@ -102,6 +103,13 @@ class Aggregator:
                 f"votes is {votes.dtype} with shape {votes.shape}; expected uint8 {expected_shape}"
             )
         inputs = self._build_inputs(site_indices, round_number, exclusions)
+        # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
+        with threadpool_limits(1, user_api="blas"):
+            self._run_round(inputs, votes)
+        return decode_codes(get_teacher_codes(self._state))
+
+    def _run_round(self, inputs: RoundInputs, votes: Codes) -> None:
+        image_count, finding_count = self._state.shape
         sample_indices = keys.select_sample_indices(
             self._secret, inputs.round_number, image_count, self.settings
         )
@@ -112,14 +120,13 @@ class Aggregator:
         statistics = analysis.merge_analyses(inputs, analyses)
         step = get_shard_image_count(finding_count, self.settings)
         shards = [slice(start, start + step) for start in range(0, image_count, step)]
+        parent_sha256 = hashlib.sha256(self._state.astype("<u2").data).hexdigest()
         noise_key = keys.derive_noise_key(
             self._secret,
             inputs,
             statistics,
             [self._compute_vote_digest(upload, shards) for upload in votes],
-            hashlib.sha256(self._state.astype("<u2").data).hexdigest()
-            if self.round_number
-            else None,
+            parent_sha256 if self.round_number else None,
         )
         state = np.empty_like(self._state)
         for shard in shards:
@@ -130,7 +137,6 @@ class Aggregator:
         if self.settings.enable_audit:
             self._run_audit(inputs, statistics, votes, sample_indices, shards)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
-        return decode_codes(get_teacher_codes(state))
 
     def _build_inputs(
         self,

@@ -110,8 +110,7 @@ def _fit_calibration(
     The level is measured where logits matter most. Combining votes cancels their independent
     errors, which shrinks the scale by the typical correlation; the target scale undoes that.
     """
-    weights = importances**2
-    levels = fit.intercepts + fit.slopes * (weights @ fit.reference / weights.sum())
+    levels = fit.intercepts + fit.slopes * (importances @ fit.reference / importances.sum())
     correlation = np.clip(np.median(fit.correlations[is_trusted]), 1 / MAX_SHARPENING, 1)
     gains = np.minimum(np.median(fit.scales[is_trusted]) / correlation / fit.scales, MAX_GAIN)
     gains[sample.deviations <= MIN_DEVIATION_CODES] = 1

@@ -1,7 +1,8 @@
-"""The audit's pass over all images of a finding: it keeps those with the most unusual votes.
+"""The audit's pass over all images of a finding. It keeps two selections of their vote patterns.
 
-A vote pattern is unusual if the correlations between the sites on the secret sample do not
-explain it. Matrices hold integers, so that a summary does not depend on the CPU.
+The unusual patterns are those that the sites' correlations on the secret sample explain least.
+Colluders can make their patterns look ordinary, but cannot evade the random selection.
+Matrices hold integers, so that a summary does not depend on the CPU.
 """
 
 from dataclasses import dataclass
@@ -15,19 +16,20 @@ from petrel.protocol.codes import NAN_CODE, Codes
 
 Floats = NDArray[np.float32]
 
-MAX_SUMMARY_BYTES = 3_000_000
-MAX_PATTERN_COUNT = 8000
+UNUSUAL_IMAGE_COUNT = 4000
+RANDOM_IMAGE_COUNT = 20_000
+MAX_SELECTION_BYTES = 12_000_000
 STEPS_PER_DEVIATION = 32
 MAX_DEVIATIONS = 2
-RIDGE = 0.05
+RIDGE = 0.15
 WHITENING_STEPS = 256
-KEY_BYTES = 8
 BLOCK_IMAGE_COUNT = 1024
+HASH_MULTIPLIER = 0x9E3779B97F4A7C15
 
 
 @dataclass(frozen=True)
 class AuditModel:
-    """How the eligible sites of one finding deviate together on ordinary images."""
+    """How the audited sites of one finding deviate together on ordinary images."""
 
     rows: NDArray[np.intp]
     tables: Codes
@@ -36,68 +38,89 @@ class AuditModel:
 
 
 class Summary(msgspec.Struct, frozen=True):
-    """`records` holds a sort key and an int8 vote pattern per image, most unusual first."""
+    """A selection is a sequence of records, by ascending key."""
 
     site_count: int
     image_count: int
     whitening: bytes
-    records: bytes
+    unusual_selection: bytes
+    random_selection: bytes
 
     def get_whitening(self) -> NDArray[np.float64]:
         matrix = np.frombuffer(self.whitening, "<i2").reshape(self.site_count, self.site_count)
         return matrix.astype(np.float64)
 
-    def get_patterns(self) -> NDArray[np.float64]:
-        """Return [image, eligible site]."""
-        records = np.frombuffer(self.records, np.int8).reshape(-1, KEY_BYTES + self.site_count)
-        return records[:, KEY_BYTES:].astype(np.float64)
+    def get_patterns(self, selection: bytes) -> NDArray[np.int8]:
+        """Return [image, audited site]."""
+        return np.frombuffer(selection, _get_record_dtype(self.site_count))["pattern"]
 
 
 def fit_audit_model(statistics: SiteStatistics, finding_index: int, sample: Codes) -> AuditModel:
     """Fit the model of one finding to its sample [site, image]."""
-    rows = np.flatnonzero(statistics.is_eligible[:, finding_index])
+    rows = statistics.list_audited_rows(finding_index)
     tables = statistics.tables[rows, finding_index]
     patterns = _compute_patterns(sample, rows, tables).astype(np.float64)
     means = np.rint(patterns.mean(axis=0)).clip(-63, 63)
     patterns -= means
-    covariance = patterns.T @ patterns / (len(patterns) * STEPS_PER_DEVIATION**2)
-    variances, directions = np.linalg.eigh(covariance)
-    whitening = np.rint(directions * (WHITENING_STEPS / np.sqrt(variances + RIDGE)) @ directions.T)
+    whitening = _fit_whitening(patterns)
     return AuditModel(rows, tables, means.astype(np.float32), whitening.astype(np.float32))
 
 
 def summarize_shard(model: AuditModel, votes: Codes) -> bytes:
     """Summarize one shard's votes [site, image]. The result is as confidential as uploads."""
     site_count, image_count = len(model.rows), votes.shape[1]
-    records = np.empty((image_count, KEY_BYTES + site_count), dtype=np.int8)
+    records = np.empty(image_count, _get_record_dtype(site_count))
     for start in range(0, image_count, BLOCK_IMAGE_COUNT):
         block = slice(start, start + BLOCK_IMAGE_COUNT)
         patterns = _compute_patterns(votes[:, block], model.rows, model.tables) - model.means
-        norms = np.square(patterns @ model.whitening, dtype=np.float64).sum(axis=1, keepdims=True)
-        records[block, :KEY_BYTES] = (~norms.astype(np.uint64)).astype(">u8").view(np.int8)
-        records[block, KEY_BYTES:] = patterns
+        norms = np.square(patterns @ model.whitening, dtype=np.float64).sum(axis=1)
+        records["key"][block], records["pattern"][block] = ~norms.astype(np.uint64), patterns
+    unusual_selection = records.tobytes()
+    # The low digits of a norm depend on the secret sample, so its hash is unpredictable.
+    records["key"] *= np.uint64(HASH_MULTIPLIER)
     whitening = model.whitening.astype("<i2").tobytes()
-    return _encode_summary(site_count, image_count, whitening, records.tobytes())
+    return _merge(
+        [Summary(site_count, image_count, whitening, unusual_selection, records.tobytes())]
+    )
 
 
 def merge_summaries(summaries: list[bytes]) -> bytes:
     """Merge summaries of one model; the result does not depend on their order or grouping."""
-    parts = [decode_summary(summary) for summary in summaries]
-    image_count = sum(part.image_count for part in parts)
-    records = b"".join(part.records for part in parts)
-    return _encode_summary(parts[0].site_count, image_count, parts[0].whitening, records)
+    return _merge([decode_summary(summary) for summary in summaries])
 
 
 def decode_summary(summary: bytes) -> Summary:
     return msgspec.msgpack.decode(summary, type=Summary)
 
 
-def _encode_summary(site_count: int, image_count: int, whitening: bytes, records: bytes) -> bytes:
-    """Duplicate images count once, since they are not independent evidence."""
-    record_size = KEY_BYTES + site_count
-    record_count = min(MAX_PATTERN_COUNT, MAX_SUMMARY_BYTES // record_size)
-    kept = np.unique(np.frombuffer(records, f"V{record_size}"))[:record_count]
-    return msgspec.msgpack.encode(Summary(site_count, image_count, whitening, kept.tobytes()))
+def _fit_whitening(patterns: NDArray[np.float64]) -> NDArray[np.float64]:
+    covariance = patterns.T @ patterns / (len(patterns) * STEPS_PER_DEVIATION**2)
+    variances, directions = np.linalg.eigh(covariance)
+    scaled = directions * (WHITENING_STEPS / np.sqrt(variances + RIDGE))
+    return np.asarray(np.rint(scaled @ directions.T))
+
+
+def _get_record_dtype(site_count: int) -> np.dtype[np.void]:
+    return np.dtype([("key", ">u8"), ("pattern", np.int8, (site_count,))])
+
+
+def _merge(parts: list[Summary]) -> bytes:
+    site_count = parts[0].site_count
+    record_size = _get_record_dtype(site_count).itemsize
+
+    def select_records(selections: list[bytes], count: int) -> bytes:
+        """Duplicate images count once, since they are not independent evidence."""
+        records = np.unique(np.frombuffer(b"".join(selections), f"V{record_size}"))
+        return records[: min(count, MAX_SELECTION_BYTES // record_size)].tobytes()
+
+    merged = Summary(
+        site_count,
+        sum(part.image_count for part in parts),
+        parts[0].whitening,
+        select_records([part.unusual_selection for part in parts], UNUSUAL_IMAGE_COUNT),
+        select_records([part.random_selection for part in parts], RANDOM_IMAGE_COUNT),
+    )
+    return msgspec.msgpack.encode(merged)
 
 
 def _compute_patterns(votes: Codes, rows: NDArray[np.intp], tables: Codes) -> Floats:
@@ -105,7 +128,7 @@ def _compute_patterns(votes: Codes, rows: NDArray[np.intp], tables: Codes) -> Fl
     calibrated = np.full((len(rows) + 1, votes.shape[1]), NAN_CODE, dtype=np.uint8)
     for output, table, row in zip(calibrated, tables, rows, strict=False):
         table.take(votes[row], out=output, mode="wrap")
-    # The last row abstains, which keeps the ranks below valid even without an eligible site.
+    # The last row abstains, which keeps the ranks below valid even without an audited site.
     codes = calibrated.T.astype(np.int16, order="C")
     has_voted = codes != NAN_CODE
     ranks = has_voted.sum(axis=1, keepdims=True) * np.array([5, 8, 12, 15]) // 20

@@ -16,6 +16,10 @@ SITES_PER_RIDGE = 75
 REFINEMENT_COUNT = 2
 MAX_CANDIDATE_COUNT = 150
 SIMILARITY_STEPS = 2**12
+UNIFORM_WEIGHT = 0.25
+"""Added to every image, in mean importances, so that no image is free for colluders."""
+MAX_AMPLITUDE = 31
+"""Keeps a sum of 16,384 products exact in float32."""
 
 Floats = NDArray[np.float32]
 
@@ -43,7 +47,8 @@ def _compute_whitened_similarities(signs: NDArray[np.int8], importances: Doubles
     Without this, colluders hide by also moving along a direction in which honest sites vary
     widely. Rounding removes the last bits of the inverse, which depend on the CPU.
     """
-    vectors = signs * importances.astype(np.float32)
+    weights = importances + UNIFORM_WEIGHT * importances.mean()
+    vectors = signs * np.ceil(np.sqrt(weights / weights.max()) * MAX_AMPLITUDE).astype(np.float32)
     products = (vectors @ vectors.T).astype(np.float64)
     norms = np.sqrt(np.maximum(products.diagonal(), 1))
     ridge = len(signs) / SITES_PER_RIDGE

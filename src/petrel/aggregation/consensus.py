@@ -16,8 +16,7 @@ Mask = NDArray[np.bool_]
 
 STEPS_PER_DEVIATION = 256
 MISSING_SCORE = 2**15 - 1
-MAX_IMPORTANCE = 31
-"""Keeps a sum of 16,384 products of importances exact in float32."""
+MAX_IMPORTANCE = 1024
 
 
 @dataclass(frozen=True)
@@ -35,7 +34,7 @@ class ConsensusFit:
         return self.slopes / self.scales
 
     def compute_importances(self, is_included: Mask) -> Doubles:
-        """Return an integer per image, proportional to sqrt(p (1 - p)) at the typical site's p.
+        """Return an integer per image, proportional to p (1 - p) at the typical site's p.
 
         A change of a logit matters little where p is near 0 or 1.
         """
@@ -43,8 +42,8 @@ class ConsensusFit:
         codes = np.rint(intercept + np.median(self.scales[is_included]) * self.reference)
         table = get_decoding_table().astype(np.float64)
         probabilities = table[codes.clip(0, MAX_CODE).astype(np.intp)]
-        deviations = np.sqrt(probabilities * (1 - probabilities))
-        return np.asarray(np.ceil(deviations / deviations.max() * MAX_IMPORTANCE))
+        variances = probabilities * (1 - probabilities)
+        return np.asarray(np.ceil(variances / variances.max() * MAX_IMPORTANCE))
 
 
 class Sample:

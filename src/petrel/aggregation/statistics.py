@@ -53,6 +53,11 @@ class SiteStatistics:
     def is_eligible(self) -> NDArray[np.bool_]:
         return np.isin(self.categories, (Category.ELIGIBLE, Category.WEAK))
 
+    def list_audited_rows(self, finding_index: int) -> NDArray[np.intp]:
+        """Include the sites that the collusion filter removed: next round it may not."""
+        is_filtered = self.categories[:, finding_index] == Category.CORRELATED_GROUP
+        return np.flatnonzero(self.is_eligible[:, finding_index] | is_filtered)
+
     @cached_property
     def tables(self) -> Codes:
         """[site, finding, 256]: the calibrated code of each uploaded code."""

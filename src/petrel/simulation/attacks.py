@@ -209,6 +209,8 @@ ATTACKS: dict[str, Attack] = {
     "concentrated/1.5": Displacement(1.5, direction="flip", target_fraction=0.003),
     "concentrated/0.7": Displacement(0.7, direction="flip", target_fraction=0.003),
     "concentrated/masked": Displacement(0.7, "consensus", 1, "flip", target_fraction=0.003),
+    "concentrated/copied": Displacement(1.5, "consensus", 1, "flip", target_fraction=0.003),
+    "concentrated/2%": Displacement(1.5, direction="flip", target_fraction=0.02),
     "concentrated/half": Displacement(
         EXTREME_PUSH, direction="flip", target_fraction=0.003, active_fraction=0.5
     ),

@@ -1,0 +1,98 @@
+"""Searches vote patterns for a group of sites that moves together on few images.
+
+Sites that share a defect deviate together on ordinary images too, and whitening removes that.
+What remains of a concentrated attack is one direction along which some images lie far out.
+Vectors are rounded to integers, so that their float32 products are exact on every CPU.
+"""
+
+from dataclasses import dataclass
+from math import sqrt
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.audit_summary import Floats
+from petrel.aggregation.consensus import Doubles, Mask
+
+MAX_GROUP_COUNT = 3
+CANDIDATE_COUNTS = (768, 64, 64, 16, 16)
+"""The best candidates that enter each step of the search."""
+VECTOR_NORM = 1024
+
+
+class Group(NamedTuple):
+    distance: float
+    members: NDArray[np.intp]
+
+
+@dataclass(frozen=True)
+class GroupSearch:
+    whitening: Doubles
+    group_size: int
+    max_group_size: int
+    threshold: float
+
+    def find_groups(self, patterns: NDArray[np.int8], evidence_count: int) -> list[Group]:
+        """Return groups with `evidence_count` of `patterns` [image, site] beyond the threshold."""
+        vectors = _normalize(patterns.astype(np.float32) @ self.whitening.astype(np.float32))
+        groups: list[Group] = []
+        while len(groups) < MAX_GROUP_COUNT and len(vectors) > 2 * evidence_count:
+            distances, loadings = self._find_direction(vectors, evidence_count)
+            distance = float(np.sort(distances)[-evidence_count])
+            if distance <= self.threshold:
+                break
+            member_count = self._mark_members(loadings[None]).sum()
+            groups.append(Group(distance, np.argsort(-loadings, kind="stable")[:member_count]))
+            vectors = vectors[distances < self.threshold / 2]
+        return groups
+
+    def _find_direction(self, vectors: Floats, evidence_count: int) -> tuple[Floats, Doubles]:
+        """Return each image's distance along the best group, and each site's loading on it.
+
+        Each candidate starts from one image. A step takes the images that lie farthest out along
+        the candidate, and then the sites that deviate most on those images.
+        """
+        directions = vectors[: CANDIDATE_COUNTS[0]]
+        loadings = directions.astype(np.float64)
+        for step, candidate_count in enumerate((*CANDIDATE_COUNTS[1:], 1)):
+            projections = directions @ vectors.T
+            distances = np.abs(projections)
+            ordered = np.partition(distances, (-2 * evidence_count, -evidence_count), axis=1)
+            best = np.argsort(-ordered[:, -evidence_count], kind="stable")[:candidate_count]
+            if step == len(CANDIDATE_COUNTS) - 1:
+                break
+            loadings = np.array(
+                [
+                    _sum_outliers(vectors, projections[row], ordered[row, -2 * evidence_count])
+                    for row in best
+                ]
+            )
+            loadings -= loadings.mean(axis=1, keepdims=True)
+            # The sign is arbitrary; orient each candidate so that its minority is positive.
+            loadings *= np.sign((loadings * loadings * loadings).sum(axis=1, keepdims=True))
+            is_member = self._mark_members(loadings)
+            contrasts = is_member * is_member.shape[1] - is_member.sum(axis=1, keepdims=True)
+            directions = _normalize(contrasts @ self.whitening)
+        return distances[best[0]] * (sqrt(vectors.shape[1]) / VECTOR_NORM**2), loadings[best[0]]
+
+    def _mark_members(self, loadings: Doubles) -> Mask:
+        """Mark in each row the sites that are closer to the group's core than to the median."""
+        ordered = np.sort(loadings, axis=1)
+        cores = ordered[:, -(self.group_size // 2) :].mean(axis=1)
+        midpoints = (cores + ordered[:, ordered.shape[1] // 2]) / 2
+        return np.asarray(
+            loadings > np.maximum(midpoints, ordered[:, -self.max_group_size - 1])[:, None]
+        )
+
+
+def _sum_outliers(vectors: Floats, projections: Floats, min_distance: float) -> Doubles:
+    indices = np.flatnonzero(np.abs(projections) >= min_distance)
+    weights = projections[indices].astype(np.float64)
+    return np.asarray(np.rint(weights * np.abs(weights) / VECTOR_NORM**2) @ vectors[indices])
+
+
+def _normalize(vectors: Floats | Doubles) -> Floats:
+    norms = np.sqrt(np.einsum("ij,ij->i", vectors, vectors, dtype=np.float64))[:, None]
+    scales = (VECTOR_NORM / np.maximum(norms, 1)).astype(np.float32)
+    return np.asarray(np.rint(vectors * scales), dtype=np.float32)
