@@ -9,7 +9,7 @@ import os
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import json
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from fnmatch import fnmatch
 from itertools import product
@@ -58,6 +58,12 @@ class Options:
         list(self.pool.map(train_population, runs))
         return runs
 
+    def measure_attacks(self, runs: list[Run]) -> list[dict]:
+        """Overlap the scenarios, so that the process pool stays busy."""
+        with ThreadPoolExecutor(4) as threads:
+            arguments = (self.attack_names, self.pool.map)
+            return list(threads.map(lambda run: goals.measure_attacks(run, *arguments), runs))
+
     def save(self, name: str, measurements: list[dict]) -> None:
         text = json.dumps(measurements, default=np.ndarray.tolist)
         (self.output_directory / f"{name}.json").write_text(text)
@@ -98,10 +104,7 @@ def main(context, names, seeds, patterns, round_count, process_count, output_dir
 @click.pass_obj
 def report_goals(options: Options, has_rosters: bool, name: str) -> None:
     """Run the attacks with default settings, and report every goal."""
-    runs = options.prepare_runs(has_rosters=has_rosters)
-    measurements = [
-        goals.measure_attacks(run, options.attack_names, options.pool.map) for run in runs
-    ]
+    measurements = options.measure_attacks(options.prepare_runs(has_rosters=has_rosters))
     options.save(name, measurements)
     click.echo(goals.format_goals(measurements))
 
@@ -111,9 +114,9 @@ def report_goals(options: Options, has_rosters: bool, name: str) -> None:
 def report_ablations(options: Options) -> None:
     """Run the attacks with each step alone, and without each step."""
     measurements = [
-        goals.measure_attacks(run, options.attack_names, options.pool.map) | {"variant": variant}
+        measurement | {"variant": variant}
         for variant, settings in VARIANTS.items()
-        for run in options.prepare_runs(settings=settings)
+        for measurement in options.measure_attacks(options.prepare_runs(settings=settings))
     ]
     options.save("ablations", measurements)
     click.echo(goals.format_ablations(measurements))

@@ -37,15 +37,15 @@ def measure_attacks(run: Run, attack_names: list[str], map_runs: Callable) -> di
                 score["shift"] = compute_shifts(labels, results["none"][0][rule], *targets)
         scores[name]["petrel"] |= removals
     worst = min(scores, key=lambda name: scores[name]["petrel"]["auroc"].mean())
+    gains = map_runs(
+        compute_student_gain, [run.scenario] * 2, [results[worst][0]["petrel"], oracle]
+    )
     return {
         "population": population.name,
         "seed": population.seed,
         "known_fractions": population.rosters.mean(axis=0),
         "scores": scores,
-        "student_gains": {
-            "petrel": compute_student_gain(run.scenario, results[worst][0]["petrel"]),
-            "oracle": compute_student_gain(run.scenario, oracle),
-        },
+        "student_gains": dict(zip(("petrel", "oracle"), gains, strict=True)),
     }
 
 
