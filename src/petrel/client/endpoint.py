@@ -95,6 +95,8 @@ class Endpoint:
             raise CredentialsError(f"endpoint {url!r} is not a valid URL") from error
         if self.address.scheme != "https" or not self.address.host:
             raise CredentialsError(f"endpoint {url!r} must have the form https://HOST:PORT")
+        if not (token.isascii() and token.isprintable()):
+            raise CredentialsError("token has a line break or a character that is not ASCII")
         self.url = url.rstrip("/")
         self.proxy_url = get_proxy_url(self.address)
         self.retry_at = 0.0

@@ -3,6 +3,7 @@
 import logging
 import math
 import os
+import re
 from collections.abc import Collection, Mapping
 from functools import partial
 from pathlib import Path
@@ -22,7 +23,7 @@ from petrel.client.teacher_wait import ManifestWaiter
 from petrel.client.transport import Transport
 from petrel.client.upload import upload_body
 from petrel.client.validation import ValidationReport, build_report
-from petrel.protocol.credentials import Credentials, read_credentials
+from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt, RoundInfo, SiteInfo
 from petrel.protocol.signatures import decode_signed
@@ -31,6 +32,7 @@ from petrel.protocol.upload_body import build_codes_body
 StrPath = str | os.PathLike[str]
 
 DEFAULT_RETRY_SECONDS = 60.0
+PUBLIC_KEY = re.compile("[0-9a-fA-F]{64}")
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +63,8 @@ class Client:
             credentials, retry_seconds=retry_seconds, ca_file=Path(ca_file) if ca_file else None
         )
         self._public_keys = credentials.signing_public_keys
+        if not self._public_keys or not all(map(PUBLIC_KEY.fullmatch, self._public_keys)):
+            raise CredentialsError("signing_public_keys must list keys of 64 hexadecimal digits")
         self.state = StateDirectory(Path(state_directory) if state_directory else None)
         self._enrolment_path = self.state.get_token_path(credentials.token)
         self._teachers = TeacherStore(self.transport, self.state)
@@ -201,13 +205,12 @@ class Client:
         Waits through outages for up to `timeout` seconds, not counting the download, and then
         raises TeacherTimeoutError. Raises RoundAbandonedError if the round will have no teacher.
         """
-        newest = None
         # Whatever does not depend on the new version is loaded before the wait.
         if (enrolment := self.state.read_record(self._enrolment_path, Enrolment)) is not None:
             self._load_proxy_set(enrolment.proxy_set)
             if (newest := self._read_newest_manifest(enrolment)) is not None:
                 self._teachers.load_cache(newest.cluster_id)
-        waiter = ManifestWaiter(self.transport, round_number, newest.version if newest else 0)
+        waiter = ManifestWaiter(self.transport, round_number)
         manifest = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
         return self._fetch_teacher(manifest, on_progress)
 

@@ -5,6 +5,7 @@ Two nodes are polled at once, so one that goes silent delays nothing and needs n
 
 import math
 import time
+from collections import Counter
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from functools import partial
@@ -25,6 +26,8 @@ from petrel.protocol.signatures import decode_signed
 POLL_COUNT = 2
 POLL_SECONDS = 20
 """Below the 30 s or 60 s after which proxies commonly drop an idle connection."""
+MIN_POLL_SECONDS = 1.0
+"""A poll that lasted longer was probably dropped as idle, and restarts without backoff."""
 PREFERRED_NODE_GRACE_SECONDS = 0.25
 """Without it, the node that answers first would serve twice its share of the downloads."""
 MIN_ANSWER_SECONDS = 5.0
@@ -32,16 +35,17 @@ MIN_ANSWER_SECONDS = 5.0
 
 
 class ManifestWaiter:
-    """One wait for a manifest with at least `min_round` and `min_version`."""
+    """One wait for a manifest of `min_round` or a later round."""
 
-    def __init__(self, transport: Transport, min_round: int, min_version: int) -> None:
+    def __init__(self, transport: Transport, min_round: int) -> None:
         self._transport = transport
         self._public_keys = transport.credentials.signing_public_keys
         self._min_round = min_round
-        self._min_version = min_version
         self._polls: dict[Endpoint, Future[Manifest | None]] = {}
         self._after_version: int | None = None
         """None until a node has reported its latest version."""
+        self._started_at: dict[Endpoint, float] = {}
+        self._failure_counts: Counter[Endpoint] = Counter()
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
 
     def wait_for_manifest(self, timeout: float) -> Manifest:
@@ -77,6 +81,7 @@ class ManifestWaiter:
                 continue
             poll_seconds = math.ceil(max(0, min(POLL_SECONDS, deadline - time.monotonic())))
             poll = partial(self._poll_node, endpoint, self._after_version, poll_seconds)
+            self._started_at[endpoint] = time.monotonic()
             self._polls[endpoint] = run_in_background(poll)
         return math.inf if len(self._polls) == POLL_COUNT else next_start_at
 
@@ -89,13 +94,9 @@ class ManifestWaiter:
                 self._record_failure(endpoint, error)
                 continue
             self._errors.pop(endpoint, None)
-            endpoint.failure_count = 0
+            endpoint.failure_count = self._failure_counts[endpoint] = 0
             self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)
-            if (
-                manifest
-                and manifest.round >= self._min_round
-                and manifest.version >= self._min_version
-            ):
+            if manifest is not None and manifest.round >= self._min_round:
                 if (poll := self._polls.get(preferred)) is not None:
                     wait([poll], PREFERRED_NODE_GRACE_SECONDS)
                     if poll.done() and poll.exception() is None:
@@ -113,13 +114,16 @@ class ManifestWaiter:
             for error in self._errors.values()
         ):
             raise error
+        self._failure_counts[endpoint] += 1
+        if time.monotonic() - self._started_at[endpoint] > MIN_POLL_SECONDS:
+            endpoint.failure_count = 0
         self._transport.record_failure(endpoint, error)
 
     def _poll_node(
         self, endpoint: Endpoint, after_version: int | None, poll_seconds: int
     ) -> Manifest | None:
         """Runs in a background thread."""
-        timeout = self._transport.stall_seconds * 2 ** min(1 + endpoint.failure_count, 3)
+        timeout = self._transport.stall_seconds * 2 ** min(1 + self._failure_counts[endpoint], 3)
 
         def send_get(path: str, wait_seconds: int = 0) -> Response:
             return endpoint.fetch_response(

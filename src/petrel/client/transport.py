@@ -118,8 +118,9 @@ class Transport:
         while not wait([pending], self.stall_seconds).done:
             probe = run_in_background(lambda: self._probe_liveness(endpoint))
             wait([pending, probe], return_when=FIRST_COMPLETED)
-            if not pending.done() and isinstance(probe.exception(), TransportError):
-                return probe.result()
+            error = None if pending.done() else probe.exception()
+            if isinstance(error, TransportError) and not error.is_permanent:
+                raise error
         return pending.result()
 
     def call_with_retries(

@@ -51,7 +51,8 @@ def parse_numbers(table: SourceTable, column_index: int) -> NDArray[np.float32]:
 
 def _canonicalize_ids(image_ids: Any) -> Any:
     """Undo what spreadsheets and pandas do to IDs: letter case, leading zeros, a trailing `.0`."""
-    return pc.replace_substring_regex(pc.utf8_lower(image_ids), r"^0*(\d+)([.,]0)?$", r"\1")
+    lowercase_ids = pc.utf8_lower(pc.utf8_normalize(image_ids, "NFD"))
+    return pc.replace_substring_regex(lowercase_ids, r"^0*(\d+)([.,]0)?$", r"\1")
 
 
 class ImageIndex:

@@ -1,5 +1,6 @@
 """Matching a table to the proxy set by image ID and finding name, never by position."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -23,6 +24,7 @@ from petrel.client.predictions.values import convert_to_probabilities
 from petrel.client.proxy_set import ProxySet
 from petrel.protocol.codes import NAN_CODE, Codes, encode_by_finding
 
+MAX_THREAD_COUNT = 4
 REPEAT_TOLERANCE = 2e-3
 """Relative. Scoring one image on two GPUs can differ by a float16 rounding step."""
 
@@ -50,7 +52,8 @@ def match_table(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Match
     is_missing = source_rows < 0
 
     codes = np.full(proxy_set.shape[::-1], NAN_CODE, np.uint8)
-    for column_index, finding_index in finding_indices.items():
+
+    def encode_column(column_index: int) -> None:
         describe_cell = partial(table.describe_cell, column_index=column_index)
         values = parse_numbers(table, column_index)
         values = convert_to_probabilities(values, options.input_scale, describe_cell)
@@ -63,7 +66,11 @@ def match_table(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Match
                 f"{table.describe_row(first_rows[row_index])} with a different value; keep one row "
                 "per image, or average them"
             )
-        codes[finding_index] = encode_by_finding(values[:, np.newaxis])[0, source_rows]
+        column_codes = encode_by_finding(values[:, np.newaxis])[0]
+        codes[finding_indices[column_index]] = column_codes[source_rows]
+
+    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, pa.cpu_count())) as pool:
+        list(pool.map(encode_column, finding_indices))
     if is_missing.any():
         _check_missing_rows(table, is_missing, proxy_set, options)
         codes[:, is_missing] = NAN_CODE
