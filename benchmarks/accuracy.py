@@ -101,10 +101,15 @@ def main(context, names, seeds, patterns, round_count, process_count, output_dir
 @main.command("goals")
 @click.option("--rosters/--no-rosters", "has_rosters", default=True)
 @click.option("--name", default="goals", help="Name of the measurement file.")
+@click.option("--set", "overrides", multiple=True, help="Override a setting: KEY=VALUE.")
 @click.pass_obj
-def report_goals(options: Options, has_rosters: bool, name: str) -> None:
-    """Run the attacks with default settings, and report every goal."""
-    measurements = options.measure_attacks(options.prepare_runs(has_rosters=has_rosters))
+def report_goals(
+    options: Options, has_rosters: bool, name: str, overrides: tuple[str, ...]
+) -> None:
+    """Run the attacks and report every goal."""
+    settings = dict(override.partition("=")[::2] for override in overrides)
+    runs = options.prepare_runs(has_rosters=has_rosters, settings=settings)
+    measurements = options.measure_attacks(runs)
     options.save(name, measurements)
     click.echo(goals.format_goals(measurements))
 
