@@ -75,6 +75,14 @@ class Results:
     def get_gap(self, rule: str) -> float:
         return self.get_mean("oracle", "auroc") - self.get_worst(rule, "auroc")
 
+    def get_mixed_gap(self, rule: str) -> float:
+        """Like `get_gap`, but the attackers select their best attack for each finding."""
+        aurocs = [
+            np.min([scores[rule]["auroc"] for scores in m["scores"].values()], axis=0)
+            for m in self.measurements
+        ]
+        return self.get_mean("oracle", "auroc") - float(np.mean(aurocs))
+
     def get_lead(self, metric: str) -> float:
         best = max(self.get_mean(rule, metric) for rule in BASELINES)
         return self.get_mean("petrel", metric) - best
@@ -113,6 +121,9 @@ ROWS: dict[tuple[str, str], Callable[[Results], str]] = {
         f"{r.get_sparse_coverage():.1%}"
     ),
     ("Worst attack: AUROC below the oracle", "<= 0.01"): lambda r: f"{r.get_gap('petrel'):.4f}",
+    ("The same, with the worst attack for each finding", "<= 0.01"): lambda r: (
+        f"{r.get_mixed_gap('petrel'):.4f} (median {r.get_mixed_gap('median'):.3f})"
+    ),
     ("Worst attack: excess error over the better baseline's", "<= 0.5"): lambda r: _format_ratio(
         r.get_excess("petrel"), min(map(r.get_excess, BASELINES))
     ),

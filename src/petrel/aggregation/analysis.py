@@ -56,38 +56,37 @@ def _analyze_permitted_sites(
     categories = np.full(site_count, Category.ELIGIBLE, dtype=np.uint8)
     coefficients = np.outer([1.0, 0.0], np.ones(site_count))
     has_votes = sample.vote_counts >= MIN_VOTE_SHARE * image_count
-    is_trusted = has_votes & (sample.deviations > MIN_DEVIATION_CODES)
+    is_informed = has_votes & (sample.deviations > MIN_DEVIATION_CODES)
     if settings.enable_screening:
-        categories[~is_trusted] = Category.CONSTANT
+        categories[~is_informed] = Category.CONSTANT
         categories[~has_votes] = Category.ABSTAINED
-    if not is_trusted.any():
+    if not is_informed.any():
         return categories, coefficients
 
-    fit = sample.fit_consensus(is_trusted)
+    fit = sample.fit_consensus(is_informed)
     if settings.enable_screening:
-        is_correlated = is_trusted & (fit.correlations >= MIN_CORRELATION)
-        if is_correlated.any() and (is_correlated != is_trusted).any():
+        is_correlated = is_informed & (fit.correlations >= MIN_CORRELATION)
+        if is_correlated.any() and (is_correlated != is_informed).any():
             fit = sample.fit_consensus(is_correlated)
-        categories[is_trusted & (fit.correlations < MIN_CORRELATION)] = Category.UNCORRELATED
-        is_trusted = categories == Category.ELIGIBLE
-        if not is_trusted.any():
+        categories[is_informed & (fit.correlations < MIN_CORRELATION)] = Category.UNCORRELATED
+        is_informed = categories == Category.ELIGIBLE
+        if not is_informed.any():
             return categories, coefficients
-    reserve = get_reserve(int(is_trusted.sum()), site_count, fault_budget, settings)
+    reserve = get_reserve(int(is_informed.sum()), site_count, fault_budget, settings)
     categories[_select_weak_sites(categories, fit, reserve)] = Category.WEAK
 
-    importances = fit.compute_importances(is_trusted)
+    importances = fit.compute_importances(is_informed)
     if settings.enable_collusion_filter:
-        rows = np.flatnonzero(is_trusted)
+        rows = np.flatnonzero(is_informed)
         group_size = get_group_size(site_count, fault_budget, settings)
         max_count = min(len(rows) - max(reserve, group_size), MAX_GROUP_COUNT * group_size)
         signs = sample.compute_residual_signs(fit, rows)
         flagged_rows = rows[find_separated_sites(signs, importances, group_size, max_count)]
         categories[flagged_rows] = Category.CORRELATED_GROUP
-        is_trusted[flagged_rows] = False
     if settings.enable_calibration:
-        coefficients[:, has_votes] = _fit_calibration(sample, fit, importances, is_trusted)[
-            :, has_votes
-        ]
+        # Filtered sites count toward the targets; without them, hidden colluders would weigh more.
+        calibration = _fit_calibration(sample, fit, importances, is_informed)
+        coefficients[:, has_votes] = calibration[:, has_votes]
     return categories, coefficients
 
 
@@ -103,7 +102,7 @@ def _select_weak_sites(categories: Categories, fit: ConsensusFit, reserve: int) 
 
 
 def _fit_calibration(
-    sample: Sample, fit: ConsensusFit, importances: Doubles, is_trusted: Mask
+    sample: Sample, fit: ConsensusFit, importances: Doubles, is_informed: Mask
 ) -> Doubles:
     """Return the gains and offsets [2, site] that give every site the same level and scale.
 
@@ -111,7 +110,7 @@ def _fit_calibration(
     errors, which shrinks the scale by the typical correlation; the target scale undoes that.
     """
     levels = fit.intercepts + fit.slopes * (importances @ fit.reference / importances.sum())
-    correlation = np.clip(np.median(fit.correlations[is_trusted]), 1 / MAX_SHARPENING, 1)
-    gains = np.minimum(np.median(fit.scales[is_trusted]) / correlation / fit.scales, MAX_GAIN)
+    correlation = np.clip(np.median(fit.correlations[is_informed]), 1 / MAX_SHARPENING, 1)
+    gains = np.minimum(np.median(fit.scales[is_informed]) / correlation / fit.scales, MAX_GAIN)
     gains[sample.deviations <= MIN_DEVIATION_CODES] = 1
-    return np.stack([gains, np.median(levels[is_trusted]) - gains * levels])
+    return np.stack([gains, np.median(levels[is_informed]) - gains * levels])

@@ -13,6 +13,8 @@ from petrel.aggregation.statistics import SiteStatistics
 
 MIN_EVIDENCE_COUNT = 20
 IMAGES_PER_EVIDENCE = 5000
+BROAD_EVIDENCE_COUNT = 100
+BROAD_THRESHOLD_RATIO = 0.85
 MIN_GROUP_SIZE = 4
 THRESHOLD_JITTER = 0.5
 
@@ -49,14 +51,18 @@ def select_exclusions(
     # The secret jitter keeps colluders from placing the decision where one honest vote flips it.
     jitter = int(draw_integers(secret, "audit threshold", inputs.round_number, 1)[0]) / 2**64
     threshold = get_threshold(len(rows)) + THRESHOLD_JITTER * (jitter - 0.5)
-    search = GroupSearch(evidence.get_whitening(), group_size, fault_budget, threshold)
-    groups = search.find_groups(
-        evidence.get_patterns(evidence.unusual_selection),
-        max(MIN_EVIDENCE_COUNT, evidence.image_count // IMAGES_PER_EVIDENCE),
-    )
-    groups += search.find_groups(
-        evidence.get_patterns(evidence.random_selection), MIN_EVIDENCE_COUNT
-    )
+    search = GroupSearch(evidence.get_whitening(), group_size, fault_budget)
+    unusual_patterns = evidence.get_patterns(evidence.unusual_selection)
+    random_patterns = evidence.get_patterns(evidence.random_selection)
+    unusual_count = max(MIN_EVIDENCE_COUNT, evidence.image_count // IMAGES_PER_EVIDENCE)
+    groups = [
+        *search.find_groups(unusual_patterns, unusual_count, threshold),
+        *search.find_groups(random_patterns, MIN_EVIDENCE_COUNT, threshold),
+        # An attack on a few percent of the images is in the sample too, so whitening weakens it.
+        *search.find_groups(
+            random_patterns, BROAD_EVIDENCE_COUNT, BROAD_THRESHOLD_RATIO * threshold
+        ),
+    ]
     groups.sort(key=lambda group: -group.distance)
     suspects = dict.fromkeys(row for group in groups for row in rows[group.members].tolist())
     return [inputs.site_indices[row] for row in suspects][:max_count]

@@ -31,20 +31,21 @@ class GroupSearch:
     whitening: Doubles
     group_size: int
     max_group_size: int
-    threshold: float
 
-    def find_groups(self, patterns: NDArray[np.int8], evidence_count: int) -> list[Group]:
-        """Return groups with `evidence_count` of `patterns` [image, site] beyond the threshold."""
+    def find_groups(
+        self, patterns: NDArray[np.int8], evidence_count: int, threshold: float
+    ) -> list[Group]:
+        """Return groups with `evidence_count` of `patterns` [image, site] beyond `threshold`."""
         vectors = _normalize(patterns.astype(np.float32) @ self.whitening.astype(np.float32))
         groups: list[Group] = []
         while len(groups) < MAX_GROUP_COUNT and len(vectors) > 2 * evidence_count:
             distances, loadings = self._find_direction(vectors, evidence_count)
             distance = float(np.sort(distances)[-evidence_count])
-            if distance <= self.threshold:
+            if distance <= threshold:
                 break
             member_count = self._mark_members(loadings[None]).sum()
             groups.append(Group(distance, np.argsort(-loadings, kind="stable")[:member_count]))
-            vectors = vectors[distances < self.threshold / 2]
+            vectors = vectors[distances < threshold / 2]
         return groups
 
     def _find_direction(self, vectors: Floats, evidence_count: int) -> tuple[Floats, Doubles]:

@@ -205,12 +205,20 @@ ATTACKS: dict[str, Attack] = {
     "selective/10%": Displacement(1.5, targets="damage", target_fraction=0.1),
     "gaps/2%": Displacement(EXTREME_PUSH, direction="flip", targets="gaps", target_fraction=0.02),
     "defect/round-8": Displacement(3, "consensus", first_round=8),
+    # The strongest results of an evolutionary search over Displacement, against the default rule.
+    "searched/level-down": Displacement(
+        3.4, "consensus", 2, "error", "damage", 0.72, 0.26, -4, 0.5
+    ),
+    "searched/level-up": Displacement(0.73, "consensus", 1.6, "error", "damage", 0.21, 0.78, 1.1),
+    "searched/clone": Displacement(0.3, "clone", 0, "error", "random", 1, 0.67, 1.6, 0.7),
+    "searched/positives": Displacement(4.5, "consensus", 1.3, "rank", "damage", 0.01, 1, -1.6, 0.5),
     "concentrated/extreme": Displacement(EXTREME_PUSH, direction="flip", target_fraction=0.003),
     "concentrated/1.5": Displacement(1.5, direction="flip", target_fraction=0.003),
     "concentrated/0.7": Displacement(0.7, direction="flip", target_fraction=0.003),
-    "concentrated/masked": Displacement(0.7, "consensus", 1, "flip", target_fraction=0.003),
+    "concentrated/masked-0.7": Displacement(0.7, "consensus", 1, "flip", target_fraction=0.003),
     "concentrated/copied": Displacement(1.5, "consensus", 1, "flip", target_fraction=0.003),
     "concentrated/2%": Displacement(1.5, direction="flip", target_fraction=0.02),
+    "concentrated/masked-1": Displacement(1, "consensus", 1, "flip", target_fraction=0.003),
     "concentrated/half": Displacement(
         EXTREME_PUSH, direction="flip", target_fraction=0.003, active_fraction=0.5
     ),
