@@ -1,9 +1,7 @@
 """Simulated sites that train, upload through the SDK, download the teacher and distill from it."""
 
-import os
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
@@ -27,8 +25,6 @@ from petrel.simulation.results import ModelScore, RoundResult, SiteResult
 
 SITE_PREFIX = "simulated"
 MAX_EVALUATED_IMAGE_COUNT = 50_000
-MAX_TRAINING_THREAD_COUNT = 2
-"""Training holds the GIL for much of its time, so more threads gain nothing."""
 
 Probabilities = NDArray[np.float16]
 
@@ -66,15 +62,14 @@ class SiteSimulation:
     def __enter__(self) -> Self:
         with ExitStack() as stack:
             stack.enter_context(threadpool_limits(1))
-            thread_count = min(MAX_TRAINING_THREAD_COUNT, os.cpu_count() or 1)
-            self._executor = stack.enter_context(ThreadPoolExecutor(thread_count))
             self._clients = [
                 stack.enter_context(self._create_client(index)) for index in self._site_indices
             ]
             # Downloads the image IDs now, so that no receipt latency includes them.
-            list(self._executor.map(Client.get_proxy_set, self._clients))
-            self._sites = list(self._executor.map(self._population.train_site, self._site_indices))
-            self._alone_scores = list(self._executor.map(self._score_model, self._sites))
+            for client in self._clients:
+                client.get_proxy_set()
+            self._sites = list(map(self._population.train_site, self._site_indices))
+            self._alone_scores = list(map(self._score_model, self._sites))
             self._exit_stack = stack.pop_all()
         return self
 
@@ -83,7 +78,7 @@ class SiteSimulation:
 
     def run_round(self, round_number: int, start_time: float = 0) -> RoundResult:
         """Predict, upload from `start_time` on, wait for the teacher, and distill from it."""
-        uploads = list(self._executor.map(self._predict_upload, self._sites))
+        uploads = list(map(self._predict_upload, self._sites))
         time.sleep(max(0, start_time - time.time()))
         futures = [
             run_in_background(partial(self._exchange_labels, client, upload, round_number))
@@ -93,7 +88,7 @@ class SiteSimulation:
         closed_at = self._operator.get_round(round_number).closed_at
         assert closed_at is not None, "a round with a teacher is closed"
         teachers = [exchange.teacher for exchange in exchanges]
-        student_scores = self._executor.map(self._distill_site, self._sites, teachers)
+        student_scores = map(self._distill_site, self._sites, teachers)
         site_results = [
             SiteResult(
                 site_index,
