@@ -17,6 +17,7 @@ from petrel.simulation.local_cluster import LocalCluster
 
 SAMPLE_PERIOD_SECONDS = 0.1
 SAMPLES_PER_PROCESS_SCAN = 20
+PEAK_MEMORY_METRIC = "petrel_peak_resident_bytes"
 
 
 class ResourceUsage(msgspec.Struct, frozen=True):
@@ -128,7 +129,7 @@ class MetricsMonitor:
         return ResourceUsage(
             round(sum_increases("process_cpu_seconds_total") + etcd_cpu_seconds, 1),
             round(etcd_cpu_seconds, 1),
-            [int(node["petrel_peak_resident_bytes"]) // 2**20 for node in final_metrics.values()],
+            [int(node[PEAK_MEMORY_METRIC]) // 2**20 for node in final_metrics.values()],
             int(sum_increases("petrel_host_network_received_bytes_total")),
             int(sum_increases("petrel_host_network_sent_bytes_total")),
             int(sum_increases("petrel_disk_written_bytes_total")),
@@ -139,7 +140,7 @@ class MetricsMonitor:
         endpoints = sorted(self._transport.endpoints, key=lambda endpoint: urls.index(endpoint.url))
         with ThreadPoolExecutor(len(endpoints)) as executor:
             results = zip(urls, executor.map(self._scrape_node, endpoints), strict=True)
-        return {url: metrics for url, metrics in results if metrics}
+        return {url: metrics for url, metrics in results if PEAK_MEMORY_METRIC in metrics}
 
     def _scrape_node(self, endpoint: Endpoint) -> dict[str, float]:
         metrics: dict[str, float] = defaultdict(float)
