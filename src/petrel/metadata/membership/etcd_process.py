@@ -71,6 +71,7 @@ class EtcdOptions:
             # The strict check refuses to add a member while any other member is down.
             "strict-reconfig-check": "false",
             "snapshot-count": 10_000,
+            "max-wals": 2,
             "quota-backend-bytes": BACKEND_QUOTA_BYTES,
             # The private authority identifies peers; their source address may be translated.
             "experimental-peer-skip-client-san-verification": "true",

@@ -53,9 +53,11 @@ def describe_obstacle(
             "data: start them or, if their disks are gone, run `petrel node declare-lost`."
         )
     empty_nodes = sorted(index for index, status in statuses.items() if not status.has_log)
+    causes = {"do not answer": silent_nodes, "have no usable data": empty_nodes}
+    details = " and ".join(f"nodes {nodes} {cause}" for cause, nodes in causes.items() if nodes)
     return (
-        f"There is no quorum: {quorum_size} nodes with etcd data are required, but nodes "
-        f"{silent_nodes} do not answer and nodes {empty_nodes} have no usable data."
+        f"There is no quorum: {log_count} of the required {quorum_size} nodes have etcd data; "
+        f"{details or 'the others are declared lost'}."
     )
 
 
