@@ -19,7 +19,7 @@ from petrel.simulation.demo_report import render_report
     show_default=True,
     help="The HTML report.",
 )
-@click.option("--rounds", "round_count", type=click.IntRange(1), default=4, show_default=True)
+@click.option("--rounds", "round_count", type=click.IntRange(1), default=3, show_default=True)
 @click.option("--seed", type=click.IntRange(0), default=0, show_default=True)
 @json_option
 def demo(output_path: Path, round_count: int, seed: int, as_json: bool) -> None:
