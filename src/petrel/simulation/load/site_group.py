@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal
 
 import uvloop
 
@@ -80,6 +80,7 @@ class SiteGroup:
         self, schedules: list[SiteSchedule], credentials: list[Credentials]
     ) -> GroupResult:
         plan, result = self._plan, self._result
+        asyncio.get_running_loop().set_exception_handler(_log_loop_error)
         predictions = RoundPredictions(
             plan.proxy_set.image_count, len(plan.proxy_set.findings), plan.round_number
         )
@@ -182,6 +183,12 @@ class SiteGroup:
         if not content.startswith(memoryview(chunk)[:known_size], offset):
             raise VerificationError(f"two sites' teacher downloads differ after byte {offset}")
         content += memoryview(chunk)[known_size:]
+
+
+def _log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """uvloop reports TLS records that arrive for a cancelled request as a fatal error."""
+    if not str(context.get("exception")).endswith("the handler is closed"):
+        loop.default_exception_handler(context)
 
 
 async def _stream_body(body: Body, schedule: SiteSchedule) -> AsyncIterator[memoryview]:

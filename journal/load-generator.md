@@ -1,0 +1,49 @@
+# The load generator and the teacher check
+
+## Problem
+
+A full round moves 24 GB up, and up to 24 GB down. If sites cost as much CPU as the server, a benchmark measures the sites. Cheap input must still be plausible, or the combining rule discards it and does less work than in production. And every teacher has to be checked, on a machine that cannot hold the round.
+
+Timings below are CPU time on a shared 32-core x86-64 virtual machine, over loopback, with other load present.
+
+## Bodies
+
+| Option | Cost for 600 sites | Outcome |
+|---|---|---|
+| Draw each body: normal noise, sigmoid, float16 | 0.47 s per body, so 280 core-s per round | Rejected: more than the server's whole CPU goal |
+| Precompute each body | 24 GB of memory or disk | Rejected, not built |
+| One body for all sites, with a few bytes changed | almost none | Rejected, not built: identical residuals are what the collusion filter removes, and a server that mixed up two sites would pass the check |
+| Views into shared pools | 0.4 s per process and round, then 0.5 ms per body | Chosen |
+
+The true logits repeat every 256 images, so any window of a pool that starts on a period boundary fits any block of images. An odd stride permutes the 1,024 windows among the sites, anew for each block and round, so no two sites share noise on the same image. With 600 sites the rule keeps 98% of the honest (site, finding) pairs and none of the bad ones. With 50 sites it keeps the bad sites that shift one image in 16.
+
+What remains is TLS and the event loop. Against a server that only discards or repeats bytes, one process with 75 connections used 1.2 to 1.4 core-s per GB sent, and 1.4 to 1.7 per GB received and compared. A round of plain downloads therefore needs about 38 core-s on the load side. The benchmark prints the busiest load process's CPU share for each phase, so that this limit cannot pass for the server's.
+
+The pools use a table in place of `exp`, whose last bit depends on the CPU's instruction set. The check regenerates the bodies on another machine, and one differing vote changes the noise key.
+
+## Verifying 600 downloads
+
+The SDK holds the codes of each version and hashes them: 20 MB and 20 to 60 ms per site. In one event loop, 75 sites would queue for seconds, a wait that no real site has. Skipping verification would leave out time that every real site does spend. So each site compares its bytes with those that the other sites received, one copy per machine goes through the SDK's functions after the downloads, and that time is added to every site's wait.
+
+## Times
+
+- `published_at` is signed before the commit, so it precedes the publication. Close to publish ends when the first site holds the manifest.
+- Load machines could agree through a coordinator process. They use the clock and the previous manifest instead, so that the same command runs everywhere. The price is a pause between rounds, and a reported skew when it is too short.
+- A round closes by itself at the last receipt, which leaves no way to destroy a machine "at the close". One extra enrolled site that never uploads keeps the round open for a close by command. It raises the fault budget from 90 to 91.
+
+## The check
+
+| Option | Outcome |
+|---|---|
+| Compare with the noiseless mean, within a tolerance | Rejected: the noise on a first release is about 5 codes, which would hide a missing upload |
+| Run `Aggregator` on the whole round | Rejected: 12 GB of votes, and it is the code under test. `tests/server/test_round.py` does this at a small size. |
+| Recompute 10,000 cells exactly with a plain reference | Chosen: about 7 s per full-size round for the statistics and the vote digests |
+
+Exactness needs the noise key, which covers the whole parent state. The checker follows only its sampled cells, so a published round records the digest of its parent state. The statistics and the noise sampler are the product's, so the check cannot find a mistake in those two. It runs with the nodes' interpreter, so an older server is checked against its own rule.
+
+## The demo
+
+- Students train for longer than the sites alone did. As a control, the sites alone got three more training passes without a teacher: their median AUROC went from 0.755 to 0.743, so the longer training is not the gain.
+- A plain mean over all uploads reached 0.665 in round 1, and 0.711 over the sites on each roster. The demo compares with the stronger one.
+- Two training threads took 52 s for four rounds and one thread 51 s, because training holds the GIL. It uses one.
+- Students reach their final accuracy in the first round, and the teacher gains about 0.005 per round from smoothing. Three rounds leave room for slow machines.
