@@ -127,3 +127,16 @@ def test_round_below_the_quorum_withholds_every_cell():
     _, predictions = generate_predictions(1)
 
     assert np.isnan(Aggregator(600, 300, 2).combine_round(predictions)).all()
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("value", [np.nan, 0.0, 1.0])
+def test_finding_without_an_informed_site_is_withheld(value):
+    _, predictions = generate_predictions(60)
+    for array in predictions.values():
+        array[:, 1] = value
+    aggregator = Aggregator(60, 300, 2)
+
+    teachers = [aggregator.combine_round(predictions) for _ in range(2)]
+
+    assert np.isnan(teachers).mean(axis=(0, 1)).tolist() == [0, 1]

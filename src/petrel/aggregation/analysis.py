@@ -12,7 +12,7 @@ from petrel.aggregation.consensus import ConsensusFit, Doubles, Mask, Sample
 from petrel.aggregation.inputs import RoundInputs, get_group_size, get_reserve
 from petrel.aggregation.statistics import UNIT_GAIN, Category, SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import Codes
+from petrel.protocol.codes import MAX_CODE, Codes
 
 MIN_VOTE_SHARE = 1 / 8
 MIN_DEVIATION_CODES = 1
@@ -113,4 +113,6 @@ def _fit_calibration(
     correlation = np.clip(np.median(fit.correlations[is_informed]), 1 / MAX_SHARPENING, 1)
     gains = np.minimum(np.median(fit.scales[is_informed]) / correlation / fit.scales, MAX_GAIN)
     gains[sample.deviations <= MIN_DEVIATION_CODES] = 1
-    return np.stack([gains, np.median(levels[is_informed]) - gains * levels])
+    offsets = np.median(levels[is_informed]) - gains * levels
+    # Beyond this bound a table is constant anyway; it keeps the fixed-point products in 32 bits.
+    return np.stack([gains, offsets.clip(-MAX_GAIN * MAX_CODE, MAX_CODE)])
