@@ -8,7 +8,7 @@ install: $(INSTALLED)
 
 $(INSTALLED): pyproject.toml $(wildcard setup.py src/petrel/*/*.c src/petrel/*/*.h)
 	test -x $(BIN)/uv || ($(PYTHON) -m venv .venv && $(BIN)/pip install --quiet uv)
-	$(BIN)/uv pip install --quiet --python $(BIN)/python --reinstall-package petrel-distill --editable '.[dev]'
+	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --reinstall-package petrel-distill --editable '.[dev]'
 	touch $@
 
 demo: install

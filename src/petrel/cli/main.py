@@ -5,8 +5,6 @@ from typing import Any
 
 import click
 
-from petrel.protocol.errors import PetrelError
-
 COMMANDS: dict[str, tuple[str, str]] = {
     "upload": ("upload:upload", "Upload a site's predictions and print the receipt."),
     "download": ("download:download", "Download and verify the teacher."),
@@ -46,6 +44,8 @@ class LazyGroup(click.Group):
             formatter.write_dl([(name, COMMANDS[name][1]) for name in sorted(COMMANDS)])
 
     def invoke(self, ctx: click.Context) -> Any:
+        from petrel.protocol.errors import PetrelError
+
         try:
             return super().invoke(ctx)
         except PetrelError as error:
