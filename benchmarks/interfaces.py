@@ -1,0 +1,213 @@
+"""Time every command and SDK call on a local three-node cluster, at a small and at the full size.
+
+    python benchmarks/interfaces.py [--repeats 3] [--size small --size full]
+
+Prints a Markdown table of median and slowest seconds. All sites are enrolled, but only two upload:
+benchmarks/round.py measures loaded rounds, `simulate` and `node run`.
+"""
+
+import itertools
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+
+from petrel import Client
+from petrel.simulation.local_cluster import LocalCluster
+
+T = TypeVar("T")
+
+SETTINGS = {
+    "round.period_seconds": 0,
+    "round.window_seconds": 3600,
+    "round.min_uploads": 2,
+    "aggregation.max_faulty_fraction": 0,
+    "aggregation.min_contributors": 2,
+    "aggregation.quorum_margin": 2,
+    "aggregation.noise_sigma_logits": 1,
+}
+
+
+@dataclass(frozen=True)
+class Size:
+    site_count: int
+    image_count: int
+    finding_count: int
+
+
+SIZES = {"small": Size(10, 1000, 4), "full": Size(600, 1_000_000, 20)}
+
+
+class Session:
+    """The measurements of one size."""
+
+    def __init__(self, directory: Path, size: Size, cluster: LocalCluster) -> None:
+        self.seconds: dict[str, list[float]] = defaultdict(list)
+        self._directory = directory
+        self._size = size
+        self._cluster = cluster
+        self._counter = itertools.count()
+
+    def time_call(self, label: str, function: Callable[..., T], *arguments: Any) -> T:
+        started_at = time.perf_counter()
+        result = function(*arguments)
+        self.seconds[label].append(time.perf_counter() - started_at)
+        return result
+
+    def time_command(self, label: str, arguments: str = "", site: str | None = None) -> None:
+        """Run the words of `label` before any comma, then `arguments`."""
+        command = label.split(",")[0]
+        environment = {
+            **os.environ,
+            "PETREL_CREDENTIALS": (
+                f"sites/{site}.toml" if site else str(self._cluster.admin_credentials_path)
+            ),
+            "PETREL_STATE_DIRECTORY": f"state/{site}",
+        }
+        started_at = time.perf_counter()
+        result = subprocess.run(
+            [sys.executable, "-m", "petrel", *command.split(), *arguments.split()],
+            cwd=self._directory,
+            env=environment,
+            capture_output=True,
+        )
+        self.seconds[f"`petrel {command}`{label.removeprefix(command)}"].append(
+            time.perf_counter() - started_at
+        )
+        if result.returncode:
+            raise click.ClickException(
+                f"{label} failed: {(result.stderr + result.stdout).decode()}"
+            )
+
+    def create_client(self, site: str) -> Client:
+        return Client.from_credentials(
+            self._directory / "sites" / f"{site}.toml",
+            state_directory=self._directory / "state" / site,
+        )
+
+    def prepare_files(self) -> None:
+        names = " ".join(f"site-{index}" for index in range(self._size.site_count))
+        self.time_command("site add, every site", f"{names} --output-directory sites")
+        proxy_set = self.create_client("site-0").get_proxy_set()
+        logits = np.random.default_rng(0).normal(-3, 2, proxy_set.shape).astype(np.float32)
+        self._predictions = 1 / (1 + np.exp(-logits))
+        columns = [proxy_set.image_ids, *self._predictions.T]
+        self._table = pa.table(columns, ["image_id", *proxy_set.findings])
+        np.save(self._directory / "p.npy", self._predictions.astype(np.float16))
+        pyarrow.csv.write_csv(self._table, self._directory / "p.csv")
+        pyarrow.parquet.write_table(self._table, self._directory / "p.parquet")
+        with self.create_client("site-0") as client:
+            receipt = client.upload_predictions(self._predictions)
+            self.create_client("site-1").upload_predictions(self._predictions)
+            self._cluster.operator.close_round(receipt.round)
+            client.wait_for_teacher(receipt.round, 600)
+
+    def time_site_calls(self, repeat_index: int) -> None:
+        new_site = f"site-{2 + repeat_index}"
+        self.time_command("--help")
+        self.time_command("check, first run", site=new_site)
+        self.time_command("proxy-set export", "--output template.csv", new_site)
+        self.time_command("download, first run", "--output t.npy", new_site)
+        for suffix in ("csv", "parquet"):
+            self.time_command(f"download, cached, to {suffix}", f"--output t.{suffix}", new_site)
+        self.time_command("validate, npy", "p.npy", new_site)
+
+        client = self.time_call("`Client.from_credentials`", self.create_client, "site-0")
+        proxy_set = self.time_call("`get_proxy_set`", client.get_proxy_set)
+        self.time_call("`get_site`", client.get_site)
+        self.time_call("`get_current_round`", client.get_current_round)
+        self.time_call("`get_latest_teacher`, cached", client.get_latest_teacher)
+        sources = {"npy": self._predictions, "parquet": self._table, "csv": self._predictions}
+        for suffix, source in sources.items():
+            self.time_command(f"upload, {suffix}", f"p.{suffix}", new_site)
+            label = f"`upload_predictions`, {'table' if source is self._table else 'array'}"
+            receipt = self.time_call(label, client.upload_predictions, source)
+            self.time_command("round close")
+            self.create_client("site-1").wait_for_teacher(receipt.round, 600)
+            self.time_command("download, by delta", "--output t.npy", new_site)
+            label = "`wait_for_teacher`, published, by delta"
+            teacher = self.time_call(label, client.wait_for_teacher, receipt.round)
+        self.time_call("`get_receipt`", client.get_receipt, receipt.round)
+        self.time_call(
+            "`validate_predictions`, array", client.validate_predictions, self._predictions
+        )
+        self.time_call("`teacher.labels`", getattr, teacher, "labels")
+        batch = proxy_set.image_ids[:: proxy_set.image_count // 256][:256]
+        self.time_call("`teacher.get_batch`, first call", teacher.get_batch, batch)
+        self.time_call("`teacher.get_batch`, 256 images", teacher.get_batch, batch)
+        self.time_call("`teacher.save`, npy", teacher.save, self._directory / "t.npy")
+
+    def time_operator_commands(self) -> None:
+        name = f"extra-{next(self._counter)}"
+        size = self._size
+        dimensions = f"--images {size.image_count} --findings {size.finding_count}"
+        round_number = self._cluster.operator.get_current_round().round
+        for label, arguments in {
+            "cluster init, synthetic": f"{name}-a --nodes 3 {dimensions}",
+            "cluster init, from CSV": f"{name}-b --nodes 3 --proxy-set template.csv",
+            "cluster renew-certificates": f"{name}-a",
+            "status": "",
+            "round show": "",
+            "round abandon": str(round_number),
+            "site add, one site": f"{name} --output-directory sites",
+            "site list": "",
+            "site categories": "",
+            "site approve": f"{name} --finding finding-00",
+            "site schedule": f"{name} --last-round 1000",
+            "site rotate": f"{name} --output-directory rotated",
+            "site revoke": name,
+            "config get": "",
+            "config set": "round.window_seconds=3000",
+            "operator add": f"{name} --output-directory operators",
+            "operator list": "",
+            "operator revoke": name,
+            "audit export": "",
+            "privacy report": "",
+            "teacher list": "",
+            "teacher prune": "--keep 3",
+        }.items():
+            self.time_command(label, arguments)
+
+
+def measure_size(size: Size, repeat_count: int) -> dict[str, list[float]]:
+    with tempfile.TemporaryDirectory(prefix="petrel-interfaces-") as name:
+        directory = Path(name)
+        cluster = LocalCluster(
+            directory / "cluster", 3, size.image_count, size.finding_count, SETTINGS
+        )
+        with cluster:
+            session = Session(directory, size, cluster)
+            session.prepare_files()
+            for repeat_index in range(repeat_count):
+                session.time_site_calls(repeat_index)
+                session.time_operator_commands()
+            return session.seconds
+
+
+@click.command(help=__doc__)
+@click.option("--repeats", "repeat_count", type=click.IntRange(1, 8), default=3)
+@click.option("--size", "size_names", type=click.Choice(SIZES), multiple=True, default=list(SIZES))
+def main(repeat_count: int, size_names: tuple[str, ...]) -> None:
+    results = [measure_size(SIZES[name], repeat_count) for name in size_names]
+    click.echo(f"| Call | {' | '.join(f'{name}: median (slowest), s' for name in size_names)} |")
+    click.echo("|---" * (len(size_names) + 1) + "|")
+    for label in results[0]:
+        cells = [f"{statistics.median(r[label]):.3f} ({max(r[label]):.3f})" for r in results]
+        click.echo(f"| {label} | {' | '.join(cells)} |")
+
+
+if __name__ == "__main__":
+    main()

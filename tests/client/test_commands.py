@@ -1,0 +1,130 @@
+"""The site's commands, and the example job, run as processes."""
+
+import io
+import json
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+
+from petrel.client.transport import order_endpoints
+from petrel.protocol.credentials import Credentials
+from tests.client.network import SiteShell, create_predictions, wait_for_process
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+PREDICTIONS = create_predictions(1000)
+
+
+def test_template_to_teacher(network, shell, tmp_path):
+    assert shell.run_petrel("check").stdout.endswith("Ready to take part.\n")
+    table = pd.read_csv(io.StringIO(shell.run_petrel("proxy-set", "export").stdout), index_col=0)
+    table[:] = PREDICTIONS
+    table.rename(columns={"finding-00": "target"}).iloc[::-1, :2].to_csv(tmp_path / "scores.csv.gz")
+
+    refusal = shell.run_petrel("upload", "scores.csv.gz", "--json")
+    assert (refusal.returncode, json.loads(refusal.stdout)["outcome"]) == (1, "not_saved")
+    assert "--column SOURCE=FINDING" in refusal.stderr
+    upload = shell.run_petrel("upload", "scores.csv.gz", "--column", "target=finding-00", "--json")
+    assert upload.returncode == 0
+    assert "No values for finding-02" in upload.stderr
+    assert "(100%)" in upload.stderr
+
+    round_number = json.loads(upload.stdout)["round"]
+    download = shell.start_petrel("download", "--output", "t.npy", "--wait-for-round", round_number)
+    expected = network.publish_round()
+    assert wait_for_process(download).returncode == 0
+    assert np.array_equal(np.load(tmp_path / "t.npy"), expected.labels, equal_nan=True)
+
+    arguments = ["--output", "t.npy", "--wait-for-round", round_number + 1, "--timeout", 0]
+    assert shell.run_petrel("download", *arguments).returncode == 1
+    assert np.array_equal(np.load(tmp_path / "t.npy"), expected.labels, equal_nan=True)
+
+
+def test_validate_compares_with_the_teacher_also_offline(
+    network, credentials, interceptor, tmp_path
+):
+    network.publish_round()
+    shell = SiteShell(tmp_path, interceptor.route(credentials))
+    np.save(tmp_path / "good.npy", PREDICTIONS)
+    np.save(tmp_path / "swapped.npy", PREDICTIONS[:, [1, 0, 2]])
+    report = json.loads(shell.run_petrel("validate", "good.npy", "--json").stdout)
+    assert [finding["verdict"] for finding in report["findings"]] == ["agrees"] * 3
+    assert {method for method, _, _ in interceptor.requests} == {"GET"}
+    interceptor.hook = lambda exchange: None
+    result = shell.run_petrel("validate", "swapped.npy", "--retry-seconds", 0)
+    assert result.returncode == 1
+    assert "probably swapped" in result.stdout
+
+
+def test_unknown_outcome_exits_with_75(credentials, interceptor, tmp_path):
+    interceptor.hook = lambda exchange: None if exchange.command == "PATCH" else exchange.relay()
+    np.save(tmp_path / "predictions.npy", PREDICTIONS)
+    shell = SiteShell(tmp_path, interceptor.route(credentials))
+    result = shell.run_petrel("upload", "predictions.npy", "--retry-seconds", 0)
+    assert (result.returncode, result.stderr.count("Outcome unknown")) == (75, 1)
+
+
+@pytest.mark.parametrize(
+    ("changes", "failed_check"),
+    [
+        ({"token": "petrel_wrong"}, "credentials"),
+        ({"ca_certificate": ""}, "TLS"),
+        ({"signing_public_keys": ["11" * 32]}, "teacher"),
+    ],
+)
+def test_check_names_the_failing_layer(network, credentials, tmp_path, changes, failed_check):
+    network.publish_round()
+    shell = SiteShell(tmp_path, msgspec.structs.replace(credentials, **changes))
+    result = shell.run_petrel("check", "--json")
+    checks = json.loads(result.stdout)["checks"]
+    assert result.returncode == 1
+    assert {check["name"] for check in checks if check["status"] == "failed"} == {failed_check}
+
+
+def test_help_imports_no_heavy_library():
+    command = [sys.executable, "-X", "importtime", "-m", "petrel", "--help"]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert "upload" in result.stdout
+    assert not any(name in result.stderr for name in ("numpy", "urllib3", "pyarrow", "aiohttp"))
+
+
+def test_sites_spread_over_the_nodes_and_over_a_failed_node_s_peers():
+    urls = [f"https://node-{index}.invalid" for index in range(9)]
+    orders = [
+        order_endpoints(Credentials(urls, f"token-{index}", "", [], preferred_endpoint_index=index))
+        for index in range(603)
+    ]
+    assert set(Counter(order[0] for order in orders).values()) == {67}
+    assert len({order[1] for order in orders if order[0] == urls[0]}) == 8
+
+
+def test_example_job_scores_uploads_waits_and_distills(network, credentials, shell, tmp_path):
+    torch = pytest.importorskip("torch")
+    shell.environment["OMP_NUM_THREADS"] = "1"
+    np.save(tmp_path / "features.npy", np.nan_to_num(np.log(PREDICTIONS / (1 - PREDICTIONS))))
+    job = shell.start(sys.executable, EXAMPLES / "hourly_job.py", "features.npy", "student.pt")
+    network.wait_for_receipt(credentials, job)
+    network.close_round()
+    result = wait_for_process(job)
+    assert result.returncode == 0, result.stderr
+    losses = [float(line.split()[-1]) for line in result.stdout.splitlines() if "loss" in line]
+    assert losses[-1] < losses[0]
+    weights = torch.load(tmp_path / "student.pt")
+    assert all(tensor.isfinite().all() for tensor in weights.values())
+
+
+@pytest.mark.parametrize("is_published", [[True, False], [False, False]])
+def test_masked_loss_has_finite_gradients(monkeypatch, is_published):
+    torch = pytest.importorskip("torch")
+    monkeypatch.syspath_prepend(EXAMPLES)
+    from distillation_loss import compute_distillation_loss
+
+    logits = torch.zeros(1, 2, requires_grad=True)
+    mask = torch.tensor([is_published])
+    compute_distillation_loss(logits, torch.where(mask, 0.25, torch.nan), mask).backward()
+    assert logits.grad.tolist() == [[0.25 if is_published[0] else 0, 0]]

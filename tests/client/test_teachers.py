@@ -1,0 +1,173 @@
+"""The SDK returns verified teachers, never an older one, with the fewest bytes."""
+
+import io
+import pickle
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from petrel import Client, RoundAbandonedError, TeacherTimeoutError
+from petrel.client.errors import UnknownImageError
+from petrel.protocol.errors import VerificationError
+from tests.client.network import create_predictions
+
+
+def list_downloads(interceptor):
+    paths = interceptor.list_paths()
+    return [
+        path.removeprefix("/v1/teachers/") for path in paths if path.endswith(("delta", "codes"))
+    ]
+
+
+def test_teacher_matches_the_served_labels(network, credentials, tmp_path):
+    with Client(credentials) as client:
+        receipt = client.upload_predictions(create_predictions(1000))
+        network.close_round()
+        teacher = client.wait_for_teacher(receipt.round, timeout=120)
+        assert client.get_receipt(receipt.round).teacher_version == teacher.version
+        path = f"/v1/teachers/{teacher.version}/labels.npy"
+        served = client.transport.send_request("GET", path).body
+    assert teacher.round == receipt.round
+    assert np.array_equal(teacher.labels, np.load(io.BytesIO(served)), equal_nan=True)
+
+    image_ids = [teacher.image_ids[index] for index in (5, 0, 5)]
+    labels, is_published = pickle.loads(pickle.dumps(teacher)).get_batch(image_ids)
+    assert np.array_equal(labels, teacher.labels[[5, 0, 5]], equal_nan=True)
+    assert is_published.all(axis=1).tolist() == [True, False, True]
+    with pytest.raises(UnknownImageError, match=r"image_ids\[1\]"):
+        teacher.get_batch([image_ids[0], 5])
+
+    for name in ("teacher.npy", "teacher.csv", "teacher.parquet"):
+        teacher.save(tmp_path / name)
+    assert (tmp_path / "teacher.npy").read_bytes() == served
+    for frame in (
+        pd.read_csv(tmp_path / "teacher.csv"),
+        pd.read_parquet(tmp_path / "teacher.parquet"),
+    ):
+        assert frame["image_id"].tolist() == teacher.image_ids
+        values = frame[teacher.findings].to_numpy(np.float16)
+        assert np.array_equal(values, teacher.labels, equal_nan=True)
+
+
+def test_restarted_job_downloads_only_deltas(network, credentials, interceptor):
+    first = network.publish_round().version
+    for round_count in (0, 0, 1, 2, 3):
+        for _ in range(round_count):
+            expected = network.publish_round()
+        teacher = Client(interceptor.route(credentials)).get_latest_teacher()
+    assert np.array_equal(teacher.codes, expected.codes)
+    deltas = [f"{first + offset}/delta" for offset in (1, 2, 3)]
+    assert list_downloads(interceptor) == [f"{first}/codes", *deltas, f"{first + 6}/codes"]
+
+
+@pytest.mark.parametrize("damage", [lambda content: content[:-1], lambda content: content[::-1]])
+@pytest.mark.parametrize("has_new_version", [False, True])
+def test_damaged_cache_is_replaced(network, credentials, tmp_path, damage, has_new_version):
+    expected = network.publish_round()
+    Client(credentials).get_latest_teacher()
+    for path in [*tmp_path.rglob("*.codes"), *tmp_path.rglob("proxy-sets/*")]:
+        path.write_bytes(damage(path.read_bytes()))
+    if has_new_version:
+        expected = network.publish_round()
+    teacher = Client(credentials).get_latest_teacher()
+    assert np.array_equal(teacher.codes, expected.codes)
+    assert teacher.image_ids == expected.image_ids
+
+
+def test_download_resumes_after_each_cut(network, credentials, interceptor):
+    expected = network.publish_round()
+    interceptor.hook = lambda exchange: exchange.relay(2500 if "codes" in exchange.path else None)
+    teacher = Client(interceptor.route(credentials)).get_latest_teacher()
+    assert np.array_equal(teacher.codes, expected.codes)
+    ranges = [headers.get("Range") for _, path, headers in interceptor.requests if "codes" in path]
+    assert ranges == [None, "bytes=2500-", "bytes=5000-"]
+
+
+@pytest.mark.parametrize("path_part", ["codes", "latest", "image-ids"])
+def test_altered_response_is_refused(network, credentials, interceptor, path_part):
+    network.publish_round()
+
+    def hook(exchange):
+        response = exchange.forward()
+        body = response.data
+        if path_part in exchange.path:
+            body = body.replace(b'"round":', b'"round":1') if path_part == "latest" else body[::-1]
+        exchange.reply(response.status, body, response.headers)
+
+    interceptor.hook = hook
+    with pytest.raises(VerificationError):
+        Client(interceptor.route(credentials)).get_latest_teacher()
+
+
+def test_corrupt_download_is_repeated_on_another_node(network, credentials, interceptor):
+    expected = network.publish_round()
+    interceptor.hook = lambda exchange: (
+        exchange.reply(200, bytes(6000)) if "codes" in exchange.path else exchange.relay()
+    )
+    teacher = Client(interceptor.route(credentials, credentials.endpoints[1])).get_latest_teacher()
+    assert np.array_equal(teacher.codes, expected.codes)
+
+
+def test_replayed_manifest_never_yields_an_older_version(network, credentials, interceptor):
+    old, new = network.publish_round(), network.publish_round()
+    assert Client(credentials).get_latest_teacher().version == new.version
+
+    def hook(exchange):
+        path = f"/v1/teachers/{old.version}" if "latest" in exchange.path else None
+        response = exchange.forward(path=path)
+        exchange.reply(response.status, response.data, response.headers)
+
+    interceptor.hook = hook
+    client = Client(interceptor.route(credentials))
+    assert client.get_latest_teacher().version == new.version
+    assert client.wait_for_teacher(old.round, timeout=60).version == new.version
+
+
+def test_wait_needs_no_timeout_to_leave_a_silent_node(network, credentials, interceptor):
+    """The preferred node accepts the long poll and never answers it; another one is dead."""
+    is_polling, release = threading.Event(), threading.Event()
+
+    def hook(exchange):
+        if "after=" not in exchange.path and not is_polling.is_set():
+            return exchange.relay()
+        is_polling.set()
+        return release.wait()
+
+    interceptor.hook = hook
+    with socket.socket() as closed_port, ThreadPoolExecutor(1) as pool:
+        closed_port.bind(("127.0.0.1", 0))
+        dead_url = f"https://127.0.0.1:{closed_port.getsockname()[1]}"
+        client = Client(interceptor.route(credentials, dead_url, credentials.endpoints[1]))
+        waiting = pool.submit(client.wait_for_teacher, network.get_round_number(), 120)
+        try:
+            assert is_polling.wait(120)
+            expected = network.publish_round()
+            assert waiting.result().version == expected.version
+        finally:
+            release.set()
+    assert list_downloads(interceptor) == []
+
+
+def test_wait_times_out_with_the_cause(network, credentials, interceptor):
+    with pytest.raises(TeacherTimeoutError, match=r"within 0\.2 s$"):
+        Client(credentials).wait_for_teacher(network.get_round_number(), timeout=0.2)
+    interceptor.hook = lambda exchange: exchange.reply(502, b"<html>")
+    with pytest.raises(TeacherTimeoutError, match="HTTP 502"):
+        Client(interceptor.route(credentials)).wait_for_teacher(1, timeout=0.2)
+
+
+def test_wait_ends_when_the_round_is_abandoned(network, credentials):
+    round_number = network.get_round_number()
+    network.cluster.operator.abandon_round(round_number)
+    with pytest.raises(RoundAbandonedError, match=f"round {round_number}"):
+        Client(credentials).wait_for_teacher(round_number, timeout=120)
+
+
+def test_operator_token_reads_teachers(network):
+    expected = network.publish_round()
+    credentials = network.cluster.admin_credentials
+    assert Client(credentials).wait_for_teacher(expected.round, 60).version == expected.version

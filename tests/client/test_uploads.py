@@ -1,0 +1,251 @@
+"""The SDK reports the exact outcome of an upload, whatever happens to its requests."""
+
+import json
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import numpy as np
+import pytest
+
+from petrel import Client, NotSavedError, OutcomeUnknownError, PredictionError
+from petrel.client import upload_transfer
+from petrel.protocol.errors import ApiError, ErrorCode
+from tests.client.network import SiteShell, create_predictions, wait_for_process
+
+PREDICTIONS = create_predictions(1000)
+BODY_SIZE = 8 + 3 + PREDICTIONS.size
+GATEWAY_PAGE = b"<html><body><h1>Gateway error</h1></body></html>"
+
+
+@pytest.fixture
+def small_chunks(monkeypatch):
+    monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 1000)
+    monkeypatch.setattr(upload_transfer, "MAX_CHUNK_BYTES", 1000)
+
+
+def list_offsets(interceptor):
+    requests = interceptor.requests
+    return [int(headers["Upload-Offset"]) for method, _, headers in requests if method == "PATCH"]
+
+
+def reply_with_problem(exchange, code, headers=()):
+    problem = ApiError(code, "injected").to_problem()
+    exchange.reply(problem.status, msgspec.json.encode(problem), headers)
+
+
+def fail_from_first_patch(interceptor, should_forward):
+    """Lose the first PATCH or only its response, and every request after it."""
+
+    def hook(exchange):
+        if exchange.command != "PATCH":
+            return exchange.relay()
+        interceptor.hook = lambda exchange: None
+        return exchange.forward() if should_forward else None
+
+    interceptor.hook = hook
+
+
+def test_upload_is_saved_once_per_round(network, credentials):
+    with Client(credentials) as client:
+        assert client.get_receipt(network.get_round_number()) is None
+        progress = []
+        receipt = client.upload_predictions(PREDICTIONS, on_progress=lambda *p: progress.append(p))
+        assert (receipt.site, receipt.round) == (credentials.name, network.get_round_number())
+        assert (progress[0], progress[-1]) == ((0, BODY_SIZE), (BODY_SIZE, BODY_SIZE))
+        assert client.upload_predictions(PREDICTIONS) == receipt
+        with pytest.raises(NotSavedError, match="already_uploaded"):
+            client.upload_predictions(create_predictions(1001))
+        network.close_round()
+        assert client.upload_predictions(PREDICTIONS).round == receipt.round + 1
+        assert client.upload_predictions(PREDICTIONS, round_number=receipt.round) == receipt
+
+
+def test_refused_predictions_are_never_transmitted(credentials, interceptor):
+    with Client(interceptor.route(credentials)) as client, pytest.raises(PredictionError):
+        client.upload_predictions({"image_id": ["MRN-5521"], "finding-00": [0.5]})
+    assert {method for method, _, _ in interceptor.requests} == {"GET"}
+    assert "MRN" not in str(interceptor.requests)
+
+
+def test_upload_resumes_after_a_cut_at_the_acknowledged_byte(
+    credentials, interceptor, small_chunks
+):
+    def hook(exchange):
+        if exchange.headers["Upload-Offset"] == "2000":
+            return exchange.forward(exchange.body[:500])
+        return exchange.relay()
+
+    interceptor.hook = hook
+    with Client(interceptor.route(credentials)) as client:
+        client.upload_predictions(PREDICTIONS)
+    assert list_offsets(interceptor) == [0, 1000, 2000, 2500, 3500, 4500, 5500]
+
+
+def test_restarted_job_continues_the_upload(credentials, interceptor, small_chunks):
+    fail_from_first_patch(interceptor, should_forward=True)
+    with pytest.raises(NotSavedError):
+        Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
+    interceptor.hook = lambda exchange: exchange.relay()
+    Client(interceptor.route(credentials)).upload_predictions(PREDICTIONS)
+    assert list_offsets(interceptor) == list(range(0, BODY_SIZE, 1000))
+
+
+def test_lost_receipt_is_unknown_and_a_retry_in_the_next_round_counts_once(
+    network, credentials, interceptor
+):
+    round_number = network.get_round_number()
+    fail_from_first_patch(interceptor, should_forward=True)
+    for _ in range(2):  # The second run reaches no node at all.
+        with pytest.raises(OutcomeUnknownError):
+            Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
+    network.close_round()
+    with Client(credentials) as client:
+        assert client.upload_predictions(PREDICTIONS).round == round_number
+        assert client.get_receipt(round_number + 1) is None
+
+
+def test_lost_request_becomes_not_saved_once_the_round_is_closed(network, credentials, interceptor):
+    round_number = network.get_round_number()
+    fail_from_first_patch(interceptor, should_forward=False)
+    with pytest.raises(OutcomeUnknownError):
+        Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
+    network.close_round()
+    with Client(credentials) as client:
+        with pytest.raises(NotSavedError, match="round_closed"):
+            client.upload_predictions(PREDICTIONS, round_number=round_number)
+        assert client.upload_predictions(PREDICTIONS).round == round_number + 1
+
+
+@pytest.mark.parametrize(
+    ("code", "expected_error"),
+    [(ErrorCode.NOT_DURABLE, NotSavedError), (ErrorCode.OUTCOME_UNKNOWN, OutcomeUnknownError)],
+)
+def test_problem_code_decides_the_outcome(credentials, interceptor, code, expected_error):
+    interceptor.hook = lambda exchange: (
+        reply_with_problem(exchange, code) if exchange.command == "PATCH" else exchange.relay()
+    )
+    with pytest.raises(expected_error, match=code):
+        Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
+
+
+@pytest.mark.parametrize("status", [502, 504])
+def test_error_page_in_place_of_the_receipt_is_retried(credentials, interceptor, status):
+    def hook(exchange):
+        if exchange.command != "PATCH":
+            return exchange.relay()
+        exchange.forward()
+        return exchange.reply(status, GATEWAY_PAGE, {"Content-Type": "text/html"})
+
+    interceptor.hook = hook
+    with Client(interceptor.route(credentials)) as client:
+        receipt = client.upload_predictions(PREDICTIONS)
+        assert client.get_receipt(receipt.round).sha256 == receipt.sha256
+    assert list_offsets(interceptor) == [0]
+
+
+def test_retry_after_is_honoured(credentials, interceptor):
+    times = []
+
+    def hook(exchange):
+        times.append(time.monotonic())
+        if len(times) > 1:
+            return exchange.relay()
+        return reply_with_problem(exchange, ErrorCode.RATE_LIMITED, {"Retry-After": "1"})
+
+    interceptor.hook = hook
+    assert Client(interceptor.route(credentials)).get_site().site == credentials.name
+    assert times[1] - times[0] >= 1
+
+
+def test_upload_moves_to_another_node_when_its_node_goes_silent(
+    credentials, interceptor, small_chunks
+):
+    release = threading.Event()
+
+    def hook(exchange):
+        if exchange.headers["Upload-Offset"] == "3000":
+            interceptor.hook = lambda exchange: release.wait()
+            return release.wait()
+        return exchange.relay()
+
+    interceptor.hook = hook
+    offsets = []
+    try:
+        Client(interceptor.route(credentials, credentials.endpoints[1])).upload_predictions(
+            PREDICTIONS, on_progress=lambda offset, _: offsets.append(offset)
+        )
+    finally:
+        release.set()
+    assert offsets == sorted(offsets)
+    assert offsets[-1] == BODY_SIZE
+
+
+def test_round_that_closes_during_the_upload_is_replaced_by_the_next(
+    network, credentials, interceptor
+):
+    round_number = network.get_round_number()
+
+    def hook(exchange):
+        if exchange.command == "PATCH" and network.get_round_number() == round_number:
+            network.close_round()
+        exchange.relay()
+
+    interceptor.hook = hook
+    with Client(interceptor.route(credentials)) as client:
+        assert client.upload_predictions(PREDICTIONS).round == round_number + 1
+        assert client.get_receipt(round_number) is None
+
+
+def test_receipt_with_a_wrong_signature_is_not_trusted(credentials):
+    other_key = msgspec.structs.replace(credentials, signing_public_keys=["11" * 32])
+    with pytest.raises(OutcomeUnknownError, match="signature"):
+        Client(other_key).upload_predictions(PREDICTIONS)
+
+
+def test_concurrent_jobs_get_one_receipt(credentials):
+    with ThreadPoolExecutor(4) as pool:
+        jobs = [pool.submit(Client(credentials).upload_predictions, PREDICTIONS) for _ in range(4)]
+    assert len({job.result() for job in jobs}) == 1
+
+
+def test_client_reports_or_awaits_the_next_round(network, credentials):
+    operator = network.cluster.operator
+    operator.set_settings({"round.period_seconds": 3600})
+    try:
+        network.close_round()
+        if operator.get_current_round().state == "open":  # A setting applies from the next round.
+            network.close_round()
+        with pytest.raises(NotSavedError, match=r"round \d+ opens at .* UTC \(in \d+ s\).*--wait"):
+            Client(credentials).upload_predictions(PREDICTIONS, wait_seconds=5)
+    finally:
+        operator.set_settings({"round.period_seconds": 0})
+    receipt = Client(credentials).upload_predictions(PREDICTIONS, wait_seconds=7200)
+    assert receipt.round == network.get_round_number()
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "exit_status"), [(signal.SIGKILL, -signal.SIGKILL), (signal.SIGINT, 75)]
+)
+def test_job_that_dies_before_its_receipt_counts_once(
+    network, credentials, interceptor, tmp_path, signal_number, exit_status
+):
+    def hook(exchange):
+        if exchange.command != "PATCH":
+            return exchange.relay()
+        exchange.forward()
+        process.send_signal(signal_number)
+        return process.wait()
+
+    interceptor.hook = hook
+    round_number = network.get_round_number()
+    shell = SiteShell(tmp_path, interceptor.route(credentials))
+    np.save(tmp_path / "predictions.npy", PREDICTIONS)
+    process = shell.start_petrel("upload", "predictions.npy")
+    assert wait_for_process(process).returncode == exit_status
+    network.close_round()
+    result = shell.run_petrel("upload", "predictions.npy", "--json")
+    assert (result.returncode, json.loads(result.stdout)["round"]) == (0, round_number)
+    assert Client(credentials).get_receipt(round_number + 1) is None
