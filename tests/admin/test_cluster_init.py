@@ -129,6 +129,7 @@ def test_saved_variants_give_the_same_proxy_set(tmp_path, content):
         (b"image_id,A,a\nx\n", "'A' occurs more than once"),
         (b"image_id,,B\nx\n", "column 2"),
         (b"image_id,A\nx\ny\nx\n", "line 4: image_id 'x' repeats line 2"),
+        (b"image_id,A\n=1+1\n", "the first not ="),
         (b"image_id,A\n,0.5\n", "line 2: image_id is ''"),
         (b'image_id,A\n"x\ny",\n', "printable characters"),
         (b'image_id,A\n"x,\n', "unexpected end of data"),

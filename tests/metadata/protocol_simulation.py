@@ -247,7 +247,7 @@ class Simulation:
             pointer = records.ArchivePointer(round_.number, 0, " ".join(sorted(audit_names)))
             copies = [await self.store_file((round_.number, "archive"))]
             await node.store.run_transaction(
-                publication.archive_round, pointer, audit_names, copies[0], COPY_COUNT
+                publication.archive_round, pointer, audit_names, copies, COPY_COUNT
             )
 
     async def read_latest_version(self, node):

@@ -1,14 +1,16 @@
 """`petrel node`: commands that run on one node's machine."""
 
-import importlib
+import asyncio
 from pathlib import Path
 
 import click
 
+from petrel.server.config import NodeDirectory
+
 
 @click.group()
 def node() -> None:
-    """Run one node."""
+    """Run one node, or declare silent nodes lost."""
 
 
 @node.command("run")
@@ -20,5 +22,22 @@ def node() -> None:
 )
 def run(node_directory: Path, data_directory: Path | None) -> None:
     """Run the node in the foreground until SIGTERM. Logs go to stderr as JSON lines."""
-    run_node = importlib.import_module("petrel.server.node").run_node
+    from petrel.server.node import run_node
+
     run_node(node_directory, data_directory or node_directory / "data")
+
+
+@node.command("declare-lost")
+@click.argument("node_directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.argument(
+    "node_indices", metavar="INDEX...", type=click.IntRange(0, 999), nargs=-1, required=True
+)
+def declare_lost(node_directory: Path, node_indices: tuple[int, ...]) -> None:
+    """Let a recovery go ahead without silent nodes that are gone for good.
+
+    NODE_DIRECTORY is that of a running node. This can lose commits if a surviving node's disk was
+    restored from an older copy; see docs/recovery.md.
+    """
+    from petrel.server.admin.loss_declaration import send_loss_declaration
+
+    click.echo(asyncio.run(send_loss_declaration(NodeDirectory(node_directory), node_indices)))

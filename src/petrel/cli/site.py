@@ -171,7 +171,7 @@ def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
         for finding, category in zip(report.findings, categories, strict=True):
             findings.setdefault(category, []).append(finding)
         for category, members in findings.items():
-            if names or category not in ("eligible", "not_approved"):
+            if names or category not in ("eligible", "weak", "not_approved"):
                 rows.append((name, category, "all" if len(findings) == 1 else ", ".join(members)))
     if report.round is None:
         return report, "No version is published yet."

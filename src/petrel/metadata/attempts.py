@@ -88,7 +88,7 @@ def commit_attempt(
     if all(
         live.id != upload.attempt_id for live in transaction.get(attempts, request.site_name) or []
     ):
-        raise ApiError(ErrorCode.ATTEMPT_ABORTED, "a newer attempt of this site replaced this one")
+        raise _create_aborted_error()
     if not is_durable(select_current_nodes(transaction, acknowledgements)):
         raise ApiError(ErrorCode.NOT_DURABLE, "a node lost its data before the upload was saved")
     history = transaction.get(records.KEY_HISTORIES, request.site_name) or {}
@@ -97,6 +97,19 @@ def commit_attempt(
     transaction.put(uploads, request.site_name, upload)
     transaction.delete(attempts, request.site_name)
     return None
+
+
+def check_request(snapshot: Snapshot, request: UploadRequest) -> None:
+    """Raise the ApiError, if any, that every commit of `request` would now raise."""
+    _admit_request(Transaction(snapshot), request)
+
+
+def resolve_aborted_attempt(snapshot: Snapshot, request: UploadRequest) -> AlreadySaved:
+    """Return where another attempt saved the request's key, or raise why it is not saved."""
+    admission = _admit_request(Transaction(snapshot), request)
+    if isinstance(admission, AlreadySaved):
+        return admission
+    raise _create_aborted_error()
 
 
 def list_needed_attempts(snapshot: Snapshot, round_number: int) -> set[str]:
@@ -112,6 +125,10 @@ def list_needed_attempts(snapshot: Snapshot, round_number: int) -> set[str]:
     attempt_lists = snapshot.get_all(records.ATTEMPTS.select_round(round_number)).values()
     live_ids = {attempt.id for attempts in attempt_lists for attempt in attempts}
     return live_ids | {upload.attempt_id for upload in uploads}
+
+
+def _create_aborted_error() -> ApiError:
+    return ApiError(ErrorCode.ATTEMPT_ABORTED, "a newer attempt of this site replaced this one")
 
 
 def _hash_key(idempotency_key: str) -> str:

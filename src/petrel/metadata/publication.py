@@ -100,7 +100,7 @@ def archive_round(
     transaction: Transaction,
     pointer: ArchivePointer,
     audit_names: set[str],
-    acknowledgements: Acknowledgements,
+    acknowledgements_by_blob: list[Acknowledgements],
     copy_count: int,
 ) -> None:
     """Replace a round's records, and the audit records `audit_names`, by `pointer`. Idempotent."""
@@ -109,7 +109,8 @@ def archive_round(
         return
     if transaction.get_all(records.AUDIT_LOG).keys() != audit_names:
         raise ApiError(ErrorCode.CONFLICT, "the audit log changed during archival")
-    _require_copies(transaction, acknowledgements, copy_count)
+    for acknowledgements in acknowledgements_by_blob:
+        _require_copies(transaction, acknowledgements, copy_count)
     transaction.put(records.ARCHIVE, get_page_index(number), pointer)
     transaction.delete(records.ROUNDS, number)
     transaction.delete(records.CLOSURES, number)

@@ -131,10 +131,6 @@ class PruneResult(Struct, frozen=True):
     first_kept_version: int
 
 
-class LossDeclaration(Request, frozen=True):
-    node_indices: Annotated[list[Annotated[int, Meta(ge=0)]], Meta(min_length=1, max_length=99)]
-
-
 class AuditEntry(Struct, frozen=True):
     """An operator's action or a publication."""
 

@@ -18,6 +18,7 @@ from petrel.metadata.transaction import Snapshot
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 
 ELIGIBLE = "eligible"
+WEAK = "weak"
 ABSTAINED = "abstained"
 NOT_APPROVED = "not_approved"
 NO_UPLOAD = "no_upload"
@@ -133,11 +134,12 @@ def _describe_finding(
 def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[GapReason, str]:
     upload_count = roster_size - counts[NO_UPLOAD]
     voter_count = upload_count - counts[ABSTAINED]
+    eligible_count = counts[ELIGIBLE] + counts[WEAK]
     if roster_size < quorum:
         return "roster", f"The quorum is {quorum}; approved sites: {roster_size}."
     if upload_count < quorum:
         return "uploads", f"The quorum is {quorum}; approved sites that uploaded: {upload_count}."
-    if counts[ELIGIBLE] >= quorum:
+    if eligible_count >= quorum:
         return "abstentions", "On some images, abstentions leave fewer votes than the quorum."
     advice = "" if counts[NOT_APPROVED] else " Without a roster, the worst-case budget applies."
     if voter_count < quorum:
@@ -145,4 +147,4 @@ def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[G
             "abstentions",
             f"The quorum is {quorum}; sites that scored it: {voter_count}.{advice}",
         )
-    return "screening", f"The quorum is {quorum}; eligible sites: {counts[ELIGIBLE]}.{advice}"
+    return "screening", f"The quorum is {quorum}; eligible sites: {eligible_count}.{advice}"

@@ -9,6 +9,8 @@ from petrel.protocol.proxy_set import MAX_FINDING_COUNT, join_image_ids
 
 MAX_IMAGE_COUNT = 10_000_000
 MAX_NAME_LENGTH = 256
+# Names reach spreadsheets unchanged, where these first characters start a formula.
+NAME_RULE = f"expected 1 to {MAX_NAME_LENGTH} printable characters, the first not =, +, - or @"
 
 
 @dataclass(frozen=True)
@@ -33,8 +35,7 @@ def read_proxy_set(path: Path) -> ProxySet:
         image_id = cells[0].strip()
         if not _is_valid_name(image_id):
             raise TableError(
-                f"{path}, line {line_number}: image_id is {image_id[:40]!r}; expected 1 to "
-                f"{MAX_NAME_LENGTH} printable characters"
+                f"{path}, line {line_number}: image_id is {image_id[:40]!r}; {NAME_RULE}"
             )
         if line_numbers.setdefault(image_id, line_number) != line_number:
             raise TableError(
@@ -61,8 +62,7 @@ def _parse_findings(path: Path, header: list[str]) -> list[str]:
     for column_number, finding in enumerate(findings, start=2):
         if not _is_valid_name(finding):
             raise TableError(
-                f"{path}: column {column_number} is named {finding[:40]!r}; expected 1 to "
-                f"{MAX_NAME_LENGTH} printable characters"
+                f"{path}: column {column_number} is named {finding[:40]!r}; {NAME_RULE}"
             )
         if name_counts[finding.casefold()] > 1:
             raise TableError(f"{path}: the column name {finding!r} occurs more than once")
@@ -70,4 +70,4 @@ def _parse_findings(path: Path, header: list[str]) -> list[str]:
 
 
 def _is_valid_name(name: str) -> bool:
-    return 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()
+    return 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable() and name[0] not in "=+-@"

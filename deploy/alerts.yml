@@ -1,0 +1,58 @@
+# Example Prometheus alerts for one Petrel cluster. docs/monitoring.md gives each one's remedy.
+
+groups:
+  - name: petrel
+    rules:
+      - alert: PetrelRoundLate
+        expr: max(petrel_round_overdue_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: The open round is over 10 minutes past its deadline.
+
+      - alert: PetrelPublicationLate
+        expr: max(petrel_publication_delay_seconds) > 120
+        labels: {severity: critical}
+        annotations:
+          summary: A round closed over 2 minutes ago and is not published.
+
+      - alert: PetrelNodeDown
+        expr: up{job="petrel"} == 0 or petrel_node_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is unreachable or not ready."
+
+      - alert: PetrelRedundancyLost
+        expr: sum(petrel_node_ready) <= max(petrel_nodes - petrel_fault_tolerance) < max(petrel_nodes)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: One more node failure stops the cluster.
+
+      - alert: PetrelUnavailable
+        expr: absent(petrel_node_ready == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No node is ready.
+
+      - alert: PetrelRepairStalled
+        expr: petrel_pending_repairs > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lacked some of its data for 30 minutes."
+
+      # The minimum over an hour hides the fragments that each round writes and deletes.
+      - alert: PetrelDiskForecast
+        expr: predict_linear(min_over_time(petrel_disk_free_bytes[1h])[1d:1h], 14 * 86400) < 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 14 days."
+
+      - alert: PetrelCertificateExpiry
+        expr: petrel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."

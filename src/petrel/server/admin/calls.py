@@ -1,0 +1,94 @@
+"""What an operator API handler receives, and how its arguments and description are derived."""
+
+import inspect
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Any, TypeVar
+
+import msgspec
+
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.admin.node_reports import NodeReporter
+from petrel.server.admin.publications import PublicationReader
+from petrel.server.context import NodeContext
+from petrel.server.openapi.document import Content, Operation, Parameter
+
+Result = TypeVar("Result")
+Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
+
+
+@dataclass(frozen=True)
+class Call:
+    """One authorized request. `actor` is the name of its token."""
+
+    context: NodeContext
+    node_reporter: NodeReporter
+    publications: PublicationReader
+    actor: str
+
+    @property
+    def findings(self) -> list[str]:
+        return self.context.directory.config.proxy_set.findings
+
+    async def run_action(self, decide: Callable[..., Result], *arguments: Any) -> Result:
+        """Run a transaction whose last parameters are the actor and the time."""
+        now = datetime.now(UTC)
+        return await self.context.store.run_transaction(decide, *arguments, self.actor, now)
+
+
+class Route:
+    """A handler's parameter is the JSON `body`, a path parameter, or else a query parameter."""
+
+    def __init__(self, method: str, path: str, handler: Callable[..., Awaitable[Any]]) -> None:
+        self.handler = handler
+        signature = inspect.signature(handler)
+        _, *parameters = signature.parameters.values()
+        body = signature.parameters.get("body")
+        self.operation = Operation(
+            method,
+            path,
+            handler.__name__,
+            "operator",
+            handler.__doc__ or "",
+            {200: Content("The result.", signature.return_annotation)},
+            [
+                Parameter(
+                    parameter.name,
+                    "path" if f"{{{parameter.name}}}" in path else "query",
+                    parameter.annotation,
+                    "",
+                    is_required=parameter.default is parameter.empty,
+                )
+                for parameter in parameters
+                if parameter is not body
+            ],
+            Content("The request.", body.annotation) if body else None,
+        )
+
+    def parse_arguments(self, values: Mapping[str, str], body: bytes) -> dict[str, Any]:
+        """Convert the path and query `values` and the body. Raises INVALID_REQUEST."""
+        arguments = {}
+        try:
+            for parameter in self.operation.parameters:
+                if (name := parameter.name) in values:
+                    arguments[name] = msgspec.convert(values[name], parameter.type, strict=False)
+            if self.operation.request:
+                name = "body"
+                arguments[name] = msgspec.json.decode(body, type=self.operation.request.type)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise ApiError(ErrorCode.INVALID_REQUEST, f"invalid {name}: {error}") from error
+        return arguments
+
+
+ROUTES: list[Route] = []
+
+
+def route(method: str, path: str) -> Callable[[Handler], Handler]:
+    """Register a handler under /v1/admin/. Read-only tokens may call the GET routes."""
+
+    def register_handler(handler: Handler) -> Handler:
+        ROUTES.append(Route(method, f"/v1/admin/{path}", handler))
+        return handler
+
+    return register_handler

@@ -1,0 +1,61 @@
+"""Streaming an immutable file, with ETag and Range."""
+
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.api.messages import create_problem_response
+
+RangeReader = Callable[[int], Awaitable[bytes]]
+"""Returns the bytes from an offset to the end of its block; at least one."""
+
+
+async def send_file(
+    request: web.Request,
+    size: int,
+    etag: str,
+    read_block: RangeReader,
+    media_type: str = "application/octet-stream",
+) -> web.StreamResponse:
+    headers = {
+        "ETag": f'"{etag}"',
+        "Accept-Ranges": "bytes",
+        "Cache-Control": "private, max-age=31536000, immutable",
+    }
+    if any(tag.value in (etag, "*") for tag in request.if_none_match or ()):
+        return web.Response(status=304, headers=headers)
+    requested = _get_range(request, headers["ETag"])
+    offset, stop, _ = (requested or slice(None)).indices(size)
+    if offset >= stop:
+        refusal = create_problem_response(
+            ApiError(ErrorCode.RANGE_NOT_SATISFIABLE, f"the range is outside the {size} bytes")
+        )
+        refusal.headers["Content-Range"] = f"bytes */{size}"
+        return refusal
+    if requested:
+        headers["Content-Range"] = f"bytes {offset}-{stop - 1}/{size}"
+    response = web.StreamResponse(status=206 if requested else 200, headers=headers)
+    response.content_type, response.content_length = media_type, stop - offset
+    try:
+        while offset < stop and request.method == "GET":
+            block = (await read_block(offset))[: stop - offset]
+            await response.prepare(request)
+            await response.write(block)
+            offset += len(block)
+    except (ApiError, ConnectionError) as error:
+        if isinstance(error, ApiError) and not response.prepared:
+            raise
+        if request.transport is not None:
+            request.transport.abort()
+    return response
+
+
+def _get_range(request: web.Request, etag: str) -> slice | None:
+    """Return None, which selects the whole file, for an absent, stale or unsupported range."""
+    if "Range" not in request.headers or request.headers.get("If-Range", etag) != etag:
+        return None
+    try:
+        return request.http_range
+    except ValueError:
+        return None

@@ -1,0 +1,102 @@
+"""The routes that describe the proxy set, the caller, the current round and receipts."""
+
+from datetime import UTC, datetime, timedelta
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from petrel.metadata import records, rounds
+from petrel.metadata.attempts import KEY_HISTORY_LENGTH, find_saved_round
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.messages import ProxySetInfo, RoundInfo, SiteInfo
+from petrel.server.api.access import Caller
+from petrel.server.api.files import send_file
+from petrel.server.api.messages import (
+    CONTEXT,
+    create_json_response,
+    create_problem_response,
+    get_integer,
+)
+from petrel.server.api.uploads import get_idempotency_key
+from petrel.server.concurrency import run_on_disk
+from petrel.server.config import IMAGE_IDS_FILE
+from petrel.storage.blob_store import BLOCK_SIZE
+from petrel.storage.disk import translate_disk_errors
+
+ROUND_STATE_HEADER = "Petrel-Round-State"
+
+
+async def get_proxy_set(request: web.Request, _: Caller) -> web.Response:
+    proxy_set = request.app[CONTEXT].directory.config.proxy_set
+    url = "/v1/proxy-set/image-ids"
+    return create_json_response(
+        ProxySetInfo(proxy_set.id, proxy_set.image_count, proxy_set.findings, url)
+    )
+
+
+async def get_image_ids(request: web.Request, _: Caller) -> web.StreamResponse:
+    directory = request.app[CONTEXT].directory
+    path = directory.path / IMAGE_IDS_FILE
+
+    def read_block(offset: int) -> bytes:
+        with translate_disk_errors(), path.open("rb") as file:
+            file.seek(offset)
+            return file.read(BLOCK_SIZE)
+
+    with translate_disk_errors():
+        size = path.stat().st_size
+    etag = directory.config.proxy_set.id
+    return await send_file(
+        request, size, etag, lambda at: run_on_disk(read_block, at), "text/plain"
+    )
+
+
+async def get_site(request: web.Request, caller: Caller) -> web.Response:
+    context = request.app[CONTEXT]
+    config = context.directory.config
+    roster = context.store.snapshot.get_all(records.SITES)[caller.name].roster
+    findings = config.proxy_set.findings
+    approved = findings if roster is None else [findings[index] for index in roster]
+    return create_json_response(SiteInfo(caller.name, config.cluster_id, approved))
+
+
+async def get_current_round(request: web.Request, _: Caller) -> web.Response:
+    snapshot, now = request.app[CONTEXT].store.snapshot, datetime.now(UTC)
+    newest = rounds.get_newest_round(snapshot)
+    if newest.state == "open":
+        return create_json_response(
+            RoundInfo(newest.number, "open", newest.opened_at, newest.deadline, now)
+        )
+    settings = rounds.get_settings(snapshot)
+    opens_at = rounds.get_next_opening_time(newest, settings, now)
+    deadline = opens_at + timedelta(seconds=settings.round.window_seconds)
+    return create_json_response(RoundInfo(newest.number + 1, "scheduled", opens_at, deadline, now))
+
+
+async def get_receipt(request: web.Request, caller: Caller) -> web.Response:
+    return await _respond_with_receipt(request, caller, get_integer(request.match_info, "round", 1))
+
+
+async def find_receipt(request: web.Request, caller: Caller) -> web.Response:
+    key = get_idempotency_key(request.query, "idempotency_key")
+    round_number = find_saved_round(request.app[CONTEXT].store.snapshot, caller.name, key)
+    if round_number is None:
+        raise ApiError(
+            ErrorCode.NO_RECEIPT,
+            f"none of this site's last {KEY_HISTORY_LENGTH} uploads has that key",
+        )
+    return await _respond_with_receipt(request, caller, round_number)
+
+
+async def _respond_with_receipt(request: web.Request, caller: Caller, number: int) -> web.Response:
+    context = request.app[CONTEXT]
+    round_, receipts = await context.archive.read_receipts(context.store.snapshot, number)
+    if round_ is not None and caller.name in receipts:
+        version = round_.manifest.version if round_.manifest else None
+        receipt = replace(receipts[caller.name], round_state=round_.state, teacher_version=version)
+        response = create_json_response(receipt)
+    else:
+        error = ApiError(ErrorCode.NO_RECEIPT, f"this site has no receipt in round {number}")
+        response = create_problem_response(error)
+    response.headers[ROUND_STATE_HEADER] = "scheduled" if round_ is None else round_.state
+    return response

@@ -1,0 +1,103 @@
+"""The routes of manifests and teacher files. A file is served only through a committed manifest."""
+
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from petrel.metadata import records
+from petrel.metadata.publication import get_latest_version
+from petrel.protocol.codes import decode_codes
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.messages import Manifest
+from petrel.protocol.teacher_files import build_labels_header
+from petrel.server.api.access import Caller
+from petrel.server.api.files import send_file
+from petrel.server.api.messages import CONTEXT, create_json_response, get_integer
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.data.blob_keeper import get_codes_name, get_delta_name
+from petrel.storage.blob_store import BLOCK_SIZE, BlobName
+
+MAX_WAIT_SECONDS = 60
+LABEL_SIZE = 2
+
+
+async def get_latest_manifest(request: web.Request, _: Caller) -> web.Response:
+    store = request.app[CONTEXT].store
+    if "after" in request.query:
+        after = get_integer(request.query, "after")
+        try:
+            wait_type = Annotated[float, msgspec.Meta(ge=0)]
+            wait_seconds = msgspec.convert(request.query.get("wait", 0), wait_type, strict=False)
+        except (msgspec.ValidationError, UnicodeError) as error:
+            raise ApiError(ErrorCode.INVALID_REQUEST, f"invalid wait: {error}") from error
+        timeout_seconds = min(wait_seconds, MAX_WAIT_SECONDS)
+        await store.wait_until(lambda: get_latest_version(store.snapshot) > after, timeout_seconds)
+        if get_latest_version(store.snapshot) <= after:
+            await store.read_snapshot()
+    if (latest := store.snapshot.get(records.LATEST_TEACHER)) is None:
+        raise ApiError(ErrorCode.NO_TEACHER, "no teacher version is published yet")
+    return create_json_response(latest.manifest)
+
+
+async def get_manifest(request: web.Request, _: Caller) -> web.Response:
+    return create_json_response(await _find_manifest(request))
+
+
+async def get_codes(request: web.Request, _: Caller) -> web.StreamResponse:
+    return await _send_blob(request, get_codes_name(await _find_kept_manifest(request)))
+
+
+async def get_delta(request: web.Request, _: Caller) -> web.StreamResponse:
+    manifest = await _find_kept_manifest(request)
+    if (name := get_delta_name(manifest)) is None:
+        raise ApiError(
+            ErrorCode.NOT_FOUND, f"version {manifest.version} has no parent, so no delta"
+        )
+    return await _send_blob(request, name)
+
+
+async def get_labels(request: web.Request, _: Caller) -> web.StreamResponse:
+    """`labels.npy` is not stored; it is decoded from the codes."""
+    manifest = await _find_kept_manifest(request)
+    name = get_codes_name(manifest)
+    header = build_labels_header(manifest.image_count, len(manifest.findings))
+    size = len(header) + LABEL_SIZE * await request.app[CONTEXT].blobs.ensure_blob(name)
+
+    async def read_block(offset: int) -> bytes:
+        if offset < len(header):
+            return header[offset:]
+        cell_index, skipped_size = divmod(offset - len(header), LABEL_SIZE)
+        codes = np.frombuffer(await _read_blob_block(request, name, cell_index), np.uint8)
+        return (await run_on_cpu(decode_codes, codes)).tobytes()[skipped_size:]
+
+    return await send_file(request, size, manifest.sha256, read_block)
+
+
+async def _send_blob(request: web.Request, name: BlobName) -> web.StreamResponse:
+    size = await request.app[CONTEXT].blobs.ensure_blob(name)
+    return await send_file(
+        request, size, name.sha256, lambda at: _read_blob_block(request, name, at)
+    )
+
+
+async def _read_blob_block(request: web.Request, name: BlobName, offset: int) -> bytes:
+    stop = (offset // BLOCK_SIZE + 1) * BLOCK_SIZE
+    return await request.app[CONTEXT].blobs.read_range(name, offset, stop)
+
+
+async def _find_manifest(request: web.Request) -> Manifest:
+    context, version = request.app[CONTEXT], get_integer(request.match_info, "version")
+    if (manifest := await context.archive.find_manifest(context.store.snapshot, version)) is None:
+        raise ApiError(ErrorCode.NO_TEACHER, f"version {version} is not published")
+    return manifest
+
+
+async def _find_kept_manifest(request: web.Request) -> Manifest:
+    manifest = await _find_manifest(request)
+    if manifest.version < (
+        request.app[CONTEXT].store.snapshot.get(records.FIRST_KEPT_VERSION) or 1
+    ):
+        raise ApiError(ErrorCode.TEACHER_PRUNED, f"version {manifest.version} was pruned")
+    return manifest

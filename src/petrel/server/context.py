@@ -1,0 +1,161 @@
+"""The services of one node, wired together. It is all that a request handler can reach."""
+
+import ssl
+from datetime import UTC, datetime
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from petrel.metadata import records
+from petrel.metadata.bootstrap import initialize_cluster
+from petrel.metadata.etcd_client import EtcdClient
+from petrel.metadata.membership import MemberSupervisor
+from petrel.metadata.publication import get_latest_version
+from petrel.metadata.store import MetadataStore
+from petrel.protocol.errors import ApiError
+from petrel.server.concurrency import run_on_disk
+from petrel.server.config import BOOTSTRAP_TOKEN_FILE, ConfigError, NodeDirectory
+from petrel.server.data.archive import Archive
+from petrel.server.data.blob_keeper import BlobKeeper
+from petrel.server.data.epoch import StorageEpoch
+from petrel.server.data.fragment_keeper import FragmentKeeper
+from petrel.server.data.fragment_reader import FragmentReader
+from petrel.server.data.fragment_service import FragmentService
+from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.peer import methods
+from petrel.server.peer.peers import Peers
+from petrel.server.publishing.auditor import Auditor
+from petrel.server.publishing.coordinator import Coordinator
+from petrel.server.publishing.publisher import Publisher
+from petrel.server.publishing.teacher_assembly import TeacherAssembly
+from petrel.server.publishing.worker import Worker
+from petrel.server.round_plans import RoundPlanner
+from petrel.server.upload.gateway import Gateway
+from petrel.server.upload.pipeline import PipelineResources
+from petrel.server.upload.resumption import Resumption
+from petrel.storage.data_directory import DataDirectory
+from petrel.storage.disk import get_usable_bytes
+from petrel.storage.encryption import Keyring
+
+
+class NodeContext:
+    """Must be created in the running event loop."""
+
+    def __init__(self, directory: NodeDirectory, data_path: Path) -> None:
+        config, certificates = directory.config, directory.peer_certificates
+        index = config.node_index
+        self.directory = directory
+        self.data = data = DataDirectory(data_path)
+        self.keyring = keyring = Keyring(
+            config.cluster_id, bytes.fromhex(directory.secrets.cluster_secret)
+        )
+        signing_key = Ed25519PrivateKey.from_private_bytes(
+            bytes.fromhex(directory.secrets.signing_key)
+        )
+        self.peers = peers = Peers(index, config.nodes, certificates)
+        self.supervisor = MemberSupervisor(
+            config.cluster_id,
+            index,
+            config.nodes,
+            config.bind_host,
+            certificates,
+            data_path,
+            directory.path / BOOTSTRAP_TOKEN_FILE,
+            config.etcd_binary,
+            lambda node_index, message: peers.call(node_index, methods.ASK_MEMBER, message),
+        )
+        self.etcd = EtcdClient(
+            config.nodes[index].etcd_client_url,
+            certificates.create_context(ssl.Purpose.SERVER_AUTH),
+        )
+        self.store = store = MetadataStore(self.etcd, lambda: self.supervisor.is_serving)
+        self.planner = planner = RoundPlanner(config.proxy_set, peers.node_count, keyring)
+        self.epoch = epoch = StorageEpoch(index, store)
+        self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch)
+        self.archive = archive = Archive(store, blobs, peers.copy_count)
+        self.blob_keeper = BlobKeeper(store, blobs, archive, epoch)
+        fragments = FragmentService(peers, data.fragments, epoch)
+        reader = FragmentReader(peers, fragments)
+        self.fragment_keeper = FragmentKeeper(index, store, planner, epoch, fragments, reader)
+        self.resources = PipelineResources(peers, data.temporary_path)
+        self.gateway = Gateway(
+            config.proxy_set, store, archive, planner, self.resources, keyring, signing_key
+        )
+        self.resumption = Resumption(peers, self.gateway, keyring)
+        self.worker = Worker(peers, store, planner, reader, blobs, keyring)
+        self.assembly = TeacherAssembly(peers, store, planner, blobs, epoch, data.temporary_path)
+        publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key)
+        auditor = Auditor(peers, store, planner, blobs, keyring)
+        self.coordinator = Coordinator(peers, store, planner.rule, publisher, auditor, archive)
+        self._quorum_error: str | None = "The node is starting."
+        self._has_caught_up = False
+        self._usable_bytes = 0
+        peers.register_call(methods.GET_STATUS, self._get_status)
+        peers.register_call(methods.ASK_MEMBER, self.supervisor.handle_message)
+
+    def get_unready_reason(self) -> str | None:
+        """Return why sites should use another node, or None if this one is ready."""
+        if reason := self._get_outage_reason():
+            return reason
+        if self.blob_keeper.stored_version >= get_latest_version(self.store.snapshot):
+            self._has_caught_up = True
+        if not self._has_caught_up:
+            return "The node is fetching the latest teacher version."
+        if len(self.peers.list_operational_nodes()) < self.peers.copy_count:
+            return f"The node reaches fewer than {self.peers.copy_count} serving nodes."
+        return None
+
+    async def check_quorum(self) -> None:
+        """Confirm the quorum, and on the first start create the cluster. Raises ApiError."""
+        try:
+            await self._join_cluster()
+            await self.epoch.increment_if_due()
+        except ApiError as error:
+            self._quorum_error = f"{error.detail.capitalize()}."
+            raise
+        self._quorum_error = None
+
+    async def measure_disk(self) -> None:
+        try:
+            self._usable_bytes = await run_on_disk(get_usable_bytes, self.data.path)
+        except OSError:
+            self._usable_bytes = 0
+
+    async def _join_cluster(self) -> None:
+        config = self.directory.config
+        expected = records.Cluster(
+            records.FORMAT_VERSION,
+            config.cluster_id,
+            config.proxy_set.id,
+            len(config.proxy_set.findings),
+        )
+        stored = await self.store.run_transaction(
+            initialize_cluster,
+            expected,
+            self.directory.settings,
+            config.admin_token_sha256,
+            self.planner.rule,
+            datetime.now(UTC),
+        )
+        if stored != expected:
+            raise ConfigError(f"etcd holds {stored}, but this node is configured for {expected}")
+
+    def _get_outage_reason(self) -> str | None:
+        if not self.supervisor.is_serving:
+            return self.supervisor.get_status()
+        if self._quorum_error:
+            return f"{self._quorum_error} {self.supervisor.get_status()}"
+        if len(self.peers.statuses) < self.peers.copy_count:
+            return f"The node reaches fewer than {self.peers.copy_count} nodes."
+        return None
+
+    async def _get_status(self, _: methods.Empty) -> methods.NodeStatus:
+        return methods.NodeStatus(
+            self.peers.node_index,
+            self._get_outage_reason() is None,
+            self.get_unready_reason() or "",
+            self.epoch.value,
+            self._usable_bytes,
+            self.blob_keeper.stored_version,
+            self.blob_keeper.repair_backlog + self.fragment_keeper.repair_backlog,
+        )

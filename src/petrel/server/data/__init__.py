@@ -1,0 +1,1 @@
+"""Fragments and blobs across the cluster: storing, reading, repair, archives and deletion."""

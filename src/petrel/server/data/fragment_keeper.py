@@ -1,0 +1,113 @@
+"""Keeping this node's fragments equal to what the metadata requires: repair and deletion."""
+
+import time
+
+import structlog
+
+from petrel.metadata import records
+from petrel.metadata.attempts import list_needed_attempts
+from petrel.metadata.rounds import get_newest_round, list_rounds
+from petrel.metadata.store import MetadataStore
+from petrel.metadata.transaction import Snapshot
+from petrel.protocol.errors import ApiError
+from petrel.server.concurrency import run_on_disk
+from petrel.server.data.epoch import StorageEpoch
+from petrel.server.data.fragment_reader import BATCH_SIZE, FragmentRead, FragmentReader
+from petrel.server.data.fragment_service import FragmentService
+from petrel.server.round_plans import RoundPlanner, StoredUpload
+from petrel.storage.fragment_store import FileName
+
+SCRUB_INTERVAL_SECONDS = 300
+
+logger = structlog.get_logger()
+
+
+class FragmentKeeper:
+    def __init__(
+        self,
+        node_index: int,
+        store: MetadataStore,
+        planner: RoundPlanner,
+        epoch: StorageEpoch,
+        service: FragmentService,
+        reader: FragmentReader,
+    ) -> None:
+        self.repair_backlog = 0
+        self._node_index = node_index
+        self._store = store
+        self._planner = planner
+        self._epoch = epoch
+        self._service = service
+        self._reader = reader
+        self._scrubbed_at = time.monotonic()
+
+    async def delete_unneeded_files(self) -> None:
+        names = await run_on_disk(self._service.store.list_files)
+        snapshot = await self._store.read_snapshot()  # Must follow the listing.
+        numbers = {name.round_number for name in names | self._service.complete_files}
+        needed = {
+            FileName(number, attempt_id)
+            for number in numbers
+            for attempt_id in list_needed_attempts(snapshot, number)
+        }
+        self._service.complete_files -= (names | self._service.complete_files) - needed
+        open_round = get_newest_round(snapshot).number
+        await run_on_disk(self._service.store.delete_files, names - needed, open_round)
+
+    async def repair_files(self) -> None:
+        """Complete this node's file of every saved upload that is not published yet."""
+        complete_before = set(self._service.complete_files)
+        names = await run_on_disk(self._service.store.list_files)
+        for name in complete_before - names:
+            self._service.report_damage(name)
+        await self._epoch.increment_if_due()
+        is_scrub_due = time.monotonic() > self._scrubbed_at + SCRUB_INTERVAL_SECONDS
+        if is_scrub_due:
+            self._scrubbed_at = time.monotonic()
+        snapshot = await self._store.read_snapshot()
+        uploads = self._list_uploads(
+            snapshot, set() if is_scrub_due else self._service.complete_files
+        )
+        self.repair_backlog = sum(u.name not in self._service.complete_files for u in uploads)
+        last_error = None
+        for upload in uploads:
+            round_ = self._store.snapshot.get(records.ROUNDS, upload.name.round_number)
+            try:
+                if round_ is not None and round_.state in ("open", "closed"):
+                    await self._repair_file(upload)
+                self.repair_backlog = max(0, self.repair_backlog - 1)
+            except ApiError as error:
+                last_error = error
+        if last_error is not None:
+            raise last_error
+
+    def _list_uploads(self, snapshot: Snapshot, skipped: set[FileName]) -> list[StoredUpload]:
+        return [
+            self._planner.describe_upload(round_, upload)
+            for round_ in list_rounds(snapshot)
+            if round_.state in ("open", "closed")
+            for upload in snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
+            if self._node_index in upload.holders
+            and FileName(round_.number, upload.attempt_id) not in skipped
+        ]
+
+    async def _repair_file(self, upload: StoredUpload) -> None:
+        stripes = {stripe.extent: stripe for stripe in upload.layout.list_stripes(self._node_index)}
+        missing = await self._service.sync_file(upload.name, list(stripes))
+        if not missing:
+            return
+        for start in range(0, len(missing), BATCH_SIZE):
+            reads = [
+                FragmentRead(
+                    upload.name,
+                    stripes[extent],
+                    stripes[extent].nodes.index(self._node_index),
+                    failed_nodes={self._node_index},
+                )
+                for extent in missing[start : start + BATCH_SIZE]
+            ]
+            await self._reader.complete_reads(reads)
+            writes = ((r.name, r.stripe.extent.offset, r.get_fragment()) for r in reads)
+            await run_on_disk(self._service.store.write_fragments, writes)
+        await self._service.sync_file(upload.name, list(stripes))
+        logger.info("fragments rebuilt", round=upload.name.round_number, count=len(missing))

@@ -1,0 +1,123 @@
+"""One node's process: its listening ports and its background loops."""
+
+import asyncio
+import resource
+import signal
+import ssl
+from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import structlog
+import uvloop
+from aiohttp import web
+from threadpoolctl import threadpool_limits
+
+from petrel.metadata import records
+from petrel.server.api.application import create_application
+from petrel.server.concurrency import repeat_step
+from petrel.server.config import (
+    PUBLIC_CERTIFICATE_FILE,
+    PUBLIC_KEY_FILE,
+    ConfigError,
+    NodeDirectory,
+)
+from petrel.server.context import NodeContext
+from petrel.server.logs import configure_logging
+
+LISTEN_BACKLOG = 2048
+KEEPALIVE_TIMEOUT_SECONDS = 75
+
+logger = structlog.get_logger()
+
+
+def run_node(node_directory: Path, data_directory: Path) -> None:
+    """Serve until SIGTERM or SIGINT. Raises PetrelError if the node cannot run."""
+    directory = NodeDirectory(node_directory)
+    configure_logging(directory.config.node_index)
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    threadpool_limits(1)
+    try:
+        uvloop.run(_serve(directory, data_directory))
+    except OSError as error:
+        raise ConfigError(f"the node of {node_directory} cannot run: {error}") from error
+
+
+async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
+    config = directory.config
+    address = config.nodes[config.node_index]
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls_context.load_cert_chain(
+        directory.path / PUBLIC_CERTIFICATE_FILE, directory.path / PUBLIC_KEY_FILE
+    )
+    context = NodeContext(directory, data_directory)
+    runner = web.AppRunner(
+        create_application(context),
+        access_log=None,
+        handler_cancellation=True,
+        auto_decompress=False,
+        keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
+        shutdown_timeout=0.5,
+    )
+    is_stopping = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
+    tasks: list[asyncio.Task[Any]] = []
+    try:
+        await runner.setup()
+        await web.TCPSite(
+            runner,
+            config.bind_host,
+            address.public_port,
+            ssl_context=tls_context,
+            backlog=LISTEN_BACKLOG,
+        ).start()
+        logger.info("node started", endpoint=address.endpoint)
+        tasks = [asyncio.create_task(loop) for loop in [is_stopping.wait(), *_list_loops(context)]]
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in finished:
+            task.result()
+    finally:
+        await runner.cleanup()
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await context.etcd.close()
+
+
+def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
+    store, coordinator = context.store, context.coordinator
+
+    async def repeat_once_joined(
+        step: Callable[[], Awaitable[None]], interval_seconds: float, follows_changes: bool = False
+    ) -> None:
+        while store.snapshot.get(records.CLUSTER) is None:
+            await store.wait_for_change(1)
+        wait = store.wait_for_change if follows_changes else asyncio.sleep
+        await repeat_step(step, partial(wait, interval_seconds))
+
+    async def release_finished_rounds() -> None:
+        context.worker.release_finished_rounds()
+        context.assembly.release_finished_rounds()
+
+    return [
+        context.peers.run(context.directory.config.bind_host),
+        context.supervisor.run(),
+        store.run(),
+        *(outbox.run() for outbox in context.resources.outboxes),
+        repeat_step(context.check_quorum, partial(asyncio.sleep, 0.5)),
+        repeat_step(context.measure_disk, partial(asyncio.sleep, 0.5)),
+        repeat_once_joined(coordinator.advance_schedule, 0.1, follows_changes=True),
+        repeat_once_joined(coordinator.publish_backlog, 0.1, follows_changes=True),
+        repeat_once_joined(coordinator.audit_published_rounds, 0.5),
+        repeat_once_joined(coordinator.archive_finished_rounds, 0.5),
+        repeat_once_joined(context.gateway.expire_attempts, 1),
+        repeat_once_joined(context.fragment_keeper.repair_files, 1),
+        repeat_once_joined(context.fragment_keeper.delete_unneeded_files, 1),
+        repeat_once_joined(context.blob_keeper.fetch_latest_teacher, 0.25),
+        repeat_once_joined(context.blob_keeper.reconcile_blobs, 1),
+        repeat_once_joined(context.blob_keeper.scrub_blobs, 10),
+        repeat_once_joined(release_finished_rounds, 0.5),
+    ]

@@ -1,0 +1,1 @@
+"""The OpenAPI document of the public port, generated from the message types."""

@@ -1,0 +1,1 @@
+"""The peer API: transport, methods and membership view."""

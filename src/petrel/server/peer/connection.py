@@ -1,0 +1,117 @@
+"""Multiplexed request and reply frames on one mutual-TLS connection.
+
+A frame is FRAME_HEADER, a MessagePack message and a binary payload. The payload is received
+straight into its final buffer; docs/architecture.md explains why this is not HTTP.
+"""
+
+import asyncio
+import itertools
+import socket
+import struct
+from collections.abc import Awaitable, Callable, Sequence
+from typing import cast
+
+import msgspec
+import numpy as np
+
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.server.concurrency import spawn_task
+
+FRAME_HEADER = struct.Struct("<BQII")
+"""Frame type, request ID, message size, payload size. Types above ERROR are method IDs."""
+REPLY = 0
+ERROR = 1
+KEEPALIVE_IDLE_SECONDS = 30
+
+Payload = Sequence[bytes | memoryview]
+Dispatcher = Callable[[int, memoryview, memoryview], Awaitable[tuple[bytes, Payload]]]
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Senders bound the bytes that they have in flight; the connection itself does not."""
+
+    def __init__(self, dispatch: Dispatcher) -> None:
+        self._dispatch = dispatch
+        self._transport: asyncio.Transport | None = None
+        self._request_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[tuple[memoryview, memoryview]]] = {}
+        self._header: tuple[int, int, int, int] | None = None
+        self._buffer = memoryview(bytearray(FRAME_HEADER.size))
+        self._received_size = 0
+
+    @property
+    def is_open(self) -> bool:
+        return self._transport is not None
+
+    async def send_request(
+        self, method_id: int, message: bytes, payload: Payload
+    ) -> tuple[memoryview, memoryview]:
+        """Return the reply's message and payload; raise the peer's ApiError or UnavailableError."""
+        if self._transport is None:
+            raise UnavailableError("a peer is disconnected")
+        request_id = next(self._request_ids)
+        reply = self._replies[request_id] = asyncio.Future()
+        try:
+            self._send_frame(method_id, request_id, message, payload)
+            return await reply
+        finally:
+            del self._replies[request_id]
+
+    def close(self) -> None:
+        if self._transport is not None:
+            self._transport.abort()
+        self.connection_lost(None)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        # The accepting side sends no requests, so only keep-alive reveals a vanished peer.
+        peer_socket = transport.get_extra_info("socket")
+        peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        for reply in self._replies.values():
+            if not reply.done():
+                reply.set_exception(UnavailableError("a peer is disconnected"))
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer[self._received_size :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._received_size += nbytes
+        if self._received_size < len(self._buffer):
+            return
+        self._received_size = 0
+        if self._header is None:
+            self._header = FRAME_HEADER.unpack(self._buffer)
+            # Unlike bytearray, np.empty does not zero the buffer. A message is never empty.
+            self._buffer = np.empty(self._header[2] + self._header[3], np.uint8).data
+            return
+        frame_type, request_id, message_size, _ = self._header
+        message, payload = self._buffer[:message_size], self._buffer[message_size:]
+        self._header, self._buffer = None, memoryview(bytearray(FRAME_HEADER.size))
+        if frame_type > ERROR:
+            spawn_task(self._answer_request(frame_type, request_id, message, payload))
+        elif (reply := self._replies.get(request_id)) and not reply.done():
+            if frame_type == REPLY:
+                reply.set_result((message, payload))
+            else:
+                code, detail = msgspec.msgpack.decode(message, type=tuple[ErrorCode, str])
+                reply.set_exception(ApiError(code, detail))
+
+    async def _answer_request(
+        self, method_id: int, request_id: int, message: memoryview, payload: memoryview
+    ) -> None:
+        try:
+            self._send_frame(REPLY, request_id, *await self._dispatch(method_id, message, payload))
+        except ApiError as error:
+            details = msgspec.msgpack.encode((error.code, error.detail))
+            self._send_frame(ERROR, request_id, details, ())
+
+    def _send_frame(
+        self, frame_type: int, request_id: int, message: bytes, payload: Payload
+    ) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            header = FRAME_HEADER.pack(frame_type, request_id, len(message), sum(map(len, payload)))
+            self._transport.writelines([header + message, *payload])

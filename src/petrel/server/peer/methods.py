@@ -1,0 +1,120 @@
+"""The methods of the peer API. Site data and per-site statistics cross it only as ciphertext."""
+
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from msgspec import Struct
+
+from petrel.protocol.admin_messages import NodeReport
+from petrel.protocol.messages import Receipt, UploadProgress
+from petrel.storage.blob_store import BlobName
+from petrel.storage.fragment_store import Extent, FileName
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
+
+
+@dataclass(frozen=True)
+class Method(Generic[Request, Reply]):
+    """Bulk methods use their own connection, so that they do not delay the others."""
+
+    id: int
+    request_type: type[Request]
+    reply_type: type[Reply]
+    timeout_seconds: float
+    is_bulk: bool = False
+
+
+class Empty(Struct, frozen=True):
+    pass
+
+
+class NodeStatus(Struct, frozen=True):
+    """`is_operational`: the node reaches the quorum and has a current storage epoch."""
+
+    node_index: int
+    is_operational: bool
+    reason: str
+    epoch: int
+    usable_bytes: int
+    stored_version: int
+    repair_backlog: int
+
+
+class SyncRequest(Struct, frozen=True):
+    name: FileName
+    extents: list[Extent]
+
+
+class BlobRange(Struct, frozen=True):
+    name: BlobName
+    start: int
+    stop: int
+
+
+class ResumeRequest(Struct, frozen=True):
+    """Without `offset`, only asks for the progress. The payload is sealed body bytes."""
+
+    site_name: str
+    upload_id: str
+    offset: int | None
+
+
+class UploadOutcome(Struct, frozen=True):
+    progress: UploadProgress
+    receipt: Receipt | None = None
+    is_retry: bool = False
+
+
+class RoundTask(Struct, frozen=True):
+    """`index` is a finding, a shard, or the owner of several shards, depending on the method."""
+
+    round_number: int
+    index: int
+    build_id: str = ""
+
+
+class StateSlice(Struct, frozen=True):
+    """The payload is the shard's smoothing state, then its delta frame."""
+
+    task: RoundTask
+    state_size: int
+
+
+class TeacherDigests(Struct, frozen=True):
+    labels_sha256: str
+    codes_sha256: str
+    state_sha256: str
+    delta_sha256: str | None
+    published_counts: tuple[int, ...]
+
+
+class SealOutcome(Struct, frozen=True):
+    """Either `digests` of the files synced in `epoch`, or the shards that the node lacks."""
+
+    epoch: int
+    digests: TeacherDigests | None
+    missing_shards: list[int]
+
+
+FragmentList = list[tuple[FileName, Extent]]
+
+GET_STATUS = Method(2, Empty, NodeStatus, 2)
+ASK_MEMBER = Method(3, bytes, bytes, 2)
+WRITE_FRAGMENTS = Method(4, FragmentList, Empty, 30, is_bulk=True)
+SYNC_FRAGMENTS = Method(5, SyncRequest, int, 60)
+"""Replies with the storage epoch."""
+READ_FRAGMENTS = Method(6, FragmentList, list[bool], 30, is_bulk=True)
+"""Replies with which fragments the payload contains."""
+WRITE_BLOB = Method(7, BlobName, int, 30, is_bulk=True)
+"""Replies with the storage epoch."""
+READ_BLOB = Method(8, BlobRange, Empty, 10, is_bulk=True)
+RESUME_UPLOAD = Method(9, ResumeRequest, UploadOutcome, 120, is_bulk=True)
+ANALYZE_FINDING = Method(10, RoundTask, bytes, 120)
+COMBINE_SHARD = Method(11, RoundTask, Empty, 300)
+STORE_STATE_SLICE = Method(12, StateSlice, Empty, 30, is_bulk=True)
+SEAL_TEACHER = Method(13, RoundTask, SealOutcome, 120)
+AUDIT_SHARDS = Method(14, RoundTask, list[bytes], 300, is_bulk=True)
+DESCRIBE_NODE = Method(30, Empty, NodeReport, 2)
+DECLARE_LOST = Method(31, list[int], str, 10)
+"""Sent by an operator's command. Replies with the state of the etcd member."""

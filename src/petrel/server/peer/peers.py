@@ -1,0 +1,162 @@
+"""Calls to other nodes, and this node's view of which of them respond.
+
+The view only steers work. No decision that must be correct depends on it.
+"""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack, suppress
+from typing import Any
+
+import msgspec
+import structlog
+
+from petrel.metadata.addresses import NodeAddress, PeerCertificates, get_fault_tolerance
+from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.server.peer.connection import Connection, Payload
+from petrel.server.peer.methods import GET_STATUS, Empty, Method, NodeStatus, Reply, Request
+
+STATUS_INTERVAL_SECONDS = 0.25
+CONNECT_TIMEOUT_SECONDS = 3.0
+SUSPENSION_SECONDS = 10.0
+
+Handler = Callable[[Request, memoryview], Awaitable[tuple[Reply, Payload]]]
+
+logger = structlog.get_logger()
+
+
+class Peers:
+    """Node `node_index` is its own peer; calls to it skip the network."""
+
+    def __init__(
+        self, node_index: int, addresses: list[NodeAddress], certificates: PeerCertificates
+    ) -> None:
+        self.node_index = node_index
+        self.node_count = len(addresses)
+        self.fault_tolerance = get_fault_tolerance(self.node_count)
+        self.copy_count = self.fault_tolerance + 1
+        self.statuses: dict[int, NodeStatus] = {}
+        """The last status of each reachable node."""
+        self._addresses = addresses
+        self._client_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
+        self._server_context = certificates.create_context(ssl.Purpose.CLIENT_AUTH)
+        self._handlers: dict[int, tuple[Method[Any, Any], Handler[Any, Any]]] = {}
+        self._connections: dict[tuple[int, bool], Connection] = {}
+        self._suspended_until: dict[int, float] = {}
+
+    def register_exchange(
+        self, method: Method[Request, Reply], handler: Handler[Request, Reply]
+    ) -> None:
+        """Register a handler that takes and returns a payload."""
+        self._handlers[method.id] = (method, handler)
+
+    def register_call(
+        self, method: Method[Request, Reply], handler: Callable[[Request], Awaitable[Reply]]
+    ) -> None:
+        async def handle_without_payload(request: Request, _: memoryview) -> tuple[Reply, Payload]:
+            return await handler(request), ()
+
+        self.register_exchange(method, handle_without_payload)
+
+    async def run(self, bind_host: str) -> None:
+        server = await asyncio.get_running_loop().create_server(
+            lambda: Connection(self._dispatch_request),
+            bind_host,
+            self._addresses[self.node_index].peer_port,
+            ssl=self._server_context,
+        )
+        try:
+            await asyncio.gather(*map(self._monitor_node, range(self.node_count)))
+        finally:
+            server.close()
+
+    def list_operational_nodes(self) -> list[int]:
+        return sorted(index for index, status in self.statuses.items() if status.is_operational)
+
+    def list_writable_nodes(self) -> list[int]:
+        return [i for i in self.list_operational_nodes() if self.statuses[i].usable_bytes > 0]
+
+    def get_coordinator(self) -> int | None:
+        """Return the lowest healthy index. Nodes whose views differ may both coordinate."""
+        return min(self.list_writable_nodes() or self.list_operational_nodes(), default=None)
+
+    def suspend_node(self, node_index: int) -> None:
+        """Avoid a node that was slow or failed to store data, where others suffice."""
+        self._suspended_until[node_index] = time.monotonic() + SUSPENSION_SECONDS
+
+    def is_suspended(self, node_index: int) -> bool:
+        return time.monotonic() < self._suspended_until.get(node_index, 0)
+
+    async def call(
+        self,
+        node_index: int,
+        method: Method[Request, Reply],
+        request: Request,
+        payload: Payload = (),
+    ) -> Reply:
+        return (await self.exchange(node_index, method, request, payload))[0]
+
+    async def exchange(
+        self,
+        node_index: int,
+        method: Method[Request, Reply],
+        request: Request,
+        payload: Payload = (),
+    ) -> tuple[Reply, memoryview]:
+        """Return the reply and its payload. Raises ApiError; the peer may still run the request."""
+        try:
+            async with asyncio.timeout(method.timeout_seconds):
+                if node_index == self.node_index:
+                    handler = self._handlers[method.id][1]
+                    reply, parts = await handler(request, memoryview(b"".join(payload)))
+                    return reply, memoryview(b"".join(parts))
+                connection = self._connections.get((node_index, method.is_bulk))
+                if connection is None:
+                    raise UnavailableError(f"node {node_index} is unreachable")
+                encoded = msgspec.msgpack.encode(request)
+                message, data = await connection.send_request(method.id, encoded, payload)
+        except TimeoutError:
+            raise UnavailableError(f"node {node_index} did not answer in time") from None
+        return msgspec.msgpack.decode(message, type=method.reply_type), data
+
+    async def _dispatch_request(
+        self, method_id: int, message: memoryview, payload: memoryview
+    ) -> tuple[bytes, Payload]:
+        method, handler = self._handlers[method_id]
+        request = msgspec.msgpack.decode(message, type=method.request_type)
+        reply, parts = await handler(request, payload)
+        return msgspec.msgpack.encode(reply), parts
+
+    async def _monitor_node(self, node_index: int) -> None:
+        """Keep the node's status current. A missed status fails every pending call to it."""
+        while True:
+            with suppress(ApiError, OSError), ExitStack() as cleanup:
+                connections = await self._connect(node_index, cleanup)
+                while all(connection.is_open for connection in connections):
+                    status = await self.call(node_index, GET_STATUS, Empty())
+                    if status.node_index != node_index:
+                        logger.error("wrong peer", expected=node_index, actual=status.node_index)
+                        break
+                    self.statuses[node_index] = status
+                    await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+            if self.statuses.pop(node_index, None):
+                logger.warning("peer unreachable", peer=node_index)
+            await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+
+    async def _connect(self, node_index: int, cleanup: ExitStack) -> list[Connection]:
+        if node_index == self.node_index:
+            return []
+        address = self._addresses[node_index]
+        for is_bulk in (True, False):
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    lambda: Connection(self._dispatch_request),
+                    address.host,
+                    address.peer_port,
+                    ssl=self._client_context,
+                )
+            cleanup.callback(connection.close)
+            self._connections[node_index, is_bulk] = connection
+        return [self._connections[node_index, is_bulk] for is_bulk in (True, False)]

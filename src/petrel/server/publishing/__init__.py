@@ -1,0 +1,1 @@
+"""From a closed round to a published teacher: the coordinator and the work it assigns."""

@@ -1,0 +1,66 @@
+"""The inputs that the close of a round has fixed, and its encrypted site statistics."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from petrel import aggregation
+from petrel.aggregation import RoundInputs, SiteStatistics
+from petrel.metadata import records
+from petrel.metadata.records import Round, SavedUpload
+from petrel.metadata.transaction import Snapshot
+from petrel.protocol.codes import CODE_TABLE_VERSION
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.publishing.exclusions import unseal_exclusions
+from petrel.storage.blob_store import BlobName
+from petrel.storage.encryption import Keyring
+
+
+@dataclass(frozen=True)
+class ClosedRound:
+    """`uploads` is in the row order of `inputs`."""
+
+    round: Round
+    uploads: list[SavedUpload]
+    inputs: RoundInputs
+
+
+def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> ClosedRound:
+    """Raises ApiError unless `snapshot` has the round's closure and this release can combine it."""
+    round_, closure = snapshot.get(records.ROUNDS, number), snapshot.get(records.CLOSURES, number)
+    if round_ is None or closure is None:
+        raise ApiError(ErrorCode.CONFLICT, f"round {number} is not closed, or is archived")
+    versions = (round_.algorithm_version, round_.code_table_version)
+    if versions != (aggregation.ALGORITHM_VERSION, CODE_TABLE_VERSION):
+        raise UnavailableError(
+            f"round {number} was opened by a release with another combining rule"
+        )
+    uploads = snapshot.get_all(records.UPLOADS.select_round(number)).values()
+    ordered = sorted(uploads, key=lambda upload: upload.site_index)
+    site_indices = [upload.site_index for upload in ordered]
+    masks = {index: int(closure.roster_masks[index], 16) for index in site_indices}
+    for exclusion in unseal_exclusions(keyring, closure.sealed_exclusions, number):
+        if exclusion.site_index in masks:
+            masks[exclusion.site_index] &= ~(1 << exclusion.finding_index)
+    bits = range(len(closure.fault_budgets))
+    may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks.values()], np.bool_)
+    inputs = RoundInputs(
+        number, round_.settings.aggregation, site_indices, may_vote, closure.fault_budgets
+    )
+    return ClosedRound(round_, ordered, inputs)
+
+
+def get_sealing_purpose(round_number: int) -> str:
+    """Return the key purpose of a round's analyses, statistics and audit summaries."""
+    return f"statistics/{round_number}"
+
+
+async def read_statistics(
+    snapshot: Snapshot, number: int, blobs: ReplicatedBlobs, keyring: Keyring
+) -> SiteStatistics:
+    sha256 = snapshot.get(records.STATISTICS, number)
+    if sha256 is None:
+        raise ApiError(ErrorCode.CONFLICT, f"round {number} has no site statistics")
+    sealed = await blobs.read_range(BlobName("statistics", number, sha256))
+    return SiteStatistics.from_bytes(keyring.unseal(get_sealing_purpose(number), sealed))

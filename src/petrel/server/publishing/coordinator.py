@@ -1,0 +1,87 @@
+"""The steps that one node takes for the whole cluster.
+
+Invariant: every step ends in a conditional transaction, so any number of nodes may take it.
+"""
+
+from datetime import UTC, datetime, timedelta
+
+from petrel.metadata import publication, records, rounds
+from petrel.metadata.rounds import RoundRule
+from petrel.metadata.store import MetadataStore
+from petrel.metadata.transaction import Snapshot, Transaction
+from petrel.server.data.archive import Archive
+from petrel.server.peer.peers import Peers
+from petrel.server.publishing.auditor import Auditor
+from petrel.server.publishing.publisher import Publisher
+
+
+class Coordinator:
+    """Each step returns at once unless this node coordinates and the mirror shows work."""
+
+    def __init__(
+        self,
+        peers: Peers,
+        store: MetadataStore,
+        rule: RoundRule,
+        publisher: Publisher,
+        auditor: Auditor,
+        archive: Archive,
+    ) -> None:
+        self._peers = peers
+        self._store = store
+        self._rule = rule
+        self._publisher = publisher
+        self._auditor = auditor
+        self._archive = archive
+
+    @property
+    def is_active(self) -> bool:
+        return self._peers.get_coordinator() == self._peers.node_index
+
+    async def advance_schedule(self) -> None:
+        if not self.is_active:
+            return
+        now, trial = datetime.now(UTC), Transaction(self._store.snapshot)
+        rounds.advance_schedule(trial, self._rule, now)
+        if trial.has_writes:
+            await self._store.run_transaction(rounds.advance_schedule, self._rule, now)
+
+    async def publish_backlog(self) -> None:
+        while self.is_active and rounds.list_backlog(self._store.snapshot):
+            snapshot = await self._store.read_snapshot()
+            if backlog := rounds.list_backlog(snapshot):
+                await self._publisher.publish_round(snapshot, backlog[0].number)
+
+    async def audit_published_rounds(self) -> None:
+        for round_ in rounds.list_rounds(self._store.snapshot):
+            if self.is_active and round_.state == "published" and not round_.is_audit_finished:
+                await self._auditor.audit_round(round_.number)
+
+    async def archive_finished_rounds(self) -> None:
+        while self.is_active and publication.find_archivable_round(self._store.snapshot):
+            snapshot = await self._store.read_snapshot()
+            if round_ := publication.find_archivable_round(snapshot):
+                await self._archive.archive_round(snapshot, round_)
+                await self._apply_retention(await self._store.read_snapshot())
+
+    async def _apply_retention(self, snapshot: Snapshot) -> None:
+        """Prune the oldest versions while they are older than the retention period.
+
+        Pruning is irreversible, so a version must also be old by the count of later rounds: a
+        clock that jumps ahead then deletes nothing.
+        """
+        settings = rounds.get_settings(snapshot)
+        latest = snapshot.get(records.LATEST_TEACHER)
+        if settings.storage.teacher_retention_days is None or latest is None:
+            return
+        retention = timedelta(days=settings.storage.teacher_retention_days)
+        period = timedelta(seconds=settings.round.period_seconds)
+        first_version = snapshot.get(records.FIRST_KEPT_VERSION) or 1
+        for manifest in await self._archive.list_manifests(snapshot, first_version):
+            is_recent = datetime.now(UTC) - manifest.published_at < retention
+            if is_recent or (
+                period and (latest.manifest.round - manifest.round) < retention / period
+            ):
+                break
+            first_version = manifest.version + 1
+        await self._store.run_transaction(publication.prune_versions, first_version)

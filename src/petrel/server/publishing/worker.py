@@ -1,0 +1,177 @@
+"""The tasks that a coordinator assigns. Each is a function of the round's recorded inputs."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from petrel import aggregation
+from petrel.aggregation import SiteStatistics
+from petrel.metadata import records
+from petrel.metadata.rounds import list_backlog
+from petrel.metadata.store import MetadataStore
+from petrel.protocol.codes import Codes
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.teacher_files import compress_delta
+from petrel.server.concurrency import FanOut, SingleFlight, run_on_cpu
+from petrel.server.data.blob_keeper import get_state_name
+from petrel.server.data.fragment_reader import FragmentReader
+from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.peer import methods
+from petrel.server.peer.methods import RoundTask
+from petrel.server.peer.peers import Peers
+from petrel.server.publishing.closed_round import (
+    get_sealing_purpose,
+    load_closed_round,
+    read_statistics,
+)
+from petrel.server.publishing.round_job import RoundJob
+from petrel.server.publishing.teacher_builder import STATE_DTYPE
+from petrel.server.round_plans import RoundPlanner
+from petrel.storage.blob_store import BlobName
+from petrel.storage.encryption import Keyring
+
+
+@dataclass(frozen=True)
+class _Release:
+    """What all shards of a round share."""
+
+    statistics: SiteStatistics
+    noise_key: bytes
+    parent_state: BlobName | None
+
+
+class Worker:
+    def __init__(
+        self,
+        peers: Peers,
+        store: MetadataStore,
+        planner: RoundPlanner,
+        reader: FragmentReader,
+        blobs: ReplicatedBlobs,
+        keyring: Keyring,
+    ) -> None:
+        self._peers = peers
+        self._store = store
+        self._planner = planner
+        self._reader = reader
+        self._blobs = blobs
+        self._keyring = keyring
+        self._jobs: dict[int, RoundJob] = {}
+        self._releases: dict[int, _Release] = {}
+        self._preparations = SingleFlight[int, _Release]()
+        peers.register_call(methods.ANALYZE_FINDING, self._analyze_finding)
+        peers.register_call(methods.COMBINE_SHARD, self._combine_shard)
+        peers.register_call(methods.AUDIT_SHARDS, self._audit_shards)
+
+    def release_finished_rounds(self) -> None:
+        backlog = {round_.number for round_ in list_backlog(self._store.snapshot)}
+        self._jobs = {number: job for number, job in self._jobs.items() if number in backlog}
+        self._releases = {n: release for n, release in self._releases.items() if n in backlog}
+
+    async def _analyze_finding(self, task: RoundTask) -> bytes:
+        job = await self._get_job(task.round_number)
+        sample = (await job.get_sample())[:, task.index]
+        analysis = await run_on_cpu(
+            aggregation.analyze_finding, job.closed.inputs, task.index, sample
+        )
+        return self._keyring.seal(get_sealing_purpose(task.round_number), analysis)
+
+    async def _combine_shard(self, task: RoundTask) -> methods.Empty:
+        """Compute a shard's state, and send it to every node; return once f + 1 have it."""
+        job = await self._get_job(task.round_number)
+        release = self._releases.get(task.round_number) or await self._preparations.run(
+            task.round_number, lambda: self._prepare_release(job)
+        )
+        images = job.geometry.get_image_range(task.index)
+        row_size = job.geometry.finding_count * STATE_DTYPE.itemsize
+        parent_bytes = bytes(len(images) * row_size)
+        if release.parent_state is not None:
+            parent_bytes = await self._blobs.read_range(
+                release.parent_state, images.start * row_size, images.stop * row_size
+            )
+        parent = np.frombuffer(parent_bytes, STATE_DTYPE).reshape(len(images), -1)
+
+        def compute_payload(votes: Codes) -> list[bytes]:
+            state = aggregation.combine_shard(
+                job.closed.inputs,
+                release.statistics,
+                release.noise_key,
+                images.start,
+                votes,
+                parent,
+            )
+            payload = [state.astype(STATE_DTYPE, copy=False).tobytes()]
+            if release.parent_state is not None:
+                payload.append(compress_delta(*map(aggregation.get_teacher_codes, (state, parent))))
+            return payload
+
+        async with job.read_tile(task.index) as tile:
+            payload = await run_on_cpu(compute_payload, tile)
+        request = methods.StateSlice(task, len(parent_bytes))
+        nodes = self._peers.list_operational_nodes()
+        sends = FanOut(
+            {i: self._peers.call(i, methods.STORE_STATE_SLICE, request, payload) for i in nodes}
+        )
+        if not await sends.wait_until(lambda: len(sends.results) >= self._peers.copy_count):
+            raise ApiError(ErrorCode.NOT_DURABLE, "too few nodes accepted a teacher slice")
+        return methods.Empty()
+
+    async def _audit_shards(self, task: RoundTask) -> list[bytes]:
+        """Summarize the shards of owner `task.index`; return one summary per audited finding."""
+        number, secret = task.round_number, self._keyring.cluster_secret
+        job = await self._create_job(number)
+        statistics = await read_statistics(self._store.snapshot, number, self._blobs, self._keyring)
+        findings = aggregation.select_audit_findings(secret, number, job.geometry.finding_count)
+        summaries: dict[int, list[bytes]] = {finding: [] for finding in findings}
+        sample = await job.get_sample()
+        models = {
+            f: await run_on_cpu(aggregation.fit_audit_model, statistics, f, sample[:, f])
+            for f in findings
+        }
+
+        def add_summaries(votes: Codes) -> None:
+            for finding, merged in summaries.items():
+                summary = aggregation.summarize_shard(models[finding], votes[:, finding])
+                merged[:] = [aggregation.merge_summaries([*merged, summary])]
+
+        for shard_index in range(task.index, job.geometry.shard_count, self._peers.node_count):
+            if list_backlog(self._store.snapshot):
+                raise ApiError(ErrorCode.CONFLICT, "a publication takes precedence over the audit")
+            async with job.read_tile(shard_index) as tile:
+                await run_on_cpu(add_summaries, tile)
+        purpose = get_sealing_purpose(number)
+        return [self._keyring.seal(purpose, summary) for [summary] in summaries.values()]
+
+    async def _get_job(self, round_number: int) -> RoundJob:
+        if round_number not in self._jobs:
+            await self._store.read_snapshot()
+        if round_number not in self._jobs:
+            self._jobs[round_number] = self._load_job(round_number)
+        return self._jobs[round_number]
+
+    async def _create_job(self, round_number: int) -> RoundJob:
+        await self._store.read_snapshot()
+        return self._load_job(round_number)
+
+    def _load_job(self, round_number: int) -> RoundJob:
+        closed = load_closed_round(self._store.snapshot, round_number, self._keyring)
+        return RoundJob(closed, self._planner, self._reader)
+
+    async def _prepare_release(self, job: RoundJob) -> _Release:
+        number = job.closed.round.number
+        snapshot = await self._store.read_snapshot()
+        # The parent of the oldest closed round cannot change, so all nodes use the same one.
+        if [round_.number for round_ in list_backlog(snapshot)][:1] != [number]:
+            raise ApiError(ErrorCode.CONFLICT, f"round {number} is not the next to publish")
+        parent = snapshot.get(records.LATEST_TEACHER)
+        statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
+        noise_key = aggregation.derive_noise_key(
+            self._keyring.cluster_secret,
+            job.closed.inputs,
+            statistics,
+            [upload.vote_digest for upload in job.closed.uploads],
+            parent.state_sha256 if parent else None,
+        )
+        release = _Release(statistics, noise_key, get_state_name(parent) if parent else None)
+        self._releases[number] = release
+        return release

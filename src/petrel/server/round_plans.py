@@ -1,0 +1,89 @@
+"""What follows from a round's record and the cluster secret: shards, sample, layouts and keys."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel import aggregation
+from petrel.metadata.addresses import get_fault_tolerance
+from petrel.metadata.records import Round, SavedUpload
+from petrel.metadata.rounds import RoundRule
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.server.config import ProxySetConfig
+from petrel.storage.encryption import Keyring, SliceCipher
+from petrel.storage.fragment_store import FileName
+from petrel.storage.geometry import Geometry
+from petrel.storage.layout import Layout, get_layout
+
+
+@dataclass(frozen=True)
+class RoundPlan:
+    geometry: Geometry
+    sample_indices: NDArray[np.int64]
+
+
+@dataclass(frozen=True)
+class StoredUpload:
+    """All that is needed to write or read one attempt's fragments."""
+
+    name: FileName
+    layout: Layout
+    cipher: SliceCipher
+
+
+class RoundPlanner:
+    def __init__(self, proxy_set: ProxySetConfig, node_count: int, keyring: Keyring) -> None:
+        self.rule = RoundRule(
+            aggregation.ALGORITHM_VERSION,
+            len(proxy_set.findings),
+            _compute_default_min_uploads,
+            self._compute_fault_budgets,
+        )
+        self._proxy_set = proxy_set
+        self._node_count = node_count
+        self._keyring = keyring
+        self._get_cached_plan = lru_cache(maxsize=8)(self._create_plan)
+
+    def get_plan(self, round_: Round) -> RoundPlan:
+        return self._get_cached_plan(round_.number, round_.settings.aggregation)
+
+    def describe_attempt(
+        self, round_: Round, site_index: int, attempt_id: str, holders: list[int], data_count: int
+    ) -> StoredUpload:
+        geometry = self.get_plan(round_).geometry
+        fault_tolerance = get_fault_tolerance(self._node_count)
+        return StoredUpload(
+            FileName(round_.number, attempt_id),
+            get_layout(geometry, self._node_count, fault_tolerance, tuple(holders), data_count),
+            self._keyring.create_slice_cipher(round_.number, site_index, attempt_id),
+        )
+
+    def describe_upload(self, round_: Round, upload: SavedUpload) -> StoredUpload:
+        return self.describe_attempt(
+            round_, upload.site_index, upload.attempt_id, upload.holders, upload.data_fragment_count
+        )
+
+    def _create_plan(self, round_number: int, settings: AggregationSettings) -> RoundPlan:
+        image_count, finding_count = self._proxy_set.image_count, self.rule.finding_count
+        sample_indices = aggregation.select_sample_indices(
+            self._keyring.cluster_secret, round_number, image_count, settings
+        )
+        shard_image_count = aggregation.get_shard_image_count(finding_count, settings)
+        geometry = Geometry(image_count, finding_count, shard_image_count, len(sample_indices))
+        return RoundPlan(geometry, sample_indices)
+
+    def _compute_fault_budgets(
+        self, rosters: list[list[int]], settings: AggregationSettings
+    ) -> list[int]:
+        is_approved = np.zeros((len(rosters), self.rule.finding_count), np.bool_)
+        for row, roster in zip(is_approved, rosters, strict=True):
+            row[roster] = True
+        return aggregation.compute_fault_budgets(is_approved, settings)
+
+
+@lru_cache(maxsize=8)
+def _compute_default_min_uploads(site_count: int, settings: AggregationSettings) -> int:
+    [fault_budget] = aggregation.compute_fault_budgets(np.ones((site_count, 1), np.bool_), settings)
+    return aggregation.get_quorum(fault_budget, settings)

@@ -1,0 +1,1 @@
+"""The upload pipeline of a gateway, from body bytes to a receipt."""

@@ -1,0 +1,78 @@
+"""Parsing an upload's body, as it arrives, into the codes of one shard after another."""
+
+from collections import deque
+
+from petrel.protocol.codes import Codes
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
+from petrel.storage.geometry import Geometry
+
+
+class BodyReader:
+    """Methods raise ApiError for an invalid body. `length` is None until the size is known."""
+
+    def __init__(self, geometry: Geometry, media_type: str, length: int | None) -> None:
+        self.next_shard_index = 0
+        self._geometry = geometry
+        self._media_type = media_type
+        self._length = length
+        self._header: BodyHeader | None = None
+        self._chunks: deque[memoryview] = deque()
+        self._buffered_size = 0
+        self._received_size = 0
+
+    def add_chunk(self, chunk: bytes) -> None:
+        self._chunks.append(memoryview(chunk))
+        self._buffered_size += len(chunk)
+        self._received_size += len(chunk)
+        if self._header is not None or self._received_size >= MAX_HEADER_BYTES:
+            self._check_size()
+
+    def finish_body(self) -> None:
+        self._length = self._received_size
+        self._check_size()
+
+    def has_shards(self, shard_count: int) -> bool:
+        """Return whether the next `shard_count` shards, or all that remain, are buffered."""
+        if self._header is None or self.next_shard_index == self._geometry.shard_count:
+            return False
+        start = self._geometry.get_image_range(self.next_shard_index).start
+        stop = self._geometry.get_image_range(self.next_shard_index + shard_count - 1).stop
+        return self._buffered_size >= (stop - start) * self._header.row_size
+
+    def read_shard(self) -> Codes:
+        """Return the next shard's codes [finding, image]; requires `has_shards(1)`."""
+        assert self._header is not None
+        images = self._geometry.get_image_range(self.next_shard_index)
+        data = self._take_bytes(len(images) * self._header.row_size)
+        self.next_shard_index += 1
+        return self._header.decode_rows(data, images.start, len(images))
+
+    def _check_size(self) -> None:
+        if self._header is None:
+            shape = (self._geometry.image_count, self._geometry.finding_count)
+            prefix = b"".join(self._chunks)[:MAX_HEADER_BYTES]
+            self._header = parse_header(prefix, self._media_type, shape)
+            self._take_bytes(self._header.size)
+        expected = self._header.size + self._geometry.image_count * self._header.row_size
+        if max(self._length or 0, self._received_size) > expected:
+            raise ApiError(
+                ErrorCode.BODY_TOO_LARGE,
+                f"the body is longer than the {expected} bytes that its header describes",
+            )
+        if self._length is not None and self._length < expected:
+            raise ApiError(
+                ErrorCode.TRUNCATED_BODY,
+                f"the body is truncated: it has {self._length} of {expected} bytes",
+            )
+
+    def _take_bytes(self, size: int) -> bytes:
+        parts = []
+        self._buffered_size -= size
+        while size:
+            chunk = self._chunks.popleft()
+            if len(chunk) > size:
+                self._chunks.appendleft(chunk[size:])
+            parts.append(chunk[:size])
+            size -= len(parts[-1])
+        return b"".join(parts)

@@ -1,0 +1,109 @@
+"""One attempt's data path, body -> codes -> stripes -> holders, within the node's memory budget."""
+
+import asyncio
+import io
+import tempfile
+from pathlib import Path
+from typing import IO
+
+from blake3 import blake3
+
+from petrel.metadata.epochs import Acknowledgements
+from petrel.server.concurrency import run_on_cpu, spawn_task
+from petrel.server.peer.peers import Peers
+from petrel.server.round_plans import RoundPlan, StoredUpload
+from petrel.server.upload.body_reader import BodyReader
+from petrel.server.upload.outbox import Outbox
+from petrel.server.upload.stripe_encoder import EncodedStripe, StripeEncoder
+from petrel.server.upload.stripe_writer import StripeWriter
+from petrel.storage.disk import translate_disk_errors
+
+# For incomplete stripes, which wait for their sender. Further uploads keep theirs on disk.
+BUFFER_BUDGET_BYTES = 96 * 2**20
+# For complete stripes, which wait only for other nodes. So slow senders cannot block fast ones.
+TRANSFER_BUDGET_BYTES = 32 * 2**20
+MAX_FRAGMENT_BYTES = 2**17
+
+
+class PipelineResources:
+    """What the pipelines of one node share."""
+
+    def __init__(self, peers: Peers, temporary_directory: Path) -> None:
+        self.peers = peers
+        self.temporary_directory = temporary_directory
+        self.outboxes = [Outbox(peers, index) for index in range(peers.node_count)]
+        self.free_buffer_bytes = BUFFER_BUDGET_BYTES
+        stripe_bytes = peers.node_count * MAX_FRAGMENT_BYTES
+        self.transfer_slots = asyncio.Semaphore(max(4, TRANSFER_BUDGET_BYTES // stripe_bytes))
+
+
+class Pipeline:
+    """Calls must not overlap. After an ApiError, only `close` may be called."""
+
+    def __init__(
+        self,
+        resources: PipelineResources,
+        plan: RoundPlan,
+        upload: StoredUpload,
+        reader: BodyReader,
+        vote_hasher: blake3,
+    ) -> None:
+        self.layout = upload.layout
+        self._resources = resources
+        self._reader = reader
+        self._writer = StripeWriter(resources.peers, resources.outboxes, upload)
+        self._transfer: asyncio.Task[None] | None = None
+        # A float16 body has two bytes per code.
+        stripe_bytes = 2 * self.layout.data_count * self.layout.padded_slice_size
+        is_in_memory = stripe_bytes <= resources.free_buffer_bytes
+        self._encoder = StripeEncoder(plan, upload, vote_hasher, self._open_buffer(is_in_memory))
+        self._batch_shard_count = self.layout.data_count if is_in_memory else 1
+        self._reserved_bytes = stripe_bytes if is_in_memory else 0
+        resources.free_buffer_bytes -= self._reserved_bytes
+
+    async def add_chunk(self, chunk: bytes) -> None:
+        self._reader.add_chunk(chunk)
+        await self._transfer_buffered_shards()
+
+    async def finish_body(self) -> tuple[str, Acknowledgements]:
+        """Return the digest of the votes once the upload is durable."""
+        self._reader.finish_body()
+        await self._transfer_buffered_shards()
+        if self._transfer is not None:
+            await self._transfer
+        await self._writer.write_stripe(self._encoder.encode_sample())
+        return self._encoder.vote_hasher.hexdigest(), await self._writer.sync_holders()
+
+    def close(self) -> None:
+        self._resources.free_buffer_bytes += self._reserved_bytes
+        self._reserved_bytes = 0
+
+    def _open_buffer(self, is_in_memory: bool) -> IO[bytes]:
+        if is_in_memory or self.layout.data_count == 1:
+            return io.BytesIO()
+        with translate_disk_errors():
+            return tempfile.TemporaryFile(dir=self._resources.temporary_directory)
+
+    async def _transfer_buffered_shards(self) -> None:
+        """Keep one stripe in transfer while the next one is received."""
+        slots = self._resources.transfer_slots
+        while self._reader.has_shards(self._batch_shard_count):
+            if self._transfer is not None:
+                await self._transfer
+            await slots.acquire()
+            encoded = None
+            try:
+                encoded = await run_on_cpu(self._encode_buffered_shards)
+            finally:
+                if encoded is None:
+                    slots.release()
+                else:
+                    self._transfer = spawn_task(self._writer.write_stripe(encoded))
+                    self._transfer.add_done_callback(lambda _: slots.release())
+
+    def _encode_buffered_shards(self) -> EncodedStripe | None:
+        encoded = None
+        while encoded is None and self._reader.has_shards(1):
+            shard_index = self._reader.next_shard_index
+            encoded = self._encoder.add_shard(shard_index, self._reader.read_shard())
+        return encoded

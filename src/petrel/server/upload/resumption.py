@@ -1,0 +1,58 @@
+"""Routing the requests of a resumable upload to the one process that writes its attempt."""
+
+from petrel.metadata import records
+from petrel.metadata.transaction import Snapshot
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.peer import methods
+from petrel.server.peer.connection import Payload
+from petrel.server.peer.methods import ResumeRequest, UploadOutcome
+from petrel.server.peer.peers import Peers
+from petrel.server.upload.gateway import Gateway
+from petrel.server.upload.session import create_missing_upload_error
+from petrel.storage.encryption import Keyring
+
+
+class Resumption:
+    def __init__(self, peers: Peers, gateway: Gateway, keyring: Keyring) -> None:
+        self._peers = peers
+        self._gateway = gateway
+        self._keyring = keyring
+        peers.register_exchange(methods.RESUME_UPLOAD, self._handle_resume)
+
+    def find_gateway(
+        self, snapshot: Snapshot, round_number: int, site_name: str, upload_id: str
+    ) -> int:
+        """Return the node that writes a live attempt; raise UPLOAD_NOT_FOUND if none responds."""
+        for attempt in snapshot.get(records.ATTEMPTS.select_round(round_number), site_name) or []:
+            if attempt.id == upload_id and attempt.gateway_index in self._peers.statuses:
+                return attempt.gateway_index
+        raise create_missing_upload_error()
+
+    async def resume_upload(
+        self, gateway_index: int, request: ResumeRequest, chunk: bytes = b""
+    ) -> UploadOutcome:
+        if gateway_index == self._peers.node_index:
+            return await self._resume_locally(request, chunk)
+        sealed = self._keyring.seal(f"resume/{request.upload_id}", chunk)
+        try:
+            return await self._peers.call(gateway_index, methods.RESUME_UPLOAD, request, [sealed])
+        except ApiError as error:
+            if error.code is not ErrorCode.UNAVAILABLE or request.offset is None:
+                raise
+            # The gateway may have received the last bytes, and may still commit them.
+            raise ApiError(ErrorCode.OUTCOME_UNKNOWN, error.detail) from error
+
+    async def _handle_resume(
+        self, request: ResumeRequest, sealed: memoryview
+    ) -> tuple[UploadOutcome, Payload]:
+        chunk = self._keyring.unseal(f"resume/{request.upload_id}", sealed)
+        return await self._resume_locally(request, chunk), ()
+
+    async def _resume_locally(self, request: ResumeRequest, chunk: bytes) -> UploadOutcome:
+        session = self._gateway.sessions.get(request.upload_id)
+        if session is None or session.request.site_name != request.site_name or session.error:
+            raise create_missing_upload_error()
+        if request.offset is None:
+            return UploadOutcome(session.get_progress())
+        is_last = request.offset + len(chunk) == session.body.length
+        return await self._gateway.append_chunk(session, request.offset, chunk, is_last)

@@ -1,0 +1,102 @@
+"""The state of one upload on its gateway, which may span several requests."""
+
+import asyncio
+import hashlib
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+
+from petrel.metadata.attempts import UploadRequest
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.messages import UploadProgress
+from petrel.server.upload.pipeline import Pipeline
+
+
+@dataclass(frozen=True)
+class BodyDescription:
+    """What the request's headers declare. `length` is None for a chunked body."""
+
+    media_type: str
+    length: int | None
+    sha256: str | None
+
+
+class UploadSession:
+    """Without a `pipeline`, the body is only hashed, for comparison with an earlier receipt."""
+
+    def __init__(self, attempt_id: str, request: UploadRequest, body: BodyDescription) -> None:
+        self.attempt_id = attempt_id
+        self.request = request
+        self.body = body
+        self.site_index = -1
+        self.pipeline: Pipeline | None = None
+        self.saved_round: int | None = None
+        """The round of the receipt that the idempotency key had at the start."""
+        self.offset = 0
+        self.error: ApiError | None = None
+        self.active_at = time.monotonic()
+        self._sha256 = hashlib.sha256()
+        self._lock = asyncio.Lock()
+
+    @property
+    def is_busy(self) -> bool:
+        return self._lock.locked()
+
+    def get_progress(self) -> UploadProgress:
+        return UploadProgress(self.attempt_id, self.offset, self.body.length or self.offset)
+
+    @asynccontextmanager
+    async def continue_at(self, offset: int) -> AsyncIterator[None]:
+        """Give exclusive access at `offset`. Any failure inside ends the session."""
+        async with self._lock:
+            if self.error is not None:
+                raise ApiError(self.error.code, self.error.detail)
+            if offset != self.offset:
+                raise ApiError(
+                    ErrorCode.OFFSET_MISMATCH, f"the offset is {offset}; expected {self.offset}"
+                )
+            try:
+                yield
+            except BaseException:
+                self.end()
+                raise
+            finally:
+                self.active_at = time.monotonic()
+
+    async def add_chunk(self, chunk: bytes, max_length: int) -> None:
+        """Requires `continue_at`."""
+        limit = max_length if self.body.length is None else self.body.length
+        if self.offset + len(chunk) > limit:
+            raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body is longer than {limit} bytes")
+        self.offset += len(chunk)
+        self._sha256.update(chunk)
+        if self.pipeline is not None:
+            await self.pipeline.add_chunk(chunk)
+
+    def verify_digest(self) -> str:
+        """Return the SHA-256 of the complete body; raise DIGEST_MISMATCH."""
+        sha256 = self._sha256.hexdigest()
+        if self.body.sha256 not in (None, sha256):
+            raise ApiError(
+                ErrorCode.DIGEST_MISMATCH,
+                f"the body's SHA-256 is {sha256}; Content-Digest gives {self.body.sha256}",
+            )
+        return sha256
+
+    def stop_storing(self) -> None:
+        if self.pipeline is not None:
+            self.pipeline.close()
+        self.pipeline = None
+
+    def end(self, error: ApiError | None = None) -> None:
+        """Make later calls raise `error`."""
+        self.stop_storing()
+        self.error = self.error or error or create_missing_upload_error()
+
+
+def create_missing_upload_error() -> ApiError:
+    return ApiError(
+        ErrorCode.UPLOAD_NOT_FOUND,
+        "this upload has ended; ask for the receipt, and start again if there is none",
+    )

@@ -1,0 +1,72 @@
+"""Writing one attempt's stripes to their holders, and dropping holders that fail or lag."""
+
+from collections.abc import Iterable
+
+from petrel.metadata.epochs import Acknowledgements
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.concurrency import FanOut
+from petrel.server.peer import methods
+from petrel.server.peer.peers import Peers
+from petrel.server.round_plans import StoredUpload
+from petrel.server.upload.outbox import Outbox
+from petrel.server.upload.stripe_encoder import EncodedStripe
+
+# A dropped holder later rebuilds its file from k times as many bytes, so a short lag is awaited.
+LAG_TIMEOUT_SECONDS = 2.0
+
+
+class StripeWriter:
+    """Methods raise ApiError once the remaining holders cannot make the upload durable."""
+
+    def __init__(self, peers: Peers, outboxes: list[Outbox], upload: StoredUpload) -> None:
+        self._peers = peers
+        self._outboxes = outboxes
+        self._name = upload.name
+        self._layout = upload.layout
+        self._holders = set(upload.layout.holders)
+
+    async def write_stripe(self, encoded: EncodedStripe) -> None:
+        stripe, fragments = encoded
+        writes = FanOut(
+            {
+                node: self._outboxes[node].submit_write(self._name, stripe.extent, fragment)
+                for node, fragment in zip(stripe.nodes, fragments, strict=True)
+                if node in self._holders
+            }
+        )
+
+        def list_unconfirmed() -> set[int]:
+            return writes.pending.keys() | writes.errors.keys()
+
+        if not await writes.wait_until(
+            lambda: self._layout.is_durable(self._holders - list_unconfirmed())
+        ):
+            raise self._describe_failure(writes.errors.items())
+        if not all(map(self._peers.is_suspended, writes.pending)):
+            await writes.wait_for_all(LAG_TIMEOUT_SECONDS)
+        for node_index in list_unconfirmed():
+            self._holders.discard(node_index)
+            if not self._peers.is_suspended(node_index):
+                self._peers.suspend_node(node_index)
+        for write in writes.pending.values():
+            write.cancel()
+
+    async def sync_holders(self) -> Acknowledgements:
+        """Return once the upload is durable; later acknowledgements are added to the result."""
+        syncs = FanOut({node: self._sync_holder(node) for node in self._holders})
+        if not await syncs.wait_until(lambda: self._layout.is_durable(syncs.results)):
+            raise self._describe_failure(syncs.errors.items())
+        return syncs.results
+
+    async def _sync_holder(self, node_index: int) -> int:
+        extents = [stripe.extent for stripe in self._layout.list_stripes(node_index)]
+        request = methods.SyncRequest(self._name, extents)
+        return await self._peers.call(node_index, methods.SYNC_FRAGMENTS, request)
+
+    def _describe_failure(self, errors: Iterable[tuple[int, BaseException]]) -> ApiError:
+        code = ErrorCode.NOT_DURABLE
+        for node_index, error in errors:
+            self._peers.suspend_node(node_index)
+            if isinstance(error, ApiError) and error.code is ErrorCode.INSUFFICIENT_STORAGE:
+                code = error.code
+        return ApiError(code, "too few nodes could store the upload; nothing was saved")

@@ -1,0 +1,173 @@
+"""Immutable, content-addressed files: teachers, smoothing states, statistics and archives.
+
+A blob is hashed whole before its first use in a process. That pass leaves a checksum per block in
+memory, so each later read is verified too. All methods block.
+"""
+
+import hashlib
+import os
+import re
+import tempfile
+from pathlib import Path
+from typing import Literal, NamedTuple, cast, get_args
+
+import xxhash
+
+from petrel.protocol.errors import UnavailableError
+from petrel.storage.disk import (
+    create_directory,
+    open_descriptor,
+    sync_directory,
+    translate_disk_errors,
+)
+
+BLOCK_SIZE = 2**18
+
+BlobKind = Literal["codes", "delta", "state", "statistics", "receipts", "index"]
+FILE_NAME_PATTERN = re.compile(rf"({'|'.join(get_args(BlobKind))})-(\d+)-([0-9a-f]{{64}})")
+
+
+class BlobName(NamedTuple):
+    """`round_number` is the round whose transaction may refer to the blob."""
+
+    kind: BlobKind
+    round_number: int
+    sha256: str
+
+    def __str__(self) -> str:
+        return f"{self.kind}-{self.round_number}-{self.sha256}"
+
+
+class BlobMissingError(UnavailableError):
+    """This node has no intact copy of a blob."""
+
+
+class BlobDigests:
+    """The size, SHA-256 and block checksums of a byte stream."""
+
+    def __init__(self) -> None:
+        self.size = 0
+        self.sha256 = hashlib.sha256()
+        self._block_checksums = bytearray()
+        self._last_block = xxhash.xxh3_64()
+
+    def update(self, data: bytes | memoryview) -> None:
+        self.sha256.update(data)
+        remaining = memoryview(data)
+        while remaining:
+            part = remaining[: BLOCK_SIZE - self.size % BLOCK_SIZE]
+            self._last_block.update(part)
+            self.size += len(part)
+            remaining = remaining[len(part) :]
+            if self.size % BLOCK_SIZE == 0:
+                self._block_checksums += self._last_block.digest()
+                self._last_block.reset()
+
+    def matches_block(self, block_index: int, block: bytes) -> bool:
+        expected = self._block_checksums[8 * block_index : 8 * block_index + 8]
+        return xxhash.xxh3_64_digest(block) == (expected or self._last_block.digest())
+
+
+class BlobWriter:
+    """A temporary file that `BlobStore.commit` turns into a blob. Dropping it deletes the file."""
+
+    def __init__(self, directory: Path) -> None:
+        self.digests = BlobDigests()
+        with translate_disk_errors():
+            create_directory(directory)
+            self.file = tempfile.NamedTemporaryFile(dir=directory)  # noqa: SIM115
+
+    def append(self, data: bytes | memoryview) -> None:
+        with translate_disk_errors():
+            self.file.write(data)
+        self.digests.update(data)
+
+
+class BlobStore:
+    # Bounds the memory for checksums; an evicted blob is hashed again on its next use.
+    MAX_VERIFIED_COUNT = 512
+
+    def __init__(self, directory: Path, temporary_directory: Path) -> None:
+        self._directory = directory
+        self._temporary_directory = temporary_directory
+        self._verified: dict[BlobName, BlobDigests] = {}
+        create_directory(directory)
+
+    def create_writer(self) -> BlobWriter:
+        return BlobWriter(self._temporary_directory)
+
+    def commit(self, writer: BlobWriter, kind: BlobKind, round_number: int) -> BlobName:
+        """Sync the content of `writer` and give it its name, atomically. Raises ApiError."""
+        name = BlobName(kind, round_number, writer.digests.sha256.hexdigest())
+        with translate_disk_errors(), writer.file as file:
+            file.flush()
+            os.fdatasync(file.fileno())
+            create_directory(self._directory)
+            link = Path(f"{file.name}.link")
+            link.hardlink_to(file.name)
+            link.replace(self._get_path(name))
+            sync_directory(self._directory)
+        self._mark_verified(name, writer.digests)
+        return name
+
+    def write_blob(
+        self, kind: BlobKind, round_number: int, content: bytes | memoryview
+    ) -> BlobName:
+        writer = self.create_writer()
+        writer.append(content)
+        return self.commit(writer, kind, round_number)
+
+    def get_verified_size(self, name: BlobName) -> int | None:
+        """Return the size if this process has verified the blob. Does not block."""
+        digests = self._verified.get(name)
+        return None if digests is None else digests.size
+
+    def verify_blob(self, name: BlobName) -> BlobDigests:
+        """Hash the whole file; raise BlobMissingError unless it matches its name."""
+        digests = BlobDigests()
+        try:
+            with self._get_path(name).open("rb") as file:
+                while block := file.read(BLOCK_SIZE):
+                    digests.update(block)
+        except OSError as error:
+            raise self._report_missing(name) from error
+        if digests.sha256.hexdigest() != name.sha256:
+            raise self._report_missing(name)
+        self._mark_verified(name, digests)
+        return digests
+
+    def read_range(self, name: BlobName, start: int, stop: int) -> bytes:
+        """Return verified bytes, fewer at the end of the blob; raise BlobMissingError."""
+        digests = self._verified.get(name) or self.verify_blob(name)
+        indices = range(start // BLOCK_SIZE, -(-min(stop, digests.size) // BLOCK_SIZE))
+        try:
+            with open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
+                blocks = [os.pread(descriptor, BLOCK_SIZE, index * BLOCK_SIZE) for index in indices]
+        except OSError as error:
+            raise self._report_missing(name) from error
+        if not all(map(digests.matches_block, indices, blocks)):
+            raise self._report_missing(name)
+        base = indices.start * BLOCK_SIZE
+        return b"".join(blocks)[start - base : stop - base]
+
+    def list_blobs(self) -> set[BlobName]:
+        with translate_disk_errors():
+            matches = [FILE_NAME_PATTERN.fullmatch(path.name) for path in self._directory.glob("*")]
+        return {BlobName(cast(BlobKind, m[1]), int(m[2]), m[3]) for m in matches if m}
+
+    def delete_blob(self, name: BlobName) -> None:
+        self._verified.pop(name, None)
+        with translate_disk_errors():
+            self._get_path(name).unlink(missing_ok=True)
+
+    def _mark_verified(self, name: BlobName, digests: BlobDigests) -> None:
+        self._verified[name] = digests
+        for evicted_name in list(self._verified)[: -self.MAX_VERIFIED_COUNT]:
+            self._verified.pop(evicted_name, None)
+
+    def _report_missing(self, name: BlobName) -> BlobMissingError:
+        self._verified.pop(name, None)
+        return BlobMissingError(f"the {name.kind} file of round {name.round_number} is unavailable")
+
+    def _get_path(self, name: BlobName) -> Path:
+        return self._directory / str(name)

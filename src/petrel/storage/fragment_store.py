@@ -1,0 +1,131 @@
+"""A node's fragments: one sparse file per attempt, at `<round>/<attempt ID>`.
+
+A record is a format version, a checksum and one fragment. The checksum is seeded with the attempt
+and the offset, so a misplaced record fails like a corrupt one. All methods block.
+"""
+
+import errno
+import os
+import struct
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import xxhash
+
+from petrel.storage.disk import (
+    create_directory,
+    get_usable_bytes,
+    open_descriptor,
+    sync_directory,
+    translate_disk_errors,
+)
+
+FORMAT_VERSION = 1
+RECORD_HEADER = struct.Struct("<QQ")
+RECORD_HEADER_SIZE = RECORD_HEADER.size
+
+
+class FileName(NamedTuple):
+    round_number: int
+    attempt_id: str
+
+
+class Extent(NamedTuple):
+    """The offset of a record, and the size of its fragment."""
+
+    offset: int
+    size: int
+
+
+class FragmentStore:
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        create_directory(directory)
+
+    def write_fragments(
+        self, fragments: Iterable[tuple[FileName, int, bytes | memoryview]]
+    ) -> None:
+        """Write each (file, offset, fragment) without syncing. Raises ApiError."""
+        with translate_disk_errors():
+            create_directory(self._directory)
+            if get_usable_bytes(self._directory) == 0:
+                raise OSError(errno.ENOSPC, "only the reserve is free")
+            for name, offset, fragment in fragments:
+                self._write_record(name, offset, fragment)
+
+    def read_fragment(self, name: FileName, extent: Extent) -> memoryview | None:
+        """Return None if the fragment is missing, unreadable or corrupt."""
+        try:
+            with open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
+                return _read_record(descriptor, name, extent)
+        except OSError:
+            return None
+
+    def sync_file(self, name: FileName, extents: list[Extent]) -> list[Extent]:
+        """Return the extents that are missing or corrupt; if none is, they are now durable.
+
+        Reading them back catches a file that was lost or replaced since the writes.
+        """
+        path = Path(self._get_path(name))
+        with translate_disk_errors():
+            try:
+                with open_descriptor(path, os.O_RDONLY) as descriptor:
+                    missing = [e for e in extents if _read_record(descriptor, name, e) is None]
+                    if missing:
+                        return missing
+                    os.fdatasync(descriptor)
+                sync_directory(path.parent)
+                sync_directory(self._directory)
+            except FileNotFoundError:
+                return extents
+            except OSError as error:
+                # A failed sync marks its pages clean, so a second sync would falsely succeed.
+                if error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
+                    path.unlink(missing_ok=True)
+                raise
+        return []
+
+    def list_files(self) -> set[FileName]:
+        with translate_disk_errors():
+            paths = self._directory.glob("*/*")
+            return {FileName(int(p.parent.name), p.name) for p in paths if p.parent.name.isdigit()}
+
+    def delete_files(self, names: Iterable[FileName], open_round: int) -> None:
+        """Delete `names`, and the empty directories of the rounds before `open_round`."""
+        with translate_disk_errors():
+            for name in names:
+                Path(self._get_path(name)).unlink(missing_ok=True)
+            for directory in self._directory.glob("*"):
+                if directory.name.isdigit() and int(directory.name) < open_round:
+                    with suppress(OSError):
+                        directory.rmdir()
+
+    def _write_record(self, name: FileName, offset: int, fragment: bytes | memoryview) -> None:
+        path = self._get_path(name)
+        try:
+            descriptor = os.open(path, os.O_WRONLY, 0o600)
+        except FileNotFoundError:
+            Path(path).parent.mkdir(mode=0o700, exist_ok=True)
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            header = _build_header(name, offset, fragment)
+            if os.pwritev(descriptor, [header, fragment], offset) < len(header) + len(fragment):
+                raise OSError(errno.ENOSPC, "short write")
+        finally:
+            os.close(descriptor)
+
+    def _get_path(self, name: FileName) -> str:
+        return f"{self._directory}/{name.round_number}/{name.attempt_id}"
+
+
+def _build_header(name: FileName, offset: int, fragment: bytes | memoryview) -> bytes:
+    seed = xxhash.xxh3_64_intdigest(name.attempt_id.encode(), offset)
+    return RECORD_HEADER.pack(FORMAT_VERSION, xxhash.xxh3_64_intdigest(fragment, seed))
+
+
+def _read_record(descriptor: int, name: FileName, extent: Extent) -> memoryview | None:
+    record = os.pread(descriptor, RECORD_HEADER_SIZE + extent.size, extent.offset)
+    fragment = memoryview(record)[RECORD_HEADER_SIZE:]
+    return fragment if record.startswith(_build_header(name, extent.offset, fragment)) else None

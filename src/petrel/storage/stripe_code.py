@@ -1,0 +1,59 @@
+"""The codes that turn k equally long slices into fragments, any k of which recover the rest."""
+
+from functools import cache
+from typing import Protocol
+
+from pyeclib.ec_iface import ECDriver
+
+Buffer = bytes | memoryview
+
+
+class StripeCode(Protocol):
+    """Systematic: after `header_size` bytes, fragment i < k is slice i."""
+
+    data_count: int
+    header_size: int
+
+    def encode(self, slices: bytes) -> list[bytes]: ...
+
+    def reconstruct(self, fragments: list[Buffer], position: int) -> Buffer: ...
+
+
+class Repetition:
+    """k = 1: every fragment is a full copy."""
+
+    data_count = 1
+    header_size = 0
+
+    def __init__(self, width: int) -> None:
+        self._width = width
+
+    def encode(self, slices: bytes) -> list[bytes]:
+        return [slices] * self._width
+
+    def reconstruct(self, fragments: list[Buffer], position: int) -> Buffer:
+        return fragments[0]
+
+
+class ReedSolomon:
+    """ISA-L's Cauchy code. Its Vandermonde code cannot decode some subsets of wide stripes.
+
+    Decoding does not detect corruption, so fragments must have passed their checksum.
+    """
+
+    header_size = 80
+
+    def __init__(self, data_count: int, width: int) -> None:
+        self.data_count = data_count
+        self._driver = ECDriver(k=data_count, m=width - data_count, ec_type="isa_l_rs_cauchy")
+
+    def encode(self, slices: bytes) -> list[bytes]:
+        return list(self._driver.encode(slices))
+
+    def reconstruct(self, fragments: list[Buffer], position: int) -> Buffer:
+        return bytes(self._driver.reconstruct([bytes(part) for part in fragments], [position])[0])
+
+
+@cache
+def get_stripe_code(data_count: int, width: int) -> StripeCode:
+    return Repetition(width) if data_count == 1 else ReedSolomon(data_count, width)

@@ -1,0 +1,71 @@
+import io
+import json
+import time
+
+import numpy as np
+from click.testing import CliRunner
+
+from petrel.cli.main import main
+from petrel.client.transport import Transport
+from petrel.protocol.messages import ProxySetInfo, Receipt, RoundInfo
+
+SMALL_NETWORK_SETTINGS = {
+    "round.period_seconds": 0,
+    "round.window_seconds": 3600,
+    "aggregation.min_contributors": 4,
+    "aggregation.quorum_margin": 2,
+    "aggregation.noise_sigma_logits": 0.01,
+    "aggregation.enable_collusion_filter": False,
+    "aggregation.enable_audit": False,
+}
+
+
+def run_command(credentials_path, *arguments, exit_code=0):
+    environment = {"PETREL_CREDENTIALS": str(credentials_path)}
+    result = CliRunner().invoke(main, map(str, arguments), env=environment, catch_exceptions=False)
+    assert result.exit_code == exit_code, result.output
+    return result.output
+
+
+def run_json_command(credentials_path, *arguments):
+    return json.loads(run_command(credentials_path, *arguments, "--json"))
+
+
+def create_predictions(shape, site_index):
+    """Return a signal that all sites share, plus this site's own error."""
+    signal = np.random.default_rng(0).normal(-2, 2, shape)
+    logits = signal + np.random.default_rng(site_index + 1).normal(0, 0.7, shape)
+    return (1 / (1 + np.exp(-logits))).astype(np.float32)
+
+
+def upload_predictions(credentials, predictions):
+    body = io.BytesIO()
+    np.save(body, predictions)
+    with Transport(credentials, retry_seconds=60) as transport:
+        proxy_set = transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
+        number = transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo).round
+        headers = {"Idempotency-Key": f"round-{number}", "Petrel-Proxy-Set": proxy_set.id}
+        return transport.call_with_retries(
+            lambda endpoint: transport.send_once(
+                endpoint,
+                "PUT",
+                f"/v1/rounds/{number}/upload",
+                headers=headers,
+                body=body.getvalue(),
+            )
+        ).decode(Receipt)
+
+
+def wait_until(get_value, timeout=120):
+    deadline = time.monotonic() + timeout
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, "timeout"
+        time.sleep(0.1)
+    return value
+
+
+def publish_round(operator, uploads):
+    """Upload the (credentials, predictions) pairs, close the round and return its version."""
+    [round_number] = {upload_predictions(*upload).round for upload in uploads}
+    operator.close_round(round_number)
+    return wait_until(lambda: operator.get_round(round_number).teacher_version)

@@ -1,0 +1,158 @@
+import csv
+import json
+import stat
+
+import pytest
+
+from petrel.client.errors import ProblemError, TransportError
+from petrel.client.operator import OperatorClient
+from petrel.client.transport import Transport
+from petrel.protocol.credentials import read_credentials
+from petrel.protocol.errors import ErrorCode
+from petrel.protocol.messages import SiteInfo
+from petrel.server.admin.calls import ROUTES
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import run_command, run_json_command
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), 1, 100, 3) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def admin(cluster):
+    return cluster.admin_credentials_path
+
+
+def get_site(credentials):
+    with Transport(credentials) as transport:
+        return transport.send_request("GET", "/v1/site").decode(SiteInfo)
+
+
+def get_error_code(credentials, method, path):
+    with Transport(credentials) as transport, pytest.raises(ProblemError) as caught:
+        transport.send_request(method, path, json={} if method == "POST" else None)
+    return caught.value.code
+
+
+def test_added_site_can_authenticate_and_a_repeat_changes_nothing(admin, tmp_path):
+    name = "Hôpital St. Mary's"
+    command = ["site", "add", name, "--finding=FINDING-01", "--output-directory", tmp_path]
+    assert "Enrolled 1 site." in run_command(admin, *command)
+    [path] = tmp_path.iterdir()
+    assert (path.name, stat.S_IMODE(path.stat().st_mode)) == (f"{name}.toml", 0o600)
+    site = get_site(read_credentials(path))
+    assert (site.site, site.findings) == (name, ["finding-01"])
+
+    content = path.read_bytes()
+    assert "1 already enrolled" in run_command(admin, *command)
+    assert path.read_bytes() == content
+    command[-1] = tmp_path / "other"
+    assert "already enrolled" in run_command(admin, *command, "unaffected", exit_code=1)
+    assert "unaffected" not in run_command(admin, "site", "list")
+
+
+def test_csv_enrols_several_batches_and_changes_rosters(admin, tmp_path):
+    table = tmp_path / "sites.csv"
+    rows = [f"csv-{index},finding-0{index % 3}\n" for index in range(70)]
+    table.write_text("name,findings\n" + "".join(rows) + "csv-70,unknown\n")
+    command = ["site", "add", "--from-csv", table, "--output-directory", tmp_path / "sites"]
+    assert "line 72: unknown finding" in run_command(admin, *command, exit_code=1)
+    assert "csv-0" not in run_command(admin, "site", "list")
+
+    table.write_text("name,findings\n" + "".join(rows))
+    sites = run_json_command(admin, *command)
+    assert [site["index"] - sites[0]["index"] for site in sites] == list(range(70))
+    credentials = read_credentials(tmp_path / "sites/csv-68.toml")
+    assert credentials.preferred_endpoint_index == sites[68]["index"]
+    assert get_site(credentials).findings == ["finding-02"]
+
+    table.write_text("name,finding-00,finding-01\ncsv-68,yes,yes\n")
+    run_command(admin, "site", "approve", "--from-csv", table)
+    assert get_site(credentials).findings == ["finding-00", "finding-01"]
+
+
+@pytest.mark.parametrize(
+    ("verb", "method"), [("add", "add_sites"), ("rotate", "rotate_site_token")]
+)
+def test_lost_reply_loses_no_token(cluster, admin, tmp_path, monkeypatch, verb, method):
+    name, send_request = f"interrupted-{verb}", getattr(OperatorClient, method)
+    if verb == "rotate":
+        cluster.add_sites([name])
+
+    def drop_reply(*arguments, **options):
+        send_request(*arguments, **options)
+        raise TransportError("connection reset")
+
+    command = ["site", verb, name, "--output-directory", tmp_path]
+    with monkeypatch.context() as patch:
+        patch.setattr(OperatorClient, method, drop_reply)
+        run_command(admin, *command, exit_code=1)
+    pending = read_credentials(tmp_path / f"{name}.toml.pending")
+    run_command(admin, *command)
+    [path] = tmp_path.iterdir()
+    assert read_credentials(path).token == pending.token
+    assert get_site(pending).site == name
+
+
+def test_rotation_and_revocation_invalidate_tokens(cluster, admin, tmp_path):
+    [previous] = cluster.add_sites(["rotated"])
+    run_command(admin, "site", "rotate", "rotated", "--output-directory", tmp_path)
+    current = read_credentials(tmp_path / "rotated.toml")
+    assert get_error_code(previous, "GET", "/v1/site") is ErrorCode.INVALID_TOKEN
+    assert get_site(current).site == "rotated"
+    assert run_json_command(admin, "site", "revoke", "rotated")[0]["state"] == "revoked"
+    assert get_error_code(current, "GET", "/v1/site") is ErrorCode.INVALID_TOKEN
+    assert "no site is named" in run_command(admin, "site", "revoke", "absent", exit_code=1)
+
+
+@pytest.mark.parametrize("verb", ["add", "rotate"])
+def test_site_named_admin_does_not_overwrite_admin_credentials(cluster, admin, verb):
+    if verb == "rotate":
+        cluster.add_sites(["admin"])
+    content = admin.read_bytes()
+    command = ["site", verb, "admin", "--output-directory", admin.parent]
+    assert "refusing to overwrite" in run_command(admin, *command, exit_code=1)
+    assert admin.read_bytes() == content
+
+
+def test_every_route_checks_the_role(cluster, admin, tmp_path):
+    run_command(admin, "operator", "add", "viewer", "--read-only", "--output-directory", tmp_path)
+    viewer = read_credentials(tmp_path / "viewer.toml")
+    [site] = cluster.add_sites(["curious"])
+    unknown = cluster.operator.create_credentials("unknown")
+    routes = [(route.operation.method, route.operation.path.format(round=1)) for route in ROUTES]
+    for method, path in [*routes, ("GET", "/metrics")]:
+        assert get_error_code(unknown, method, path) is ErrorCode.INVALID_TOKEN
+        assert get_error_code(site, method, path) is ErrorCode.FORBIDDEN
+        if method == "GET":
+            with Transport(viewer) as transport:
+                assert transport.send_request(method, path).status == 200
+        else:
+            assert get_error_code(viewer, method, path) is ErrorCode.FORBIDDEN
+    run_command(admin, "operator", "revoke", "viewer")
+    assert get_error_code(viewer, "GET", "/v1/admin/status") is ErrorCode.INVALID_TOKEN
+
+
+def test_settings_are_validated_and_audited_under_the_operator_name(admin, tmp_path):
+    run_command(admin, "operator", "add", "alice", "--output-directory", tmp_path)
+    alice = tmp_path / "alice.toml"
+    for invalid in ("round.max_backlog=0", "round.period_seconds=nan", "storage.redundancy=raid"):
+        run_command(alice, "config", "set", "round.window_seconds=1", invalid, exit_code=1)
+    report = run_json_command(alice, "config", "set", "round.window_seconds=900")
+    assert report["current_values"]["round.window_seconds"] == 600
+    assert run_command(alice, "config", "get", "round.window_seconds") == "900\n"
+
+    run_command(alice, "audit", "export", "--csv", "--output", tmp_path / "audit.csv")
+    *_, added, changed = csv.DictReader((tmp_path / "audit.csv").read_text().splitlines())
+    assert (added["actor"], added["action"]) == ("admin", "operator.add")
+    assert (changed["actor"], changed["action"]) == ("alice", "config.set")
+    expected_changes = {"round.window_seconds": {"from": 600, "to": 900}}
+    assert json.loads(changed["details"]) == {"changes": expected_changes}
+
+
+def test_operator_can_revoke_their_own_token(admin, tmp_path):
+    run_command(admin, "operator", "add", "leaving", "--output-directory", tmp_path)
+    assert "leaving" not in run_command(tmp_path / "leaving.toml", "operator", "revoke", "leaving")

@@ -1,0 +1,70 @@
+import subprocess
+import sys
+
+import pytest
+
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, create_predictions, publish_round
+
+SHAPE = (100, 2)
+CHECKS = [
+    "not_a_server_error",
+    "status_code_conformance",
+    "content_type_conformance",
+    "response_schema_conformance",
+]
+CONFIGURATION = """
+[parameters]
+"path.round" = {{ dictionary = "ordinals", probability = 0.7 }}
+"path.version" = {{ dictionary = "ordinals", probability = 0.7 }}
+"header.Petrel-Proxy-Set" = {{ dictionary = "proxy_sets", probability = 0.9 }}
+
+[dictionaries.ordinals]
+values = [1, 2, 3]
+
+[dictionaries.proxy_sets]
+values = ["{proxy_set_id}"]
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    limits = {"limits.requests_per_second": 100_000, "limits.attempts_per_minute": 100_000}
+    directory = tmp_path_factory.mktemp("cluster")
+    with LocalCluster(directory, 1, *SHAPE, SMALL_NETWORK_SETTINGS | limits) as cluster:
+        cluster.sites = cluster.add_sites([f"site-{index}" for index in range(6)])
+        uploads = [(site, create_predictions(SHAPE, i)) for i, site in enumerate(cluster.sites)]
+        for _ in range(2):
+            publish_round(cluster.operator, uploads)
+        yield cluster
+
+
+@pytest.mark.parametrize("tag", ["site", "operator"])
+def test_generated_requests_get_documented_responses(cluster, tmp_path, tag):
+    credentials = cluster.sites[0] if tag == "site" else cluster.admin_credentials
+    (tmp_path / "ca.crt").write_text(credentials.ca_certificate)
+    proxy_set_id = cluster.operator.get_proxy_set().id
+    (tmp_path / "schemathesis.toml").write_text(CONFIGURATION.format(proxy_set_id=proxy_set_id))
+    command = [
+        *(
+            sys.executable,
+            "-m",
+            "schemathesis.cli",
+            "run",
+            f"{credentials.endpoints[0]}/openapi.json",
+        ),
+        f"--header=Authorization: Bearer {credentials.token}",
+        f"--checks={','.join(CHECKS)}",
+        f"--include-tag={tag}",
+        "--include-tag=public",
+        "--tls-verify=ca.crt",
+        "--phases=coverage,fuzzing",
+        "--max-examples=15",
+        "--seed=1",
+        "--generation-database=none",
+        "--suppress-health-check=all",
+        "--request-timeout=120",
+    ]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "Traceback" not in cluster.get_log_path(0).read_text()
