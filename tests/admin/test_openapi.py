@@ -1,8 +1,13 @@
+import json
 import subprocess
 import sys
 
 import pytest
 
+from petrel.server.admin.routes import encode_openapi_document
+from petrel.server.api.application import create_application
+from petrel.server.config import NodeDirectory
+from petrel.server.context import NodeContext
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, create_predictions, publish_round
 
@@ -68,3 +73,15 @@ def test_generated_requests_get_documented_responses(cluster, tmp_path, tag):
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     assert "Traceback" not in cluster.get_log_path(0).read_text()
+
+
+async def test_document_describes_exactly_the_served_routes(tmp_path):
+    cluster = LocalCluster(tmp_path, 1)
+    context = NodeContext(NodeDirectory(cluster.get_node_directory(0)), tmp_path / "data")
+    routes = create_application(context).router.routes()
+    await context.etcd.close()
+    cluster.stop()
+    served = {(route.method.lower(), route.resource.canonical) for route in routes}
+    paths = json.loads(encode_openapi_document())["paths"]
+    documented = {(method, path) for path, operations in paths.items() for method in operations}
+    assert {route for route in served if route[0] != "head"} == documented

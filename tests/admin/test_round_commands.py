@@ -36,7 +36,7 @@ def create_site_predictions(site_index):
     predictions = create_predictions(SHAPE, site_index)
     predictions[:100, 2] = np.nan
     if site_index == 0:
-        predictions[:, 0] = 0.5
+        predictions[:, 0] = 1 - predictions[:, 0]
     return predictions
 
 
@@ -105,10 +105,10 @@ def test_close_and_abandon_are_refused_where_they_would_break_a_promise(admin):
 
 def test_site_categories(admin):
     sites = run_json_command(admin, "site", "categories")["sites"]
-    assert sites["site-0"][0] == "constant"
+    assert sites["site-0"][0] == "uncorrelated"
     assert sites["site-5"][:2] == ["eligible", "not_approved"]
     assert sites[MISSING_SITE][:2] == ["no_upload", "not_approved"]
-    assert re.search("site-0 +constant +Common", run_command(admin, "site", "categories"))
+    assert re.search("site-0 +uncorrelated +Common", run_command(admin, "site", "categories"))
 
 
 def test_privacy_report_follows_the_latest_manifest(cluster, admin):
@@ -179,7 +179,7 @@ def test_dashboard_in_a_browser(cluster):
         expect(page.locator("#findings")).to_contain_text(FINDINGS[3])
         expect(page.locator("main b, main img")).to_have_count(0)
         expect(page.get_by_title("Version 2: 75%")).to_be_visible()
-        expect(page.locator("#sites")).to_contain_text("site-0constantCommon")
+        expect(page.locator("#sites")).to_contain_text("site-0uncorrelatedCommon")
         page.get_by_label("Find any site").fill("SITE-5")
         expect(page.locator("#sites")).to_contain_text("site-5not approvedRare")
 

@@ -160,7 +160,7 @@ def schedule_sites(
 @click.argument("names", metavar="[NAME]...", nargs=-1)
 @pass_operator_client
 def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
-    """Show whose votes did not count in the latest version, and why. Never pass this to sites."""
+    """Show whose votes were missing or failed a check in the latest version."""
     report = client.get_site_categories()
     if names:
         sites = {name: row for name, row in report.sites.items() if name in names}
@@ -171,7 +171,7 @@ def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
         for finding, category in zip(report.findings, categories, strict=True):
             findings.setdefault(category, []).append(finding)
         for category, members in findings.items():
-            if names or category not in ("eligible", "weak", "not_approved"):
+            if names or category not in ("eligible", "not_approved"):
                 rows.append((name, category, "all" if len(findings) == 1 else ", ".join(members)))
     if report.round is None:
         return report, "No version is published yet."

@@ -136,7 +136,7 @@ class FragmentReader:
             return [read.holder]
         if len(candidates) < missing_count:
             raise UnavailableError(
-                f"too few fragments of a saved upload of round {read.name.round_number} are reachable"
+                f"too few fragments of an upload of round {read.name.round_number} are reachable"
             )
         # The hash spreads the reads of different uploads over all nodes.
         candidates.sort(

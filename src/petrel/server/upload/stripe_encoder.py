@@ -1,4 +1,4 @@
-"""Turning an upload's shards into encrypted stripes. Methods block, and run in one thread at a time."""
+"""Turning an upload's shards into encrypted stripes. Methods block, and must not overlap."""
 
 from typing import IO
 

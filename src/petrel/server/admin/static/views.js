@@ -7,7 +7,7 @@ const NODE_STATES = {
   not_ready: ["Not ready", "warning"],
   unreachable: ["Unreachable", "bad"],
 };
-const EXPECTED_CATEGORIES = ["eligible", "weak", "not_approved", "abstained", "no_upload"];
+const EXPECTED_CATEGORIES = ["eligible", "not_approved", "abstained", "no_upload"];
 
 function createElement(tag, { style = {}, ...attributes } = {}, ...children) {
   const element = document.createElement(tag);
