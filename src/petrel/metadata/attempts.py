@@ -150,7 +150,9 @@ def _admit_request(
     if number > get_newest_round(transaction.snapshot).number:
         raise ApiError(ErrorCode.ROUND_NOT_OPEN, f"round {number} is not open yet")
     round_ = transaction.get(records.ROUNDS, number)
-    if transaction.get(records.UPLOADS.select_round(number), name) is not None:
+    if upload := transaction.get(records.UPLOADS.select_round(number), name):
+        if upload.receipt.idempotency_key == request.idempotency_key:
+            return AlreadySaved(number)  # The key has left the history.
         raise ApiError(
             ErrorCode.ALREADY_UPLOADED,
             f"this site has an upload with another idempotency key in round {number}",

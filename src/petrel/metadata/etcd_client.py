@@ -17,7 +17,6 @@ from petrel.protocol.errors import UnavailableError
 REQUEST_TIMEOUT_SECONDS = 2.0
 # Without this header, a member that has no leader blocks requests and leaves watches silent.
 REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
-# The gateway refuses responses above 4 MiB, and the largest values have about 200 KiB.
 RANGE_PAGE_SIZE = 256
 
 
@@ -86,9 +85,18 @@ class EtcdClient:
     async def read_prefix(self, prefix: str, revision: int) -> list[KeyChange]:
         """Return every key under `prefix` as of `revision`."""
         entries: list[KeyChange] = []
-        request = {**encode_prefix(prefix), "revision": revision, "limit": RANGE_PAGE_SIZE}
+        request = {**encode_prefix(prefix), "revision": revision}
+        page_size = RANGE_PAGE_SIZE
         while True:
-            response = await self.call("kv/range", request)
+            try:
+                response = await self.call("kv/range", {**request, "limit": page_size})
+            except EtcdError as error:
+                # The gateway refuses responses above 4 MiB.
+                if "larger than max" not in error.detail or page_size == 1:
+                    raise
+                page_size //= 2
+                continue
+            page_size = min(2 * page_size, RANGE_PAGE_SIZE)
             entries += map(_decode_change, response.get("kvs", []))
             if not response.get("more"):
                 return entries

@@ -15,6 +15,7 @@ from aiohttp import web
 from threadpoolctl import threadpool_limits
 
 from petrel.metadata import records
+from petrel.metadata.compaction import compact_history
 from petrel.server.api.application import create_application
 from petrel.server.concurrency import repeat_step
 from petrel.server.config import (
@@ -102,6 +103,10 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         context.worker.release_finished_rounds()
         context.assembly.release_finished_rounds()
 
+    async def compact_if_coordinating() -> None:
+        if coordinator.is_active:
+            await compact_history(context.etcd)
+
     return [
         context.peers.run(context.directory.config.bind_host),
         context.supervisor.run(),
@@ -113,6 +118,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(coordinator.publish_backlog, 0.1, follows_changes=True),
         repeat_once_joined(coordinator.audit_published_rounds, 0.5),
         repeat_once_joined(coordinator.archive_finished_rounds, 0.5),
+        repeat_once_joined(compact_if_coordinating, 5),
         repeat_once_joined(context.gateway.expire_attempts, 1),
         repeat_once_joined(context.fragment_keeper.repair_files, 1),
         repeat_once_joined(context.fragment_keeper.delete_unneeded_files, 1),

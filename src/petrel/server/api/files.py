@@ -1,11 +1,13 @@
 """Streaming an immutable file, with ETag and Range."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.api.messages import create_problem_response
+from petrel.metadata.rounds import get_newest_round
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.server.api.messages import CONTEXT, create_problem_response
 
 RangeReader = Callable[[int], Awaitable[bytes]]
 """Returns the bytes from an offset to the end of its block; at least one."""
@@ -37,13 +39,18 @@ async def send_file(
         headers["Content-Range"] = f"bytes {offset}-{stop - 1}/{size}"
     response = web.StreamResponse(status=206 if requested else 200, headers=headers)
     response.content_type, response.content_length = media_type, stop - offset
+    limits = get_newest_round(request.app[CONTEXT].store.snapshot).settings.limits
     try:
         while offset < stop and request.method == "GET":
             block = (await read_block(offset))[: stop - offset]
-            await response.prepare(request)
-            await response.write(block)
+            if not block:
+                raise UnavailableError("a file is shorter than expected")
+            # A reader that stops would otherwise hold its buffers and request slot for ever.
+            async with asyncio.timeout(limits.idle_timeout_seconds):
+                await response.prepare(request)
+                await response.write(block)
             offset += len(block)
-    except (ApiError, ConnectionError) as error:
+    except (ApiError, ConnectionError, TimeoutError) as error:
         if isinstance(error, ApiError) and not response.prepared:
             raise
         if request.transport is not None:

@@ -51,7 +51,7 @@ class BlobKeeper:
         self._blobs = blobs
         self._archive = archive
         self._epoch = epoch
-        self._referenced: list[BlobName] = []
+        self._referenced: dict[BlobName, None] = {}
         self._reconciled_state: object = None
 
     async def fetch_latest_teacher(self) -> None:
@@ -74,7 +74,7 @@ class BlobKeeper:
         )
         if state == self._reconciled_state:
             return
-        self._referenced = await self._list_referenced_blobs(snapshot)
+        self._referenced = dict.fromkeys(await self._list_referenced_blobs(snapshot))
         present = await run_on_disk(self._blobs.store.list_blobs)
         # Only a transaction on a round that is still in etcd can add a reference to its blobs.
         last_archived_round = pointers[-1].last_round if pointers else 0
@@ -93,7 +93,7 @@ class BlobKeeper:
     async def scrub_blobs(self) -> None:
         """Verify every referenced blob once, newest first, at a limited rate."""
         for name in self._referenced:
-            if name in self._referenced and self.repair_backlog == 0:
+            if name in self._referenced:
                 with suppress(ApiError):
                     await self._blobs.scrub_blob(name)
             size = self._blobs.store.get_verified_size(name) or 0

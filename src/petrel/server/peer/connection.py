@@ -21,6 +21,7 @@ FRAME_HEADER = struct.Struct("<BQII")
 """Frame type, request ID, message size, payload size. Types above ERROR are method IDs."""
 REPLY = 0
 ERROR = 1
+UNEXPECTED_ERROR = msgspec.msgpack.encode((ErrorCode.UNAVAILABLE, "a peer failed unexpectedly"))
 KEEPALIVE_IDLE_SECONDS = 30
 
 Payload = Sequence[bytes | memoryview]
@@ -103,11 +104,16 @@ class Connection(asyncio.BufferedProtocol):
     async def _answer_request(
         self, method_id: int, request_id: int, message: memoryview, payload: memoryview
     ) -> None:
+        # Any other error still gets a reply, or the caller would wait for its whole timeout.
+        frame_type = ERROR
+        reply: tuple[bytes, Payload] = UNEXPECTED_ERROR, ()
         try:
-            self._send_frame(REPLY, request_id, *await self._dispatch(method_id, message, payload))
+            reply = await self._dispatch(method_id, message, payload)
+            frame_type = REPLY
         except ApiError as error:
-            details = msgspec.msgpack.encode((error.code, error.detail))
-            self._send_frame(ERROR, request_id, details, ())
+            reply = msgspec.msgpack.encode((error.code, error.detail)), ()
+        finally:
+            self._send_frame(frame_type, request_id, *reply)
 
     def _send_frame(
         self, frame_type: int, request_id: int, message: bytes, payload: Payload

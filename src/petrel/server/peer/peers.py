@@ -79,8 +79,16 @@ class Peers:
         return [i for i in self.list_operational_nodes() if self.statuses[i].usable_bytes > 0]
 
     def get_coordinator(self) -> int | None:
-        """Return the lowest healthy index. Nodes whose views differ may both coordinate."""
-        return min(self.list_writable_nodes() or self.list_operational_nodes(), default=None)
+        """Return the lowest healthy index. Nodes whose views differ may both coordinate.
+
+        Only a ready node reaches enough others to publish, so one that is not must not hold
+        the role while the others defer to it.
+        """
+
+        def get_rank(index: int) -> tuple[bool, bool]:
+            return bool(self.statuses[index].reason), self.statuses[index].usable_bytes == 0
+
+        return min(self.list_operational_nodes(), key=get_rank, default=None)
 
     def suspend_node(self, node_index: int) -> None:
         """Avoid a node that was slow or failed to store data, where others suffice."""

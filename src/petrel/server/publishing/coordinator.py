@@ -68,7 +68,7 @@ class Coordinator:
         """Prune the oldest versions while they are older than the retention period.
 
         Pruning is irreversible, so a version must also be old by the count of later rounds: a
-        clock that jumps ahead then deletes nothing.
+        clock that jumps ahead then deletes nothing, unless round.period_seconds is 0.
         """
         settings = rounds.get_settings(snapshot)
         latest = snapshot.get(records.LATEST_TEACHER)

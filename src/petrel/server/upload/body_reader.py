@@ -7,6 +7,9 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
 from petrel.storage.geometry import Geometry
 
+# Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
+MAX_JOINED_CHUNK_BYTES = 4096
+
 
 class BodyReader:
     """Methods raise ApiError for an invalid body. `length` is None until the size is known."""
@@ -22,7 +25,10 @@ class BodyReader:
         self._received_size = 0
 
     def add_chunk(self, chunk: bytes) -> None:
-        self._chunks.append(memoryview(chunk))
+        if self._chunks and len(self._chunks[-1]) + len(chunk) <= MAX_JOINED_CHUNK_BYTES:
+            self._chunks[-1] = memoryview(bytes(self._chunks[-1]) + chunk)
+        else:
+            self._chunks.append(memoryview(chunk))
         self._buffered_size += len(chunk)
         self._received_size += len(chunk)
         if self._header is not None or self._received_size >= MAX_HEADER_BYTES:

@@ -1,0 +1,29 @@
+"""Paging and compaction against a real etcd."""
+
+import pytest
+
+from petrel.metadata import compaction
+from petrel.metadata.etcd_client import EtcdError
+from tests.metadata.member_cluster import RECEIPT_PREFIX, MemberCluster, retry_request
+
+
+async def test_prefix_larger_than_one_response_is_read_whole(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        await cluster.write_receipts(0, 40, size=200_000)
+        await cluster.check_receipts()
+
+
+async def test_compaction_discards_old_revisions_and_keeps_recent_ones(tmp_path, monkeypatch):
+    monkeypatch.setattr(compaction, "RETAINED_REVISION_COUNT", 10)
+    async with MemberCluster(tmp_path, 1) as cluster:
+        client = cluster.clients[0]
+        for _ in range(8):
+            await retry_request(lambda: compaction.compact_history(client))
+            await cluster.write_receipts(0, 5)
+        revision = await retry_request(client.get_revision)
+        assert await retry_request(lambda: client.read_prefix(RECEIPT_PREFIX, revision - 10))
+        with pytest.raises(EtcdError, match="has been compacted"):
+            await client.read_prefix(RECEIPT_PREFIX, 5)
+        await cluster.kill(0)
+        cluster.start(0)
+        await cluster.check_receipts()
