@@ -12,6 +12,7 @@ from petrel.metadata.transaction import Snapshot
 from petrel.protocol.admin_messages import NodeReport
 from petrel.server.admin import reports
 from petrel.server.admin.node_reports import NodeReporter
+from petrel.server.admin.resource_metrics import ResourceCollector
 from petrel.server.context import NodeContext
 
 
@@ -20,6 +21,7 @@ async def render_metrics(context: NodeContext, node_reporter: NodeReporter) -> b
     registry = CollectorRegistry()
     report = await node_reporter.describe_own_node()
     registry.register(_NodeCollector(context, report, node_reporter.certificate_expiries))
+    registry.register(ResourceCollector())
     return generate_latest(REGISTRY) + generate_latest(registry)
 
 
