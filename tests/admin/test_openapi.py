@@ -1,4 +1,6 @@
 import json
+import socket
+import ssl
 import subprocess
 import sys
 
@@ -22,6 +24,7 @@ CONFIGURATION = """
 [parameters]
 "path.round" = {{ dictionary = "ordinals", probability = 0.7 }}
 "path.version" = {{ dictionary = "ordinals", probability = 0.7 }}
+"query.wait" = 0.01
 "header.Petrel-Proxy-Set" = {{ dictionary = "proxy_sets", probability = 0.9 }}
 
 [dictionaries.ordinals]
@@ -73,6 +76,23 @@ def test_generated_requests_get_documented_responses(cluster, tmp_path, tag):
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     assert "Traceback" not in cluster.get_log_path(0).read_text()
+
+
+def test_malformed_request_is_not_quoted_in_the_log(cluster):
+    credentials, address = cluster.sites[0], cluster.addresses[0]
+    context = ssl.create_default_context(cadata=credentials.ca_certificate)
+    with (
+        socket.create_connection((address.host, address.public_port)) as connection,
+        context.wrap_socket(connection, server_hostname=address.host) as stream,
+    ):
+        stream.sendall(
+            f"GET /v1/site HTTP/1.1\r\nAuthorization: {credentials.token}\0\r\n\r\n".encode()
+        )
+        assert b" 400 " in stream.recv(100)
+    log = cluster.get_log_path(0).read_text()
+    assert "BadHttpMessage" in log
+    assert credentials.token not in log
+    assert all("event" in json.loads(line) for line in log.splitlines())
 
 
 async def test_document_describes_exactly_the_served_routes(tmp_path):

@@ -1,5 +1,7 @@
 """`petrel status`."""
 
+import time
+
 import click
 
 from petrel.cli.operator_support import Output, format_table, format_time, pass_operator_client
@@ -9,17 +11,31 @@ from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ClusterStatus, FindingReport, NodeReport
 from petrel.protocol.errors import ErrorCode
 
+POLL_INTERVAL_SECONDS = 0.5
+
 
 @click.command("status")
+@click.option(
+    "--wait",
+    "wait_seconds",
+    type=click.IntRange(0),
+    metavar="SECONDS",
+    help="First wait until every node is ready and has no repairs; fail at this timeout.",
+)
 @pass_operator_client
-def show_status(client: OperatorClient) -> Output:
+def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
     """Show the nodes, the round's progress, the latest version and its coverage."""
     try:
-        status = client.get_status()
+        status = _wait_for_nodes(client, wait_seconds or 0) or client.get_status()
     except ProblemError as error:
         if error.code is not ErrorCode.UNAVAILABLE:
             raise
         raise click.ClickException(f"{error}\n{_describe_readiness(client)}") from error
+    if wait_seconds is not None and not _is_healthy(status):
+        raise click.ClickException(
+            f"some nodes are not ready or still have repairs after {wait_seconds} s\n"
+            f"{_format_nodes(status.nodes)}"
+        )
     sections = [
         _format_nodes(status.nodes),
         _format_rounds(status),
@@ -27,6 +43,24 @@ def show_status(client: OperatorClient) -> Output:
         _format_findings(status.findings),
     ]
     return status, "\n\n".join(sections)
+
+
+def _is_healthy(status: ClusterStatus) -> bool:
+    return all(node.state == "ready" and not node.pending_repair_count for node in status.nodes)
+
+
+def _wait_for_nodes(client: OperatorClient, timeout_seconds: float) -> ClusterStatus | None:
+    """Return the first healthy status, or None at the timeout."""
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline:
+        try:
+            if _is_healthy(status := client.get_status()):
+                return status
+        except (ProblemError, TransportError) as error:
+            if not error.is_retryable if isinstance(error, ProblemError) else error.is_permanent:
+                raise
+        time.sleep(POLL_INTERVAL_SECONDS)
+    return None
 
 
 def _describe_readiness(client: OperatorClient) -> str:

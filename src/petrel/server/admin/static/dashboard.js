@@ -102,7 +102,7 @@ async function poll() {
 
 select("#sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, select("#token").value.trim().replace(/^"|"$/g, ""));
+  sessionStorage.setItem(TOKEN_KEY, select("#token").value.trim());
   select("#token").value = "";
   poll();
 });

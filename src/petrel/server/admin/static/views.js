@@ -34,7 +34,7 @@ function createTable(headers, rows) {
 export const formatTime = (time) => `${new Date(time).toISOString().slice(11, 19)} UTC`;
 const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 const formatCategory = (category) => category.replaceAll("_", " ");
-const formatEpsilon = (epsilon) => epsilon.toLocaleString("en", { maximumSignificantDigits: 3 });
+const formatEpsilon = (epsilon) => epsilon.toLocaleString("en", { minimumFractionDigits: 2, maximumFractionDigits: 2 });
 // Rounds down, so that 100% means every cell.
 const formatShare = (share) => `${Math.floor(share * 1000 + 1e-6) / 10}%`;
 
@@ -173,22 +173,25 @@ export function renderFindings({ findings }, { manifests, categories }) {
 export function renderSites({ round, findings, sites }, filter) {
   if (round === null) return [createNote("No version is published yet.")];
   const needle = filter.trim().toLowerCase();
+  // A correlated group is common and benign, so its rows come last.
   const rows = [];
+  const groupRows = [];
   for (const [name, categories] of Object.entries(sites)) {
     if (!name.toLowerCase().includes(needle)) continue;
     for (const category of new Set(categories)) {
       if (!needle && EXPECTED_CATEGORIES.includes(category)) continue;
       const members = findings.filter((_, index) => categories[index] === category);
       const swatch = createElement("span", { class: "swatch", "data-category": category });
-      rows.push([
+      (category === "correlated_group" ? groupRows : rows).push([
         name,
         createElement("span", {}, swatch, formatCategory(category)),
         createText("wrapped", members.length === findings.length ? "All" : members.join(", ")),
       ]);
     }
   }
+  rows.push(...groupRows);
   if (rows.length) return [createTable(["Site", `Category in round ${round}`, "Findings"], rows)];
-  return [createNote(needle ? "No site has that name." : `No site was screened out in round ${round}.`)];
+  return [createNote(needle ? "No site has that name." : `No site failed a check in round ${round}.`)];
 }
 
 export function renderPrivacy(privacy) {

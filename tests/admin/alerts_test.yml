@@ -1,0 +1,58 @@
+rule_files: [../../deploy/alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: five nodes fail one after another
+    interval: 1m
+    input_series:
+      - {series: 'petrel_nodes{instance="0"}', values: 5x60}
+      - {series: 'petrel_fault_tolerance{instance="0"}', values: 2x60}
+      - {series: 'petrel_node_ready{instance="0"}', values: 1x29 0x30}
+      - {series: 'petrel_node_ready{instance="1"}', values: 1x29 stale}
+      - {series: 'petrel_node_ready{instance="2"}', values: 1x29 stale}
+      - {series: 'petrel_node_ready{instance="3"}', values: 1x19 stale}
+      - {series: 'petrel_node_ready{instance="4"}', values: 1x9 stale}
+      - {series: 'up{job="petrel", instance="4"}', values: 1x9 0x50}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 19m
+        exp_samples: [&node_down {labels: '{alertname="PetrelNodeDown"}', value: 1}]
+      - expr: *firing
+        eval_time: 29m
+        exp_samples: [*node_down, &no_redundancy {labels: '{alertname="PetrelRedundancyLost"}', value: 1}]
+      - expr: *firing
+        eval_time: 33m
+        exp_samples: [*node_down, *no_redundancy, {labels: '{alertname="PetrelUnavailable"}', value: 1}]
+
+  - name: a healthy single node, then every threshold is passed
+    interval: 1m
+    input_series:
+      - {series: petrel_nodes, values: 1x120}
+      - {series: petrel_fault_tolerance, values: 0x120}
+      - {series: petrel_node_ready, values: 1x120}
+      - {series: petrel_round_overdue_seconds, values: 0x60 60+60x59}
+      - {series: petrel_publication_delay_seconds, values: 3x60 60+60x59}
+      - {series: petrel_pending_repairs, values: 0x50 7x69}
+      - {series: 'petrel_certificate_expiry_timestamp_seconds{certificate="peer"}', values: 2597000x120}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 60m, exp_samples: []}
+      - expr: *firing
+        eval_time: 110m
+        exp_samples:
+          - {labels: '{alertname="PetrelRoundLate"}', value: 1}
+          - {labels: '{alertname="PetrelPublicationLate"}', value: 1}
+          - {labels: '{alertname="PetrelRepairStalled"}', value: 1}
+          - {labels: '{alertname="PetrelCertificateExpiry"}', value: 1}
+
+  - name: at 25 MB an hour, only the small disk fills within 14 days
+    interval: 1h
+    input_series:
+      - {series: 'petrel_disk_free_bytes{instance="large"}', values: 100e9-25e6x48}
+      - {series: 'petrel_disk_free_bytes{instance="small"}', values: 5e9-25e6x48}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PetrelDiskForecast", alertstate="firing"})
+        eval_time: 40h
+        exp_samples: [{labels: '{instance="small"}', value: 1}]
