@@ -1,0 +1,67 @@
+"""`petrel demo` and `petrel simulate` as commands, against real nodes."""
+
+import json
+import subprocess
+import sys
+
+import click
+import msgspec
+import pytest
+
+from petrel.cli.simulate import parse_range
+from petrel.simulation.local_cluster import LocalCluster
+from petrel.simulation.results import SimulationReport, build_report
+
+PETREL = [sys.executable, "-m", "petrel"]
+
+
+def test_demo_beats_the_plain_mean_and_training_alone(tmp_path):
+    result = subprocess.run(
+        [*PETREL, "demo", "--rounds=1", "--json"], cwd=tmp_path, capture_output=True, text=True
+    )
+    assert result.returncode == 0, result.stderr
+    [summary] = json.loads(result.stdout)["summaries"]
+    assert (summary["site_count"], summary["honest_site_count"]) == (100, 85)
+    assert summary["teacher_auroc"] > summary["plain_mean_auroc"] + 0.03
+    assert summary["student"]["auroc"] > summary["alone"]["auroc"] + 0.03
+    assert summary["student"]["roster_auroc"] > summary["alone"]["roster_auroc"] + 0.01
+    assert [path.name for path in tmp_path.iterdir()] == ["petrel-demo.html"]
+    assert f"{summary['teacher_auroc']:.3f}" in (tmp_path / "petrel-demo.html").read_text()
+
+
+def test_machines_run_ranges_of_sites_but_never_beside_real_ones(tmp_path):
+    settings = {
+        "round.period_seconds": 0,
+        "aggregation.min_contributors": 4,
+        "aggregation.quorum_margin": 2,
+    }
+    with LocalCluster(tmp_path / "cluster", 1, 2000, 2, settings) as cluster:
+        command = [*PETREL, "simulate", f"--credentials={cluster.admin_credentials_path}"]
+        command += ["--sites=12", "--rounds=2", "--json"]
+        subprocess.run([*command, "--enrol-only"], check=True)
+        machines = [
+            subprocess.Popen([*command, f"--range={indices}"], stdout=subprocess.PIPE)
+            for indices in ("0", "1-11")
+        ]
+        reports = [
+            msgspec.json.decode(machine.communicate()[0], type=SimulationReport)
+            for machine in machines
+        ]
+        merged = build_report(result for report in reports for result in report.rounds)
+        assert [(summary.round, summary.site_count) for summary in merged.summaries] == [
+            (1, 12),
+            (2, 12),
+        ]
+        assert merged.summaries[-1].coverage > 0.5
+
+        cluster.add_sites(["st-marys"])
+        result = subprocess.run(command, capture_output=True, text=True)
+        assert result.returncode == 1
+        assert "'st-marys'" in result.stderr
+        assert cluster.operator.get_round(3).upload_count == 0
+
+
+@pytest.mark.parametrize("text", ["12", "3-2", "0-12", "-1", "a", "1-2-3"])
+def test_invalid_range_is_refused(text):
+    with pytest.raises(click.BadParameter, match="within 0-11"):
+        parse_range(text, 12)
