@@ -20,6 +20,12 @@ CHECKS = [
     "content_type_conformance",
     "response_schema_conformance",
 ]
+# Generated requests revoke the caller's own token, so that route runs last and alone.
+SELECTIONS = {
+    "site": ["--include-tag=site", "--include-tag=public"],
+    "operator": ["--include-tag=operator", "--exclude-operation-id=revoke_operator"],
+    "revoking_operator": ["--include-operation-id=revoke_operator"],
+}
 CONFIGURATION = """
 [parameters]
 "path.round" = {{ dictionary = "ordinals", probability = 0.7 }}
@@ -47,9 +53,9 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-@pytest.mark.parametrize("tag", ["site", "operator"])
-def test_generated_requests_get_documented_responses(cluster, tmp_path, tag):
-    credentials = cluster.sites[0] if tag == "site" else cluster.admin_credentials
+@pytest.mark.parametrize("caller", SELECTIONS)
+def test_generated_requests_get_documented_responses(cluster, tmp_path, caller):
+    credentials = cluster.sites[0] if caller == "site" else cluster.admin_credentials
     (tmp_path / "ca.crt").write_text(credentials.ca_certificate)
     proxy_set_id = cluster.operator.get_proxy_set().id
     (tmp_path / "schemathesis.toml").write_text(CONFIGURATION.format(proxy_set_id=proxy_set_id))
@@ -63,8 +69,7 @@ def test_generated_requests_get_documented_responses(cluster, tmp_path, tag):
         ),
         f"--header=Authorization: Bearer {credentials.token}",
         f"--checks={','.join(CHECKS)}",
-        f"--include-tag={tag}",
-        "--include-tag=public",
+        *SELECTIONS[caller],
         "--tls-verify=ca.crt",
         "--phases=coverage,fuzzing",
         "--max-examples=15",
@@ -75,6 +80,7 @@ def test_generated_requests_get_documented_responses(cluster, tmp_path, tag):
     ]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
+    assert caller == "revoking_operator" or "Authentication failed" not in result.stdout
     assert "Traceback" not in cluster.get_log_path(0).read_text()
 
 
