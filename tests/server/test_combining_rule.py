@@ -1,0 +1,60 @@
+"""A cluster applies the whole default rule, the audit included, exactly as Aggregator does."""
+
+from collections import Counter
+
+import numpy as np
+from scipy.special import expit
+
+from petrel import Client
+from petrel.aggregation import Aggregator
+from petrel.server.config import NodeDirectory
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import wait_until
+from tests.aggregation.synthetic_votes import generate_logits
+
+SITE_COUNT, IMAGE_COUNT, COLLUDER_COUNT = 100, 6000, 15
+SETTINGS = {"aggregation.shard_cell_count": 1024}
+
+
+def generate_uploads():
+    """The first sites attack 0.7% of the images; one is inverted, and ten share a defect."""
+    _, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    logits[:COLLUDER_COUNT, ::150] += 4
+    logits[20] = -logits[20]
+    logits[30:40] += np.random.default_rng(1).normal(0, 1, IMAGE_COUNT)
+    logits[50:60, :500] = np.nan
+    return dict(enumerate(expit(logits[..., None]).astype(np.float16)))
+
+
+def test_cluster_and_aggregator_exclude_the_same_sites_and_publish_the_same_bytes(tmp_path):
+    uploads = generate_uploads()
+    with LocalCluster(
+        tmp_path / "cluster",
+        image_count=IMAGE_COUNT,
+        finding_count=1,
+        settings=SETTINGS | {"round.period_seconds": 0},
+    ) as cluster:
+        secret = bytes.fromhex(NodeDirectory(cluster.get_node_directory(0)).secrets.cluster_secret)
+        aggregator = Aggregator(SITE_COUNT, IMAGE_COUNT, 1, settings=SETTINGS, secret=secret)
+        sites = cluster.add_sites([f"site-{index}" for index in uploads])
+        fragment_directories = [cluster.get_data_directory(i) / "fragments/1" for i in range(3)]
+        category_counts = []
+
+        for round_number in (1, 2):
+            for index, credentials in enumerate(sites):
+                with Client(credentials, state_directory=tmp_path / str(index)) as client:
+                    client.upload_predictions(uploads[index])
+            with Client(sites[0], state_directory=tmp_path / "0") as client:
+                teacher = client.wait_for_teacher(round_number, timeout=300)
+            assert teacher.labels.tobytes() == aggregator.combine_round(uploads).tobytes()
+            category_counts.append(
+                Counter(name for [name] in aggregator.statistics.get_categories())
+            )
+            # Nodes delete a round's fragments once its audit has finished.
+            wait_until(lambda: not any(path.exists() for path in fragment_directories))
+
+        exclusions = cluster.operator.get_round(2).inputs.exclusions
+
+    assert sorted(exclusions) == [(index, 0) for index in range(COLLUDER_COUNT)]
+    assert category_counts[0]["uncorrelated"] == 1
+    assert category_counts[0]["correlated_group"] >= 10
