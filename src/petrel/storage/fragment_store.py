@@ -108,7 +108,11 @@ class FragmentStore:
             descriptor = os.open(path, os.O_WRONLY, 0o600)
         except FileNotFoundError:
             Path(path).parent.mkdir(mode=0o700, exist_ok=True)
-            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+            except FileNotFoundError:
+                # `delete_files` removed the directory. Only this file's sync may fail for that.
+                return
         try:
             header = _build_header(name, offset, fragment)
             if os.pwritev(descriptor, [header, fragment], offset) < len(header) + len(fragment):

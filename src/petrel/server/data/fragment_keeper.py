@@ -43,14 +43,10 @@ class FragmentKeeper:
 
     async def delete_unneeded_files(self) -> None:
         names = await run_on_disk(self._service.store.list_files)
+        known_names = names | self._service.complete_files
         snapshot = await self._store.read_snapshot()  # Must follow the listing.
-        numbers = {name.round_number for name in names | self._service.complete_files}
-        needed = {
-            FileName(number, attempt_id)
-            for number in numbers
-            for attempt_id in list_needed_attempts(snapshot, number)
-        }
-        self._service.complete_files -= (names | self._service.complete_files) - needed
+        needed = _select_needed_files(snapshot, known_names)
+        self._service.complete_files -= known_names - needed
         open_round = get_newest_round(snapshot).number
         await run_on_disk(self._service.store.delete_files, names - needed, open_round)
 
@@ -60,6 +56,7 @@ class FragmentKeeper:
         names = await run_on_disk(self._service.store.list_files)
         for name in complete_before - names:
             self._service.report_damage(name)
+        await self._report_losses()
         await self._epoch.increment_if_due()
         is_scrub_due = time.monotonic() > self._scrubbed_at + SCRUB_INTERVAL_SECONDS
         if is_scrub_due:
@@ -80,6 +77,13 @@ class FragmentKeeper:
                 last_error = error
         if last_error is not None:
             raise last_error
+
+    async def _report_losses(self) -> None:
+        """A new epoch fails every pending commit, so a deleted file must not count as lost."""
+        if names := set(self._service.damaged_files):
+            for name in _select_needed_files(await self._store.read_snapshot(), names):
+                self._epoch.report_loss(f"fragments of round {name.round_number}")
+            self._service.damaged_files -= names
 
     def _list_uploads(self, snapshot: Snapshot, skipped: set[FileName]) -> list[StoredUpload]:
         return [
@@ -111,3 +115,10 @@ class FragmentKeeper:
             await run_on_disk(self._service.store.write_fragments, writes)
         await self._service.sync_file(upload.name, list(stripes))
         logger.info("fragments rebuilt", round=upload.name.round_number, count=len(missing))
+
+
+def _select_needed_files(snapshot: Snapshot, names: set[FileName]) -> set[FileName]:
+    """`names` must have existed before the linearizable read of `snapshot`."""
+    numbers = {name.round_number for name in names}
+    needed_ids = {number: list_needed_attempts(snapshot, number) for number in numbers}
+    return {name for name in names if name.attempt_id in needed_ids[name.round_number]}

@@ -1,6 +1,6 @@
 """The peer methods on this node's fragments."""
 
-from petrel.protocol.errors import UnavailableError
+from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.concurrency import SingleFlight, run_on_disk, run_sync
 from petrel.server.data.epoch import StorageEpoch
 from petrel.server.peer import methods
@@ -14,6 +14,8 @@ class FragmentService:
         self.store = store
         self.complete_files: set[FileName] = set()
         """The files that this process has verified and synced."""
+        self.damaged_files: set[FileName] = set()
+        """Files that are no longer complete: lost, or deleted because they are not needed."""
         self._epoch = epoch
         self._syncs = SingleFlight[FileName, list[Extent]]()
         peers.register_exchange(methods.WRITE_FRAGMENTS, self._handle_write)
@@ -36,7 +38,7 @@ class FragmentService:
     def report_damage(self, name: FileName) -> None:
         if name in self.complete_files:
             self.complete_files.remove(name)
-            self._epoch.report_loss(f"fragments of round {name.round_number}")
+            self.damaged_files.add(name)
 
     async def _handle_write(
         self, fragments: methods.FragmentList, payload: memoryview
@@ -60,5 +62,5 @@ class FragmentService:
     async def _handle_sync(self, request: methods.SyncRequest) -> int:
         epoch = self._epoch.get_value()
         if await self.sync_file(request.name, request.extents):
-            raise UnavailableError("a node lost fragments before it synced them")
+            raise ApiError(ErrorCode.NOT_FOUND, "fragments were lost or deleted before their sync")
         return epoch

@@ -188,7 +188,15 @@ class Gateway:
         self, session: UploadSession, pipeline: Pipeline, sha256: str
     ) -> Receipt | AlreadySaved:
         request, layout = session.request, pipeline.layout
-        vote_digest, acknowledgements = await pipeline.finish_body()
+        try:
+            vote_digest, acknowledgements = await pipeline.finish_body()
+        except ApiError as error:
+            if error.code is not ErrorCode.NOT_DURABLE:
+                raise
+            snapshot = await self._store.read_snapshot()
+            if session.attempt_id in attempts.list_needed_attempts(snapshot, request.round_number):
+                raise
+            return attempts.resolve_aborted_attempt(snapshot, request)
         unsigned = Receipt(
             request.site_name,
             request.round_number,

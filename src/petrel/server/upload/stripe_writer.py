@@ -66,7 +66,10 @@ class StripeWriter:
     def _describe_failure(self, errors: Iterable[tuple[int, BaseException]]) -> ApiError:
         code = ErrorCode.NOT_DURABLE
         for node_index, error in errors:
-            self._peers.suspend_node(node_index)
-            if isinstance(error, ApiError) and error.code is ErrorCode.INSUFFICIENT_STORAGE:
-                code = error.code
+            cause = error.code if isinstance(error, ApiError) else None
+            # Healthy holders delete the fragments of an aborted attempt, which any site can cause.
+            if cause is not ErrorCode.NOT_FOUND:
+                self._peers.suspend_node(node_index)
+            if cause is ErrorCode.INSUFFICIENT_STORAGE:
+                code = cause
         return ApiError(code, "too few nodes could store the upload; nothing was saved")
