@@ -160,7 +160,7 @@ def schedule_sites(
 @click.argument("names", metavar="[NAME]...", nargs=-1)
 @pass_operator_client
 def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
-    """Show whose votes did not count in the latest version, and why. Never pass this to sites."""
+    """Show whose votes were missing or failed a check in the latest version."""
     report = client.get_site_categories()
     if names:
         sites = {name: row for name, row in report.sites.items() if name in names}
