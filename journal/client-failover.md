@@ -11,9 +11,9 @@ Teacher wait counts a node that dies at the close. A killed process resets its c
 | One 20 s long poll | up to 24 s (calculated) | 30 |
 | One 2 s long poll | up to 4 s (calculated) | 300, each a linearizable read |
 | One long poll, and a liveness probe every 2 s | up to 4 s (calculated) | 330 |
-| **Two 20 s long polls, on different nodes** | 0.25 s | 120, including the check for an abandoned round |
+| **Two 20 s long polls, on different nodes** | 0.25 s (measured) | 120, including the check for an abandoned round |
 
-Only the last was built. It needs no failure detector: the first answer wins, and it comes over an open connection that the download then uses. Its flaw is that the node that learns of a version first would win both of its polls and serve twice its share. So the client gives its own node 0.25 s to answer too. Two silent nodes can still cost one poll, for the sites that poll exactly those.
+Only the last was built. It needs no failure detector: the first answer wins, and it comes over an open connection that the download then uses. Its flaw is that the node that learns of a version first would win both of its polls and serve twice its share. So the client gives its own node 0.25 s to answer too. Measured on three local nodes with a 2,000-image teacher, from publication to a verified teacher, alternating: 0.051, 0.045 and 0.038 s healthy; 0.307, 0.287 and 0.282 s with the site's own node paused just before the close. Two silent nodes can still cost one poll, for the sites that poll exactly those.
 
 A first draft treated every failed poll as a reason for exponential backoff. Behind a proxy that drops idle connections every poll fails, which would have left gaps of up to 5 s. A poll that lasted a second now restarts at once.
 

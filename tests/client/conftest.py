@@ -1,5 +1,6 @@
 import pytest
 
+from petrel.client import transport
 from petrel.simulation.local_cluster import LocalCluster
 from tests.client.interceptor import Interceptor
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network, SiteShell
@@ -15,6 +16,8 @@ def network(tmp_path_factory):
 @pytest.fixture(autouse=True)
 def isolate_environment(monkeypatch, tmp_path):
     monkeypatch.setenv("PETREL_STATE_DIRECTORY", str(tmp_path / "state"))
+    # A loaded machine must not cause the retries that tests count.
+    monkeypatch.setattr(transport, "MIN_STALL_SECONDS", transport.MAX_STALL_SECONDS)
     for name in ("HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy", "PETREL_CA_FILE"):
         monkeypatch.delenv(name, raising=False)
 

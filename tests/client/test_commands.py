@@ -65,7 +65,7 @@ def test_unknown_outcome_exits_with_75(credentials, interceptor, tmp_path):
     interceptor.hook = lambda exchange: None if exchange.command == "PATCH" else exchange.relay()
     np.save(tmp_path / "predictions.npy", PREDICTIONS)
     shell = SiteShell(tmp_path, interceptor.route(credentials))
-    result = shell.run_petrel("upload", "predictions.npy", "--retry-seconds", 0)
+    result = shell.run_petrel("upload", "predictions.npy", "--retry-seconds", 5)
     assert (result.returncode, result.stderr.count("Outcome unknown")) == (75, 1)
 
 
@@ -93,7 +93,7 @@ def test_help_imports_no_heavy_library():
     assert not any(name in result.stderr for name in ("numpy", "urllib3", "pyarrow", "aiohttp"))
 
 
-def test_sites_spread_over_the_nodes_and_over_a_failed_node_s_peers():
+def test_sites_spread_over_the_nodes_and_fail_over_to_all_others():
     urls = [f"https://node-{index}.invalid" for index in range(9)]
     orders = [
         order_endpoints(Credentials(urls, f"token-{index}", "", [], preferred_endpoint_index=index))

@@ -11,6 +11,7 @@ import pandas as pd
 import pytest
 
 from petrel import Client, RoundAbandonedError, TeacherTimeoutError
+from petrel.client import transport
 from petrel.client.errors import UnknownImageError
 from petrel.protocol.errors import VerificationError
 from tests.client.network import create_predictions
@@ -127,7 +128,7 @@ def test_replayed_manifest_never_yields_an_older_version(network, credentials, i
     assert client.wait_for_teacher(old.round, timeout=60).version == new.version
 
 
-def test_wait_needs_no_timeout_to_leave_a_silent_node(network, credentials, interceptor):
+def test_wait_continues_past_a_silent_and_a_dead_node(network, credentials, interceptor):
     """The preferred node accepts the long poll and never answers it; another one is dead."""
     is_polling, release = threading.Event(), threading.Event()
 
@@ -171,3 +172,24 @@ def test_operator_token_reads_teachers(network):
     expected = network.publish_round()
     credentials = network.cluster.admin_credentials
     assert Client(credentials).wait_for_teacher(expected.round, 60).version == expected.version
+
+
+def test_stalled_download_continues_on_another_node(network, credentials, interceptor, monkeypatch):
+    monkeypatch.setattr(transport, "MIN_STALL_SECONDS", 0.5)
+    expected = network.publish_round()
+    release = threading.Event()
+
+    def hook(exchange):
+        exchange.relay(2500 if "codes" in exchange.path else None)
+        if "codes" in exchange.path:
+            release.wait()
+
+    interceptor.hook = hook
+    client = Client(interceptor.route(credentials, credentials.endpoints[1]))
+    sizes = []
+    try:
+        teacher = client.get_latest_teacher(on_progress=lambda size, _: sizes.append(size))
+    finally:
+        release.set()
+    assert np.array_equal(teacher.codes, expected.codes)
+    assert sizes == sorted(set(sizes))

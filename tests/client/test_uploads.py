@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from petrel import Client, NotSavedError, OutcomeUnknownError, PredictionError
-from petrel.client import upload_transfer
+from petrel.client import transport, upload_transfer
 from petrel.protocol.errors import ApiError, ErrorCode
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 
@@ -161,8 +161,9 @@ def test_retry_after_is_honoured(credentials, interceptor):
 
 
 def test_upload_moves_to_another_node_when_its_node_goes_silent(
-    credentials, interceptor, small_chunks
+    credentials, interceptor, small_chunks, monkeypatch
 ):
+    monkeypatch.setattr(transport, "MIN_STALL_SECONDS", 0.5)
     release = threading.Event()
 
     def hook(exchange):
@@ -249,3 +250,10 @@ def test_job_that_dies_before_its_receipt_counts_once(
     result = shell.run_petrel("upload", "predictions.npy", "--json")
     assert (result.returncode, json.loads(result.stdout)["round"]) == (0, round_number)
     assert Client(credentials).get_receipt(round_number + 1) is None
+
+
+def test_damaged_upload_record_is_an_unknown_outcome(credentials, tmp_path):
+    receipt = Client(credentials).upload_predictions(PREDICTIONS)
+    next(tmp_path.rglob(receipt.sha256)).write_text("{")
+    with pytest.raises(OutcomeUnknownError, match="damaged"):
+        Client(credentials).upload_predictions(PREDICTIONS)

@@ -132,7 +132,7 @@ class ProgressPrinter:
             return
         self._printed_at = time.monotonic()
         line = (
-            f"{self._verb} {byte_count / 1e6:.1f} of {total_byte_count / 1e6:.1f} MB "
+            f"{self._verb} {byte_count:,} of {total_byte_count:,} bytes "
             f"({byte_count / max(1, total_byte_count):.0%})"
         )
         prefix = "\r" if self._is_terminal else ""

@@ -47,9 +47,9 @@ def upload_body(
     sha256 = hashlib.sha256(body).hexdigest()
     directory = state.get_upload_directory(site)
     path = directory / sha256
-    earlier_record = state.read_record(path, UploadRecord)
+    earlier_record = _read_record(state, path)
     with state.lock_directory(directory, "Waiting for another upload of this site to end."):
-        record = state.read_record(path, UploadRecord)
+        record = _read_record(state, path)
         if record is not None and record.receipt is not None and record != earlier_record:
             return record.receipt
         if record is None or record.receipt is not None or record.proxy_set != proxy_set_id:
@@ -71,6 +71,15 @@ def upload_body(
             transfer.update_record(receipt=receipt, unresolved_round=None)
             _delete_old_records(directory)
         return receipt
+
+
+def _read_record(state: StateDirectory, path: Path) -> UploadRecord | None:
+    try:
+        return state.read_record(path, UploadRecord)
+    except StateError as error:
+        raise OutcomeUnknownError(
+            f"an earlier run may have saved these predictions: {error}"
+        ) from error
 
 
 def _delete_old_records(directory: Path) -> None:
