@@ -17,8 +17,9 @@ demo: install
 test: install
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile --ignore tests/faults
 
+# Each test runs a cluster, which needs about two cores.
 faults: install
-	$(BIN)/pytest tests/faults
+	$(BIN)/pytest tests/faults --numprocesses $$((($$(nproc) + 1) / 2)) --maxschedchunk 1
 
 lint: install
 	$(BIN)/ruff check .

@@ -9,6 +9,7 @@ from tests.faults.clients.recorder import Recorder
 from tests.faults.predictions import Upload
 
 FINAL_UPLOAD_ERRORS = {"already_uploaded", "idempotency_key_reused", "round_closed"}
+MAX_HEDGE_DELAY_SECONDS = 16
 
 
 class Sender:
@@ -48,7 +49,8 @@ class Sender:
         while self._tasks:
             for task in self._tasks:
                 task.cancel()
-            await asyncio.wait(self._tasks)
+            # asyncio.wait_for drops a cancellation that coincides with its result.
+            await asyncio.wait(self._tasks, timeout=0.1)
         if self._errors:
             raise self._errors[0]
 
@@ -56,26 +58,27 @@ class Sender:
         """Run `coroutines`; those still pending at `timeout` continue in the background."""
         await asyncio.wait([self.start_task(c) for c in coroutines], timeout=timeout)
 
-    async def send_hedged(self, send, is_final, delay=0.5):
+    async def send_hedged(self, send, is_final, delay=1):
         """Call `send(node_index)` on successive nodes until a result satisfies `is_final`.
 
-        A request that is slower than `delay` stays in flight, and the delay doubles.
+        A request that is slower than `delay` stays in flight, and the delay doubles. Only the
+        newest request starts a successor, because each new attempt aborts an older one.
         """
         node_indices = list(self.deployment.node_indices)
         self.random.shuffle(node_indices)
         pending = set()
         for node_index in itertools.cycle(node_indices):
-            pending.add(self.start_task(send(node_index)))
-            done, pending = await asyncio.wait(
-                pending, timeout=delay, return_when=asyncio.FIRST_COMPLETED
-            )
-            for task in done:
-                if is_final(task.result()):
-                    return task.result()
-            if done:
+            pending.add(newest := self.start_task(send(node_index)))
+            try:
+                async with asyncio.timeout(delay):
+                    while newest in pending:
+                        done, pending = await asyncio.wait(pending, return_when="FIRST_COMPLETED")
+                        for task in done:
+                            if is_final(task.result()):
+                                return task.result()
                 await asyncio.sleep(0.1)
-            else:
-                delay = min(2 * delay, 4)
+            except TimeoutError:
+                delay = min(2 * delay, MAX_HEDGE_DELAY_SECONDS)
         raise AssertionError("node_indices is empty")
 
     async def send_upload(self, round_number: int, upload: Upload):
@@ -103,7 +106,7 @@ class Sender:
                     break
             return operation
 
-        return await self.send_hedged(send_parts, is_upload_final, delay=1)
+        return await self.send_hedged(send_parts, is_upload_final, delay=2)
 
 
 def is_upload_final(operation) -> bool:

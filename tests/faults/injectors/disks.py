@@ -1,6 +1,7 @@
 """Faults of disks. Each ends once the lost copies are repaired, so losses never exceed f."""
 
 import hashlib
+import json
 import os
 from collections import Counter
 from contextlib import ExitStack, asynccontextmanager, suppress
@@ -29,7 +30,7 @@ def count_blob_copies(run: LocalRun) -> tuple[Counter, list]:
 
 @asynccontextmanager
 async def require_repair(run: LocalRun):
-    """Afterwards, every blob that was durable before must be durable again, or deleted."""
+    """Afterwards, no repair is pending, and each blob that was durable is durable or deleted."""
     durable_names = [
         n for n, count in count_blob_copies(run)[0].items() if count > run.fault_tolerance
     ]
@@ -40,7 +41,11 @@ async def require_repair(run: LocalRun):
         names = [n for n in durable_names if 0 < intact_counts[n] <= run.fault_tolerance]
         if names or corrupt_paths:
             return f"blobs with too few copies: {names[:5]}; corrupt: {corrupt_paths[:5]}"
-        return None
+        status = await run.recorder.read_as_operator(0, "/v1/admin/status")
+        if not status.is_successful:
+            return f"there is no status: {status}"
+        counts = [node["pending_repair_count"] for node in json.loads(status.response)["nodes"]]
+        return None if set(counts) == {0} else f"pending_repair_count is {counts}"
 
     await wait_until_ready(run.sender)
     await wait_until_resolved(get_problem)

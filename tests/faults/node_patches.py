@@ -1,0 +1,114 @@
+"""Runs the `petrel` command after the patch that the first argument names.
+
+The product has no test hooks. A patch is applied before the modules that use it are imported.
+"""
+
+import asyncio
+import dataclasses
+import os
+import random
+import sys
+from contextlib import suppress
+
+from petrel import aggregation
+from petrel.cli.main import main
+from petrel.metadata import attempts
+from petrel.metadata.etcd_client import EtcdClient, EtcdError
+from petrel.metadata.store import MetadataStore
+from petrel.server.peer.peers import Peers
+from petrel.server.publishing import closed_round
+
+
+def replace_attribute(owner, name, replacement):
+    """Raise AttributeError if the product has renamed the target, which would void the patch."""
+    getattr(owner, name)
+    setattr(owner, name, replacement)
+
+
+def skip_fsync():
+    replace_attribute(os, "fdatasync", lambda descriptor: None)
+
+
+def ignore_idempotency_keys():
+    replace_attribute(attempts, "find_saved_round", lambda *arguments: None)
+
+
+def read_mirror_without_quorum():
+    original = MetadataStore.read_snapshot
+
+    async def read_snapshot(store):
+        with suppress(TimeoutError):
+            return await asyncio.wait_for(original(store), 1 if store.snapshot.revision else None)
+        return store.snapshot
+
+    replace_attribute(MetadataStore, "read_snapshot", read_snapshot)
+
+
+def keep_parent_shard():
+    original = aggregation.combine_shard
+
+    def combine_shard(inputs, statistics, noise_key, first_image_index, votes, parent_state):
+        if first_image_index == 0 and parent_state.any():
+            return parent_state.copy()
+        return original(inputs, statistics, noise_key, first_image_index, votes, parent_state)
+
+    replace_attribute(aggregation, "combine_shard", combine_shard)
+
+
+def _select_uploads(select_rows):
+    original = closed_round.load_closed_round
+
+    def load_closed_round(*arguments):
+        closed = original(*arguments)
+        rows = select_rows(list(range(len(closed.uploads))))
+        inputs = dataclasses.replace(
+            closed.inputs,
+            site_indices=[closed.inputs.site_indices[row] for row in rows],
+            may_vote=closed.inputs.may_vote[rows],
+        )
+        uploads = [closed.uploads[row] for row in rows]
+        return dataclasses.replace(closed, uploads=uploads, inputs=inputs)
+
+    replace_attribute(closed_round, "load_closed_round", load_closed_round)
+
+
+def skip_upload():
+    _select_uploads(lambda rows: rows[:-1])
+
+
+def count_upload_twice():
+    _select_uploads(lambda rows: [*rows, rows[-1]])
+
+
+def coordinate_on_every_node():
+    """Not a defect: safety must not depend on there being one coordinator."""
+    replace_attribute(Peers, "get_coordinator", lambda peers: peers.node_index)
+
+
+def lose_transaction_replies():
+    """Not a defect: a third of the transactions report a timeout, and commit before or after it."""
+    original = EtcdClient.call
+    delayed_calls = set()
+
+    async def call_later(client, method, request):
+        await asyncio.sleep(random.expovariate(5))
+        with suppress(EtcdError):
+            await original(client, method, request)
+
+    async def call(client, method, request, *arguments, **keywords):
+        if method != "kv/txn" or random.random() > 1 / 3:
+            return await original(client, method, request, *arguments, **keywords)
+        if random.random() < 0.5:
+            await original(client, method, request, *arguments, **keywords)
+        else:
+            task = asyncio.create_task(call_later(client, method, request))
+            delayed_calls.add(task)
+            task.add_done_callback(delayed_calls.discard)
+        raise EtcdError("etcd kv/txn failed: TimeoutError")
+
+    replace_attribute(EtcdClient, "call", call)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]]()
+    main(sys.argv[2:])

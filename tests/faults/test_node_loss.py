@@ -1,0 +1,120 @@
+"""Scripted losses of disks that hold saved uploads and committed receipts."""
+
+import asyncio
+
+import pytest
+
+from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.workload import Workload
+from tests.faults.injectors.disks import require_repair
+from tests.faults.local_run import run_scenario
+from tests.faults.predictions import get_plaintext_markers
+from tests.faults.scripted_rounds import (
+    MANUAL_ROUND_SETTINGS,
+    close_round,
+    complete_round,
+    upload_from_sites,
+)
+from tests.faults.testbed.node import kill_nodes
+
+pytestmark = pytest.mark.isolated
+
+
+@pytest.mark.parametrize(
+    ("redundancy", "subsets"),
+    [
+        ("coded", [(0, 1, 2, 3), (5, 6, 7, 8), (0, 2, 4, 6), (1, 4, 5, 8)]),
+        ("replicated", [(0, 1, 2, 3), (4, 5, 6, 7), (0, 3, 7, 8), (1, 2, 5, 6)]),
+    ],
+)
+def test_four_of_nine_nodes_destroyed_after_last_receipt(tmp_path, redundancy, subsets):
+    """The checker compares each teacher with one that is computed without the fault."""
+
+    async def destroy_subsets(run):
+        Workload(run.sender).start_readers()
+        for round_number, subset in enumerate(subsets, start=1):
+            nodes = [run.nodes[index] for index in subset]
+            # With a site absent the round stays open, so no aggregation precedes the loss.
+            is_closed_by_command = round_number % 2 == 1
+            async with require_repair(run):
+                site_names = run.deployment.site_names[int(is_closed_by_command) :]
+                await upload_from_sites(run, round_number, site_names)
+                kill_nodes(nodes)
+                for node in nodes:
+                    node.disk.erase()
+                if is_closed_by_command:
+                    await close_round(run, round_number)
+                await run.require_publication(round_number)
+                for node in nodes:
+                    node.start()
+
+    settings = MANUAL_ROUND_SETTINGS | {"storage.redundancy": redundancy}
+    report = run_scenario(destroy_subsets, tmp_path, 9, settings)
+    assert not report.violations, str(report)
+    assert report.counts["receipts"] == 38
+
+
+def test_saved_uploads_survive_successive_minorities(tmp_path):
+    """Fragments are repaired while the round is open, so every original disk may be lost."""
+
+    async def destroy_every_disk(run):
+        Workload(run.sender).start_readers()
+        await complete_round(run, 1)
+        await upload_from_sites(run, 2, run.deployment.site_names[1:])
+        for nodes in (run.nodes[:2], run.nodes[2:4], run.nodes[4:]):
+            async with require_repair(run):
+                kill_nodes(nodes)
+                for node in nodes:
+                    node.disk.erase()
+                    node.start()
+        await close_round(run, 2)
+        await run.require_publication(2)
+
+    settings = MANUAL_ROUND_SETTINGS | {"storage.redundancy": "coded"}
+    report = run_scenario(destroy_every_disk, tmp_path, 5, settings)
+    assert not report.violations, str(report)
+
+
+@pytest.mark.parametrize("disk_state", ["empty", "old"])
+def test_lagging_node_and_lost_disk_erase_no_receipt(tmp_path, disk_state):
+    """Two nodes that lack 19 receipts are a majority while the third, which has them, is down."""
+
+    async def restart_without_receipts(run):
+        intact, damaged, lagging = run.nodes
+        Workload(run.sender).start_readers()
+        await complete_round(run, 1)
+        with damaged.pause():
+            damaged.disk.save_backup()
+        kill_nodes([lagging])
+        await complete_round(run, 2)
+        await upload_from_sites(run, 3, run.deployment.site_names[1:])
+        kill_nodes([intact, damaged])
+        damaged.disk.erase() if disk_state == "empty" else damaged.disk.restore_backup()
+        lagging.start()
+        damaged.start()
+        # Longer than the grace period of a recovery; the readers record any answer.
+        await asyncio.sleep(45)
+        intact.start()
+        await wait_until_ready(run.sender)
+        await close_round(run, 3)
+        await run.require_publication(3)
+
+    report = run_scenario(restart_without_receipts, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    assert not report.violations, str(report)
+    assert report.counts["receipts"] == 29
+
+
+def test_stolen_disks_hold_no_plaintext(tmp_path):
+    async def scan_disks(run):
+        Workload(run.sender).start_readers()
+        await complete_round(run, 1)
+        await upload_from_sites(run, 2, run.deployment.site_names[1:])
+        for node in run.nodes:
+            with node.pause():
+                assert node.disk.list_files("fragments")
+                for path in [*node.disk.list_files(), node.log_path]:
+                    content = path.read_bytes()
+                    assert not any(marker in content for marker in get_plaintext_markers()), path
+
+    report = run_scenario(scan_disks, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    assert not report.violations, str(report)
