@@ -1,11 +1,15 @@
-"""Calibration, trimming, clipping and summation of the votes of one finding."""
+"""Calibration, trimming, clipping and summation of the votes of one finding, in C."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.protocol.codes import NAN_CODE, Codes
+from petrel.aggregation._trimmed_sum import fill_trimmed_sums, list_variants
+from petrel.protocol.codes import Codes
 
 Integers = NDArray[np.int32]
+
+VARIANTS = list_variants()
+"""The instruction sets that this CPU supports, fastest first. All give identical results."""
 
 
 def compute_trimmed_sums(
@@ -15,25 +19,24 @@ def compute_trimmed_sums(
     trim_counts: Integers,
     lower_bounds: Codes,
     upper_bounds: Codes,
+    variant: str = VARIANTS[0],
 ) -> tuple[Integers, Integers]:
-    """Return (trimmed sums, vote counts) per image, for `votes` [site, image].
+    """Return (trimmed sums, vote counts) per image, for `votes` [site, image]. Releases the GIL.
 
     Each eligible site's votes are mapped through its row of `tables` [site, 256]; a result of
     NAN_CODE is an abstention. Of an image's n votes, the `trim_counts[n]` <= n / 2 lowest and
-    highest are dropped, and the rest are clipped to the image's bounds.
+    highest are dropped, and the rest are clipped to the image's bounds, which are below NAN_CODE.
     """
-    site_indices = np.flatnonzero(is_eligible)
-    calibrated = np.empty((len(site_indices), votes.shape[1]), np.uint8)
-    for row, site_index in zip(calibrated, site_indices, strict=True):
-        tables[site_index].take(votes[site_index], out=row, mode="wrap")
-    vote_counts = (calibrated != NAN_CODE).sum(axis=0, dtype=np.int32)
-    # NumPy's sort is vectorized for 16-bit integers, but not for 8-bit ones.
-    ordered = calibrated.T.astype(np.uint16, order="C")
-    ordered.sort(axis=1)
-    starts = trim_counts[vote_counts]
-    stops = vote_counts - starts
-    ranks = np.arange(starts.min(), stops.max(), dtype=np.int32)
-    central = ordered[:, starts.min() : stops.max()]
-    clipped = central.clip(lower_bounds[:, None], upper_bounds[:, None])
-    clipped *= (ranks >= starts[:, None]) & (ranks < stops[:, None])
-    return clipped.sum(axis=1, dtype=np.int32), vote_counts
+    sums, vote_counts = np.empty((2, votes.shape[1]), np.int32)
+    fill_trimmed_sums(
+        VARIANTS.index(variant),
+        votes if votes.strides[1] == 1 else np.ascontiguousarray(votes),
+        np.ascontiguousarray(is_eligible),
+        np.ascontiguousarray(tables),
+        trim_counts,
+        lower_bounds,
+        upper_bounds,
+        sums,
+        vote_counts,
+    )
+    return sums, vote_counts
