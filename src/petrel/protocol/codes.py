@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.protocol._codes import fill_codes, fill_values
 from petrel.protocol.errors import ApiError, ErrorCode
 
 Codes = NDArray[np.uint8]
@@ -58,15 +59,18 @@ def encode_by_finding(probabilities: NDArray[Any], first_row_index: int = 0) -> 
         _check_range(probabilities, first_row_index)
         with np.errstate(invalid="ignore"):
             probabilities = probabilities.astype(np.float16)
-    entries = get_encoding_table().take(probabilities.view(np.uint16))
-    if entries.max(initial=0) == INVALID_ENTRY:
+    codes = np.empty(probabilities.shape[::-1], np.uint8)
+    values = np.ascontiguousarray(probabilities)
+    if fill_codes(values, len(codes), get_encoding_table(), codes) & INVALID_ENTRY:
         _check_range(probabilities, first_row_index)
-    return np.ascontiguousarray(entries.T, dtype=np.uint8)
+    return codes
 
 
 def decode_codes(codes: Codes) -> NDArray[np.float16]:
-    """Map codes of any shape to float16 probabilities."""
-    return get_decoding_table()[codes]
+    """Map codes of any shape to C-contiguous float16 probabilities."""
+    probabilities = np.empty(codes.shape, "<f2")
+    fill_values(np.ascontiguousarray(codes), get_decoding_table(), probabilities)
+    return probabilities
 
 
 def _check_range(probabilities: NDArray[Any], first_row_index: int) -> None:
