@@ -14,6 +14,12 @@ from numpy.lib import format as npy_format
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import VerificationError
 
+# Differences are mostly noise, where a match costs more bits than it saves. Only the optimal parser
+# prices matches; the smallest tables keep it fast (journal/kernel.md).
+_COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(
+    1, strategy=zstandard.STRATEGY_BTOPT, min_match=7, hash_log=6, chain_log=6, target_length=64
+)
+
 
 def build_labels_header(image_count: int, finding_count: int) -> bytes:
     """Return the bytes of `labels.npy` before the first value.
@@ -27,7 +33,8 @@ def build_labels_header(image_count: int, finding_count: int) -> bytes:
 
 def compress_delta(codes: Codes, parent_codes: Codes) -> bytes:
     """Return one frame. Frames of consecutive image ranges concatenate to a `delta`."""
-    return zstandard.compress((codes - parent_codes).tobytes(), level=1)
+    compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION_PARAMETERS)
+    return compressor.compress((codes - parent_codes).tobytes())
 
 
 def apply_delta(parent_codes: Codes, delta: bytes) -> Codes:
