@@ -15,7 +15,7 @@ DEFAULTS = AggregationSettings()
 def describe_history(settings_by_version):
     history = []
     for settings in settings_by_version:
-        history.append(describe_privacy(settings, [90], history[-1] if history else None))
+        history.append(describe_privacy(settings, history[-1] if history else None))
     return history
 
 

@@ -74,7 +74,7 @@ def check_sensitivity(site_count, tier, is_first_release):
         get_averages(release_finding(build_polarized_votes(site_count, code), parent_state))
         for code in (0, MAX_CODE)
     )
-    parameters = describe_privacy(DEFAULTS, [FAULT_BUDGET], None).parameters
+    parameters = describe_privacy(DEFAULTS, None).parameters
     manifest_rho = parameters["first_release_rho" if is_first_release else "update_rho"]
     claim = min((2 * manifest_rho) ** 0.5, 1.125 if is_first_release else 0.25) / tier
     return (high - low).mean() / max(low.std(), 1e-9) / (1.03 * claim)

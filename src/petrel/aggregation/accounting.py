@@ -5,7 +5,6 @@ Gaussian noise of scale sigma then gives rho = (width / sigma)^2 / 2. Losses add
 """
 
 import math
-from collections.abc import Sequence
 from statistics import NormalDist
 
 import msgspec
@@ -44,7 +43,7 @@ class PrivacyReport(msgspec.Struct, frozen=True):
 
 
 def describe_privacy(
-    settings: AggregationSettings, fault_budgets: Sequence[int], parent: PrivacyParameters | None
+    settings: AggregationSettings, parent: PrivacyParameters | None
 ) -> PrivacyParameters:
     """Return the worst case over all cells; it depends on no vote and on no vote count.
 

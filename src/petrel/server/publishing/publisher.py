@@ -144,7 +144,7 @@ class Publisher:
             delta_sha256=digests.delta_sha256,
             coverage=[count / proxy_set.image_count for count in digests.published_counts],
             privacy=aggregation.describe_privacy(
-                inputs.settings, inputs.fault_budgets, parent.privacy if parent else None
+                inputs.settings, parent.privacy if parent else None
             ),
             published_at=datetime.now(UTC),
         )
