@@ -1,0 +1,111 @@
+"""The assignment of tasks to nodes, on a simulated clock and with real coroutines."""
+
+import asyncio
+import math
+import random
+
+import pytest
+
+from petrel.metadata.addresses import get_fault_tolerance
+from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.server.publishing.task_board import TaskBoard, distribute_tasks
+from petrel.storage.layout import get_owner
+
+STEP_SECONDS = 1 / 16
+
+
+def simulate_tasks(task_count, node_count, task_seconds, failure_times=None):
+    """Return the (node, task) pairs in starting order, and the time at which all are finished.
+
+    `task_seconds` has the duration of one task on each live node.
+    """
+    board = TaskBoard(range(task_count), task_seconds, node_count, now=0)
+    starts, running, finished = [], {}, set()
+    for now in (step * STEP_SECONDS for step in range(2000)):
+        for node in sorted(board.nodes):
+            if now >= (failure_times or {}).get(node, math.inf):
+                board.remove_node(node)
+                continue
+            if node in running and running[node][1] <= now:
+                task, _ = running.pop(node)
+                board.finish_task(node, task, now)
+                finished.add(task)
+            if not board.unfinished:
+                assert finished == set(range(task_count))
+                return starts, now
+            if node not in running and (task := board.start_task(node, now)) is not None:
+                assert task not in finished
+                starts.append((node, task))
+                running[node] = (task, now + task_seconds[node])
+    pytest.fail(f"tasks {board.unfinished} never finish")
+
+
+def test_equally_fast_owners_run_their_own_tasks_once_and_in_order():
+    starts, seconds = simulate_tasks(31, 5, dict.fromkeys(range(5), 0.25))
+    assert starts == [(get_owner(task, 5), task) for task in range(31)]
+    assert seconds == 7 * 0.25
+
+
+def test_tasks_of_an_absent_owner_are_shared_without_delay():
+    starts, seconds = simulate_tasks(12, 3, {0: 0.25, 2: 0.25})
+    assert sorted(task for _, task in starts) == list(range(12))
+    assert seconds == 6 * 0.25
+
+
+def test_owner_that_is_less_than_twice_as_slow_keeps_its_tasks():
+    starts, _ = simulate_tasks(12, 3, {0: 1, 1: 1, 2: 1.75})
+    assert sorted(starts) == sorted((get_owner(task, 3), task) for task in range(12))
+
+
+def test_stalled_owner_loses_its_waiting_tasks_and_then_its_running_one():
+    starts, seconds = simulate_tasks(9, 3, {0: 1, 1: 1, 2: math.inf})
+    assert [task for node, task in starts if get_owner(task, 3) != node] == [8, 5, 2]
+    assert seconds == 2 * 3 + 2
+
+
+@pytest.mark.parametrize("node_count", [1, 3, 4, 9])
+def test_every_task_finishes_while_a_minority_is_absent_stalled_or_failing(node_count):
+    generator = random.Random(node_count)
+    for _ in range(50):
+        task_seconds = {node: generator.uniform(0.05, 0.5) for node in range(node_count)}
+        failure_times = {}
+        for node in generator.sample(range(node_count), get_fault_tolerance(node_count)):
+            fault = generator.choice(["absent", "stalled", "failing"])
+            if fault == "absent":
+                del task_seconds[node]
+            elif fault == "stalled":
+                task_seconds[node] = math.inf
+            else:
+                failure_times[node] = generator.uniform(0, 2)
+        task_count = generator.randint(1, 30)
+        starts, _ = simulate_tasks(task_count, node_count, task_seconds, failure_times)
+        assert len(set(starts)) == len(starts)
+
+
+async def test_results_are_complete_despite_a_failing_and_a_stalled_node():
+    failed_tasks, cancelled_tasks = [], []
+
+    async def run_task(node, task):
+        if node == 0:
+            failed_tasks.append(task)
+            raise UnavailableError("node 0 is unreachable")
+        if node == 1:
+            try:
+                await asyncio.Future()
+            finally:
+                cancelled_tasks.append(task)
+        return task * task
+
+    results = await distribute_tasks(range(20), list(range(5)), 5, 2, run_task)
+    assert results == {task: task * task for task in range(20)}
+    assert failed_tasks == [0]
+    assert len(cancelled_tasks) == 2
+
+
+@pytest.mark.parametrize(("nodes", "detail"), [([0, 1], "node 1 failed"), ([], "no node")])
+async def test_last_error_is_raised_when_no_node_remains(nodes, detail):
+    async def run_task(node, task):
+        raise UnavailableError(f"node {node} failed")
+
+    with pytest.raises(ApiError, match=detail):
+        await distribute_tasks(range(4), nodes, 3, 1, run_task)
