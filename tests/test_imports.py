@@ -1,0 +1,57 @@
+"""Imports point one way, and name only declared dependencies."""
+
+import ast
+import re
+import sys
+import tomllib
+from importlib.metadata import packages_distributions
+from pathlib import Path
+
+ROOT = Path(__file__).parents[1]
+SOURCE = ROOT / "src" / "petrel"
+# A package imports only from itself and from earlier layers.
+LAYERS = [
+    {"protocol"},
+    {"storage", "metadata", "aggregation"},
+    {"server", "client"},
+    {"simulation"},
+    {"cli"},
+]
+
+
+def list_imports(directory):
+    """Yield (path, dotted name) for every import statement, also those inside functions."""
+    for path in directory.rglob("*.py"):
+        for node in ast.walk(ast.parse(path.read_bytes())):
+            if isinstance(node, ast.Import):
+                yield from ((path, alias.name) for alias in node.names)
+            elif isinstance(node, ast.ImportFrom):
+                assert node.level == 0, f"{path} has a relative import"
+                yield from ((path, f"{node.module}.{alias.name}") for alias in node.names)
+
+
+def test_packages_import_only_from_earlier_layers():
+    packages = {path.parent.name for path in SOURCE.glob("*/__init__.py")}
+    assert packages == set().union(*LAYERS)
+    violations = []
+    for layer_index, layer in enumerate(LAYERS):
+        for package in layer:
+            allowed = tuple(f"petrel.{name}" for name in {package}.union(*LAYERS[:layer_index]))
+            violations += [
+                f"{path} imports {name}"
+                for path, name in list_imports(SOURCE / package)
+                if name.startswith("petrel") and not name.startswith(allowed)
+            ]
+    assert violations == []
+
+
+def test_dependencies_are_exactly_the_imported_distributions():
+    requirements = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["dependencies"]
+    declared = {re.match(r"[\w-]+", requirement)[0] for requirement in requirements}
+    modules = {name.partition(".")[0] for _, name in list_imports(SOURCE)}
+    distributions = packages_distributions()
+    imported = {
+        distributions[module][0].lower().replace("_", "-")
+        for module in modules - sys.stdlib_module_names - {"petrel"}
+    }
+    assert declared == imported | {"tomli-w"}  # msgspec imports it to write TOML.
