@@ -1,0 +1,63 @@
+# The metadata store
+
+## Problem
+
+Three promises need one order of events that survives any minority of 3 to 27 nodes: an upload counts in exactly one round, a closed round's receipts never change, and no reader sees an older teacher version than it saw before. The volume is small, two writes per upload, but the reads are on the critical path: at publication, every site asks for the latest version and then for a file.
+
+Figures marked *prototype* come from experiments that preceded the product: etcd 3.4.16 on loopback, 1 KB values, all members and the client on two cores of a busy host, so throughputs are lower bounds. The product's choices below were reasoned, not compared by measurement.
+
+## The store
+
+| Option | Assessment |
+|---|---|
+| Consensus written in Python | Not built. It would share an interpreter with the data path, where a burst delays heartbeats, and its correctness would be ours to establish. |
+| An external database | Not built. The operator would have a second system to make as fault-tolerant as the first. |
+| **One etcd member per node, all voters** | Chosen. A metadata quorum then exists exactly when enough nodes are left to hold the data. |
+
+| Members (*prototype*) | Transaction p50 / p99 | Transactions per second, 64 clients | Memory per member | Leader failover |
+|---|---|---|---|---|
+| 3 | 3.2 / 6.2 ms | 1,056 | 30 MiB | 1.0 to 1.8 s |
+| 9 | 8.1 / 18.5 ms | 582 | 40 MiB | 1.1 to 1.3 s |
+| 27 | 23 / 147 ms | 171 | 71 MiB | 1.1 to 1.2 s |
+
+Five voters would be faster on 27 nodes, but three lost nodes could then stop a cluster that promises to survive 13. The price is calculated from the table: the 2,000 transactions of 1,000 uploads take about 12 s at the 27-member rate, spread over the burst. Idle members also cost CPU, 1.6% to 3.3% of a core each (*prototype*).
+
+The wrong guess was that etcd is safe by itself. In the *prototype*, one member restarted from an empty or old directory, with the leader down and the third member lagging, erased all 20 committed receipts. [The restart rules](restart-rules.md) answer that.
+
+## The client
+
+| Option (*prototype* survey) | Result |
+|---|---|
+| aetcd 1.0.0 | No mutual TLS; cannot add or promote a learner |
+| etcd-client-py 0.5.1 | No mutual TLS and no membership calls |
+| etcd3gw 2.8.0 | Blocking; membership only through raw requests |
+| **etcd's JSON gateway over aiohttp** | Chosen: it covers everything, in one short module |
+
+The *prototype* found four pitfalls of the gateway, which shaped `metadata/etcd_client.py`:
+
+| Pitfall | Response |
+|---|---|
+| A request sent during a failover blocks for 7 s | A 2 s timeout, and transactions that can be repeated |
+| Without a quorum, a watch is silent | The `hasleader` header, which makes it fail |
+| A response is limited to 4 MiB, and a transaction to 128 operations | Ranges are paged at one revision; an operator's request names at most 50 sites |
+| Default values are omitted, so a failed comparison has no `succeeded` | An absent member is read as its default |
+
+## Reads and transactions
+
+| Option | Cost |
+|---|---|
+| Read keys from etcd in each request, and write each transaction's comparisons by hand | A JSON range request per site request, and the whole round's receipts per scheduling step. A forgotten comparison is a silent safety bug. |
+| Cache with an expiry time | A stale node could report an older version, and safety would depend on a clock. |
+| **A watch-fed mirror with optimistic transactions** | Every node holds every key in memory. |
+
+With the mirror, a linearizable read is one request for the current revision, shared by all readers who arrived before it began. Long polls wait on the mirror and send etcd nothing meanwhile. A decision is a pure function whose reads become the comparisons, so `tests/metadata/test_protocol_model.py` can run the real decisions against a simulated etcd.
+
+Two details took care. The mirror covers all keys, not only Petrel's tables; otherwise a write elsewhere would raise etcd's revision to one that the mirror never reaches. And etcd cannot compare "no key of this range was deleted", so a table read conflicts with creations and updates only. A decision that depends on a record's presence reads that key.
+
+## Departures from the first design
+
+**No election.** The design elected a coordinator through etcd. Since safety may not depend on there being only one, an election would add just a lease, which must expire before anyone takes over. The coordinator is instead the lowest healthy index in each node's view of its peers. Differing views cost duplicate work. The first version ignored readiness, so a node that reached etcd but too few peers could hold the role while the others deferred to it; ready nodes now rank first.
+
+**Receipts are archived later.** The design synced the receipt archive before each publication. Receipts are already on a majority in etcd, so that would lengthen teacher wait and protect nothing. They move to a blob in a separate transaction, once the round is audited and a later round is published. etcd holds the receipts of about two rounds instead of one.
+
+**A dead owner's shards are decoded at the close.** The design had a successor rebuild them at once. In the product, ownership is fixed and a node rebuilds only its own fragments while the round is open; the survivors share the dead owner's shards at the close. That needs no record of successors and no second layout per upload. With coded stripes it puts k fragment reads per affected slice into teacher wait, even if the node died early in the round; see [redundancy](redundancy.md).
