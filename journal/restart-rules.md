@@ -86,6 +86,15 @@ Prototype measurements that shaped the options: with the default strict reconfig
 refuses to add a member while 4 of 9 are down, so the check is off; 3.4 admits one learner at a
 time; leader failover takes 1.0 to 1.8 s.
 
+## A slow disk under the leader
+
+Raft does not depose a leader that is slow but alive. With syncs delayed by 0.2 to 3 s on a
+minority, one round took 50 s on 5 nodes and 85 s on 9. Each node now times a small sync twice a
+second, and hands over etcd's leadership and the coordinator role when it is slow. The threshold is
+relative to a quorum, because a burst slows all disks alike. Afterwards, seven such faults on 5
+nodes lasted 5 to 11 s each, with 17 rounds published during them. The two handovers were not
+measured separately.
+
 ## Left as it is
 
 A joining member still waits for paused peers. Writing its first log segment by hand would skip

@@ -11,7 +11,8 @@ import pytest
 from petrel.metadata.etcd_client import EtcdError
 from petrel.metadata.membership import recovery, start_rules, wal
 from petrel.metadata.membership.etcd_admin import EtcdAdmin
-from tests.metadata.member_cluster import MemberCluster
+from petrel.metadata.membership.slow_disk import SlowDiskDetector
+from tests.metadata.member_cluster import MemberCluster, retry_request
 
 
 def get_segment_path(cluster, index):
@@ -149,6 +150,28 @@ async def test_pause_of_a_majority_restarts_no_member(tmp_path):
         cluster.resume(1, 2)
         await cluster.check_receipts()
         assert [cluster.find_etcd_process(index) for index in cluster.indices] == processes
+
+
+async def test_leader_with_a_slow_disk_hands_over(tmp_path, monkeypatch):
+    async with MemberCluster(tmp_path, 3) as cluster:
+
+        async def find_leader_index():
+            status = await retry_request(lambda: cluster.clients[0].call("maintenance/status", {}))
+            voter_ids = await cluster.get_voter_ids(0)
+            return next((i for i in voter_ids if str(voter_ids[i]) == status.get("leader")), None)
+
+        while (slow_index := await find_leader_index()) is None:
+            await asyncio.sleep(0.1)
+        slow_path = cluster.get_etcd_path(slow_index) / "probe"
+        monkeypatch.setattr(
+            SlowDiskDetector, "_time_sync", lambda self: float(self._probe_path == slow_path)
+        )
+        await cluster.wait_until(lambda: cluster.supervisors[slow_index].has_slow_disk)
+        while await find_leader_index() in (None, slow_index):
+            await asyncio.sleep(0.1)
+        monkeypatch.setattr(SlowDiskDetector, "_time_sync", lambda self: 1.0)
+        supervisors = cluster.supervisors.values()
+        await cluster.wait_until(lambda: not any(node.has_slow_disk for node in supervisors))
 
 
 async def test_hung_etcd_is_restarted(tmp_path):

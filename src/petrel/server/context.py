@@ -158,4 +158,5 @@ class NodeContext:
             self._usable_bytes,
             self.blob_keeper.stored_version,
             self.blob_keeper.repair_backlog + self.fragment_keeper.repair_backlog,
+            self.supervisor.has_slow_disk,
         )

@@ -96,6 +96,13 @@ class EtcdAdmin:
         """etcd refuses until the learner has caught up."""
         await self._client.call("cluster/member/promote", {"ID": str(member_id)})
 
+    async def transfer_leadership(self, node_index: int) -> None:
+        """Make the voter of `node_index` the leader. etcd refuses unless this member leads."""
+        for member in await self.list_members():
+            if member.node_index == node_index and not member.is_learner:
+                request = {"targetID": str(member.member_id)}
+                await self._client.call("maintenance/transfer-leadership", request)
+
     async def compute_key_hash(self, revision: int = 0) -> KeyHash:
         """Hash the keys up to `revision`, or up to the current one.
 

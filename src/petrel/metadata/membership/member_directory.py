@@ -2,6 +2,7 @@
 
 etcd/lock          held by the node and by its etcd process
 etcd/voter.json    present only if member/ belongs to a voter
+etcd/probe         synced at intervals, to time the disk
 etcd/member/       etcd's own files
 """
 

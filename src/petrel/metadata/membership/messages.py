@@ -25,6 +25,7 @@ class NodeStatus(msgspec.Struct):
     is_serving: bool
     is_replacing: bool
     lost_nodes: set[int]
+    sync_seconds: float
 
 
 class JoinRecovery(msgspec.Struct, tag=True):

@@ -21,6 +21,7 @@ from petrel.metadata.membership.messages import NodeStatus, StatusRequest
 from petrel.metadata.membership.monitor import MemberMonitor
 from petrel.metadata.membership.recovery import RecoveryCoordinator
 from petrel.metadata.membership.replacement import Replacement
+from petrel.metadata.membership.slow_disk import SlowDiskDetector
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 
 POLL_INTERVAL_SECONDS = 0.1
@@ -59,6 +60,7 @@ class MemberSupervisor:
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
         self._etcd_binary = etcd_binary
         self._peers = messages.Peers(node_index, len(nodes), send_message)
+        self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self._admins: dict[int, EtcdAdmin] = {}
         self._member: LocalMember | None = None
@@ -75,6 +77,11 @@ class MemberSupervisor:
         """Whether the member is a running voter that has caught up and verified its data."""
         monitor = self._get_live_monitor()
         return monitor is not None and monitor.is_verified
+
+    @property
+    def has_slow_disk(self) -> bool:
+        """Whether a quorum of other nodes syncs several times faster than this one."""
+        return self._slow_disk.is_slow
 
     def get_status(self) -> str:
         """Return one sentence: the state of the member, or the reason for its wait."""
@@ -116,7 +123,9 @@ class MemberSupervisor:
             self._member = member
             self._status = "The node is contacting the other nodes."
             try:
-                await self._supervise(member)
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(self._slow_disk.run(self._get_admin(self._peers.node_index)))
+                    await self._supervise(member)
             finally:
                 self._member = self._monitor = None
                 await member.close()
@@ -261,6 +270,7 @@ class MemberSupervisor:
             is_serving=self.is_serving,
             is_replacing=self._is_replacing,
             lost_nodes=member.lost_nodes,
+            sync_seconds=self._slow_disk.get_sync_seconds(),
         )
 
     def _get_live_monitor(self) -> MemberMonitor | None:

@@ -39,6 +39,7 @@ class NodeStatus(Struct, frozen=True):
     usable_bytes: int
     stored_version: int
     repair_backlog: int
+    has_slow_disk: bool = False
 
 
 class SyncRequest(Struct, frozen=True):

@@ -85,8 +85,9 @@ class Peers:
         the role while the others defer to it.
         """
 
-        def get_rank(index: int) -> tuple[bool, bool]:
-            return bool(self.statuses[index].reason), self.statuses[index].usable_bytes == 0
+        def get_rank(index: int) -> tuple[bool, bool, bool]:
+            status = self.statuses[index]
+            return bool(status.reason), status.has_slow_disk, status.usable_bytes == 0
 
         return min(self.list_operational_nodes(), key=get_rank, default=None)
 
