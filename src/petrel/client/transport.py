@@ -21,6 +21,8 @@ T = TypeVar("T")
 CA_FILE_VARIABLE = "PETREL_CA_FILE"
 MIN_STALL_SECONDS = 2.0
 MAX_STALL_SECONDS = 30.0
+UPLOAD_PROBE_FACTOR = 3
+"""Lengthens the probe timeout during an upload, where a burst makes every node slow to answer."""
 RESPONSE_TIMEOUT_SECONDS = 120.0
 """The longest silence on a request to a node that answers its liveness probes."""
 MAX_BACKOFF_SECONDS = 5.0
@@ -102,6 +104,7 @@ class Transport:
         *,
         headers: Mapping[str, str] | None = None,
         body: Body = None,
+        probe_factor: float = 1,
     ) -> Response:
         """Send one request. While it is pending, probes tell a busy node from a silent one."""
         timeout = RESPONSE_TIMEOUT_SECONDS
@@ -116,7 +119,7 @@ class Transport:
             )
         )
         while not wait([pending], self.stall_seconds).done:
-            probe = run_in_background(lambda: self._probe_liveness(endpoint))
+            probe = run_in_background(lambda: self._probe_liveness(endpoint, probe_factor))
             wait([pending, probe], return_when=FIRST_COMPLETED)
             error = None if pending.done() else probe.exception()
             if isinstance(error, TransportError) and not error.is_permanent:
@@ -192,8 +195,8 @@ class Transport:
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self.endpoints = sorted(self.endpoints, key=lambda other: other is endpoint)
 
-    def _probe_liveness(self, endpoint: Endpoint) -> Response:
-        timeout = self.stall_seconds
+    def _probe_liveness(self, endpoint: Endpoint, probe_factor: float) -> Response:
+        timeout = probe_factor * self.stall_seconds
         return endpoint.fetch_response(
             "GET", "/healthz", connect_timeout=timeout, read_timeout=timeout
         )

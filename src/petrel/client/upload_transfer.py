@@ -3,13 +3,14 @@
 import base64
 import time
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
 from petrel.client.download import ProgressCallback
 from petrel.client.endpoint import Endpoint, Response
 from petrel.client.errors import ProblemError, TransportError
-from petrel.client.transport import Transport
+from petrel.client.transport import UPLOAD_PROBE_FACTOR, Transport
 from petrel.protocol import messages
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import Receipt, UploadProgress
@@ -52,6 +53,7 @@ class UploadTransfer:
     ) -> None:
         self.record = record
         self._transport = transport
+        self._send_once = partial(transport.send_once, probe_factor=UPLOAD_PROBE_FACTOR)
         self._body = body
         self._save_record = save_record
         self._on_progress = on_progress
@@ -102,7 +104,7 @@ class UploadTransfer:
         if self.record.upload_id is None:
             return None
         try:
-            return self._transport.send_once(endpoint, "GET", self._get_upload_path())
+            return self._send_once(endpoint, "GET", self._get_upload_path())
         except ProblemError as error:
             if error.code is ErrorCode.UPLOAD_NOT_FOUND or error.status == 503:
                 return None
@@ -118,7 +120,7 @@ class UploadTransfer:
             "Content-Digest": f"sha-256=:{digest}:",
         }
         path = f"/v1/rounds/{self.record.round}/uploads"
-        return self._transport.send_once(endpoint, "POST", path, headers=headers)
+        return self._send_once(endpoint, "POST", path, headers=headers)
 
     def _send_chunk(self, endpoint: Endpoint, chunk_size: int) -> Response:
         chunk = self._body[self._offset : self._offset + chunk_size]
@@ -130,7 +132,7 @@ class UploadTransfer:
         if self._offset + len(chunk) == len(self._body):
             self.update_record(unresolved_round=self.record.round)
         try:
-            return self._transport.send_once(
+            return self._send_once(
                 endpoint, "PATCH", self._get_upload_path(), headers=headers, body=chunk
             )
         except ProblemError as error:

@@ -22,6 +22,7 @@ from petrel.client.transport import (
     MAX_BACKOFF_SECONDS,
     MAX_STALL_SECONDS,
     MIN_STALL_SECONDS,
+    UPLOAD_PROBE_FACTOR,
     order_endpoints,
 )
 from petrel.protocol.credentials import Credentials
@@ -197,7 +198,7 @@ class SiteClient:
                 continue
             try:
                 async with (
-                    asyncio.timeout(self._stall_seconds),
+                    asyncio.timeout(UPLOAD_PROBE_FACTOR * self._stall_seconds),
                     self._session.get(f"{url}/healthz") as response,
                 ):
                     await response.read()
