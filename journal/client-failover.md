@@ -19,7 +19,16 @@ A first draft treated every failed poll as a reason for exponential backoff. Beh
 
 ## Other requests
 
-A pending request runs in a thread while the caller probes `/healthz` every 2 s. A busy node answers the probe and keeps the request; a silent one loses it after 4 s. Downloads use a plain 2 s read timeout, because they resume anywhere at no cost. Both limits grow by half after each timeout, so that a saturated 4 Mbit/s uplink still gets through.
+A pending request runs in a thread while the caller probes `/healthz` every 2 s. A busy node answers the probe and keeps the request; a silent one loses it after 4 s, or 8 s during an upload. Downloads use a plain 2 s read timeout, because they resume anywhere at no cost. Both limits grow by half after each timeout, so that a saturated 4 Mbit/s uplink still gets through.
+
+The probe timeout was 2 s for uploads too, and that was too short: in a burst a saturated node misses it, its sites fail over, and the repeated work slows the other nodes. Alternating runs of `benchmarks/round.py local --sites 600 --images 50000 --rounds 1`, on 32 cores with a load average of 110 to 130 from other work:
+
+| Probe timeout during an upload | False timeouts | Burst time, s | Server CPU, core-s |
+|---|---|---|---|
+| 2 s | 1,462, 300, 1,240 | 23.1, 19.0, 25.2 | 83, 69, 90 |
+| **6 s** | 0, 13, 0 | 13.6, 16.7, 14.8 | 53, 60, 57 |
+
+The cost is 4 s more for the uploads of a node that really goes silent. The load generator resends a whole body after a timeout, where the SDK resumes, so the SDK's gain is probably smaller.
 
 Each site's file names a preferred node, its index modulo the node count. The other nodes follow in an order that depends on the token, so a dead node's sites spread over all survivors instead of moving to its neighbour.
 

@@ -31,7 +31,8 @@ Medians on a shared, loaded 32-core machine, old and new alternating unless note
 | Import msgspec only when a command runs (one series each) | `petrel --help` | 0.265 s (0.286) | 0.188 s (0.220) |
 | Compile bytecode in `make install` | `petrel --help` | 0.181 s (0.230) | 0.096 s (0.117) |
 | | Start Python and read a 30-row CSV | 3.17 s (3.48) | 1.16 s (1.43) |
+| Sync credentials files in 16 threads | `petrel site add` of 600 sites | 4.12 s (4.53) | 2.89 s (3.03) |
 
-The last was the largest gap between what a command did and what it cost. The guess was pyarrow's import; the cause was that pyarrow imports pandas whenever it is installed, that uv does not compile bytecode, and that the environment forbade writing it, so every run recompiled pandas. Compiling adds about 30 core-seconds to a first `make install`.
+Bytecode was the largest gap between what a command did and what it cost. The guess was pyarrow's import; the cause was that pyarrow imports pandas whenever it is installed, that uv does not compile bytecode, and that the environment forbade writing it, so every run recompiled pandas. Compiling adds about 30 core-seconds to a first `make install`.
 
 The CSV parser stays on one thread (1.0 s at full size), because Arrow's parallel one does not report the line of a malformed row.

@@ -5,6 +5,7 @@ same token again. NAME.toml appears only after the cluster has confirmed it.
 """
 
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -18,6 +19,8 @@ from petrel.protocol.credentials import (
     read_credentials,
     replace_private_file,
 )
+
+CONCURRENT_SYNC_COUNT = 16
 
 
 def get_credentials_path(directory: Path, name: str) -> Path:
@@ -49,27 +52,33 @@ def issue_credentials(
     """Call `register_tokens` with one token per name, and write the credentials that it returns."""
     paths = [get_credentials_path(directory, name) for name in names]
     pending_paths = [path.with_name(f"{path.name}.pending") for path in paths]
-    tokens, created_paths = [], []
+    created_paths = []
+
+    def stage_token(name: str, path: Path, pending_path: Path) -> str:
+        token = read_own_token(client, path, name)
+        if token is None or is_rotation:
+            token = read_own_token(client, pending_path, name)
+        if token is None:
+            credentials = client.create_credentials(name)
+            replace_private_file(pending_path, msgspec.toml.encode(credentials))
+            created_paths.append(pending_path)
+            token = credentials.token
+        return token
+
+    def confirm_credentials(credentials: Credentials, path: Path, pending_path: Path) -> None:
+        replace_private_file(path, msgspec.toml.encode(credentials))
+        pending_path.unlink(missing_ok=True)
+
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for name, path, pending_path in zip(names, paths, pending_paths, strict=True):
-            token = read_own_token(client, path, name)
-            if token is None or is_rotation:
-                token = read_own_token(client, pending_path, name)
-            if token is None:
-                credentials = client.create_credentials(name)
-                replace_private_file(pending_path, msgspec.toml.encode(credentials))
-                created_paths.append(pending_path)
-                token = credentials.token
-            tokens.append(token)
-        try:
-            confirmed = register_tokens(tokens)
-        except ProblemError as error:
-            for path in [] if error.is_retryable else created_paths:
-                path.unlink()
-            raise
-        for credentials, path, pending_path in zip(confirmed, paths, pending_paths, strict=True):
-            replace_private_file(path, msgspec.toml.encode(credentials))
-            pending_path.unlink(missing_ok=True)
+        with ThreadPoolExecutor(CONCURRENT_SYNC_COUNT) as pool:
+            tokens = list(pool.map(stage_token, names, paths, pending_paths))
+            try:
+                confirmed = register_tokens(tokens)
+            except ProblemError as error:
+                for path in [] if error.is_retryable else created_paths:
+                    path.unlink()
+                raise
+            list(pool.map(confirm_credentials, confirmed, paths, pending_paths))
     except OSError as error:
         raise CredentialsError(f"cannot write credentials to {directory}: {error}") from error
