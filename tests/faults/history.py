@@ -10,7 +10,14 @@ from typing import Literal
 import msgspec
 
 OperationKind = Literal[
-    "upload", "read_receipt", "read_latest", "read_manifest", "download", "read_round", "other"
+    "upload",
+    "read_receipt",
+    "read_latest",
+    "read_manifest",
+    "download",
+    "read_round",
+    "abandon_round",
+    "other",
 ]
 
 

@@ -240,6 +240,7 @@ DEFECTS = [
     ("missing_version", lambda b: b.add_operation("read_latest", 404, error_code="no_teacher")),
     ("missing_version", lambda b: b.add_operation("download", 404, version=2)),
     ("answer_without_quorum", add_answer_from_isolated_node),
+    ("abandoned_round_published", lambda b: b.add_operation("abandon_round", 200, round=2)),
     ("invalid_signature", add_forged_receipt),
     ("unexpected_error", lambda b: b.add_upload("site-0", 3, 500, error_code="internal_error")),
     ("no_progress", lambda b: b.history.append(Stall("timeout"))),

@@ -1,6 +1,8 @@
 """Scripted losses of disks that hold saved uploads and committed receipts."""
 
 import asyncio
+from functools import partial
+from operator import attrgetter
 
 import pytest
 
@@ -102,6 +104,38 @@ def test_lagging_node_and_lost_disk_erase_no_receipt(tmp_path, disk_state):
     report = run_scenario(restart_without_receipts, tmp_path, 3, MANUAL_ROUND_SETTINGS)
     assert not report.violations, str(report)
     assert report.counts["receipts"] == 29
+
+
+def test_round_with_a_lost_upload_waits_until_it_is_abandoned(tmp_path):
+    """All copies of one upload are lost, which is more than P1 covers."""
+
+    async def lose_one_upload(run):
+        Workload(run.sender).start_readers()
+        await upload_from_sites(run, 1, ["site-1"])
+        lost_names = {path.name for node in run.nodes for path in node.disk.list_files("fragments")}
+        await upload_from_sites(run, 1, run.deployment.site_names[2:])
+        kill_nodes(run.nodes)
+        for node in run.nodes:
+            for path in node.disk.list_files("fragments"):
+                if path.name in lost_names:
+                    path.unlink()
+            node.start()
+        await close_round(run, 1)
+        await upload_from_sites(run, 2, run.deployment.site_names)
+        await asyncio.sleep(5)
+        assert run.progress.latest_version == 0
+        await run.sender.send_hedged(
+            partial(run.recorder.abandon_round, round_number=1), attrgetter("is_successful")
+        )
+        await run.require_publication(2)
+        assert run.progress.latest_version == 1
+        operation = await run.sender.send_hedged(
+            partial(run.recorder.read_receipt, "site-1", round_number=1), attrgetter("has_receipt")
+        )
+        assert operation.round_state == "abandoned"
+
+    report = run_scenario(lose_one_upload, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    assert not report.violations, str(report)
 
 
 def test_stolen_disks_hold_no_plaintext(tmp_path):

@@ -36,9 +36,7 @@ def check_vote_counts(evidence: Evidence):
     """A cell is published if and only if the receipts give it a quorum of votes."""
     deployment = evidence.deployment
     settings = deployment.settings.aggregation
-    may_drop_votes = (
-        settings.enable_screening or settings.enable_collusion_filter or settings.enable_audit
-    )
+    may_drop_votes = settings.enable_screening or settings.enable_collusion_filter
     quorum = compute_quorum(deployment)
     checked_round = 0
     for manifest, labels, predictions in _iterate_teachers(evidence):

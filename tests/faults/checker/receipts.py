@@ -78,11 +78,18 @@ def check_refusals(evidence: Evidence):
 
 
 def check_receipt_publication(evidence: Evidence):
-    """Every saved upload reaches a teacher, and its receipt names that teacher."""
+    """Every saved upload reaches the teacher that its receipt names, unless it is abandoned."""
     versions_by_round = {
         manifest.round: version for version, manifest in evidence.manifests.items()
     }
-    for round_number in range(1, evidence.final_round + 1):
+    abandoned_rounds = {
+        operation.round
+        for operation in evidence.history.get_operations("abandon_round")
+        if operation.is_successful
+    }
+    for round_number in abandoned_rounds & versions_by_round.keys():
+        yield Violation("P7", "abandoned_round_published", f"round {round_number}")
+    for round_number in set(range(1, evidence.final_round + 1)) - abandoned_rounds:
         if evidence.receipts[round_number] and round_number not in versions_by_round:
             sites = sorted(evidence.receipts[round_number])
             yield Violation("P1", "unpublished_receipts", f"round {round_number} of sites {sites}")

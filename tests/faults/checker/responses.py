@@ -3,6 +3,7 @@
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.signatures import decode_signed
 from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.history import Operation
 
 EXPECTED_ERROR_CODES = {
     "already_uploaded",
@@ -39,9 +40,7 @@ def check_signatures(evidence: Evidence):
 
 def check_error_responses(evidence: Evidence):
     """All tokens and bodies are valid, so an error such as 401, 422 or 500 is a wrong answer."""
-    for operation in evidence.history.get_operations(
-        "upload", "read_receipt", "read_latest", "read_manifest", "download", "read_round", "other"
-    ):
+    for operation in evidence.history.get_events(Operation):
         is_error = operation.status is not None and not operation.is_successful
         is_expected = operation.error_code in EXPECTED_ERROR_CODES or operation.path == "/readyz"
         if is_error and not is_expected:

@@ -122,6 +122,11 @@ class Recorder:
         path = f"/v1/admin/rounds/{round_number}/close"
         return await self.send_request(Operation("other", OPERATOR, node_index, "POST", path))
 
+    async def abandon_round(self, node_index, round_number):
+        path = f"/v1/admin/rounds/{round_number}/abandon"
+        operation = Operation("abandon_round", OPERATOR, node_index, "POST", path, round_number)
+        return await self.send_request(operation)
+
     async def _get(self, kind, site, node_index, path, **fields):
         return await self.send_request(Operation(kind, site, node_index, "GET", path, **fields))
 
