@@ -11,6 +11,7 @@ from typing import Any
 
 import aiohttp
 import msgspec
+from aiohttp.http_exceptions import LineTooLong
 
 from petrel.protocol.errors import UnavailableError
 
@@ -18,6 +19,8 @@ REQUEST_TIMEOUT_SECONDS = 2.0
 # Without this header, a member that has no leader blocks requests and leaves watches silent.
 REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 RANGE_PAGE_SIZE = 256
+# A watch response is one line, and aiohttp limits a line to twice its read buffer.
+MAX_WATCH_RESPONSE_BYTES = 2**24
 
 
 class EtcdError(UnavailableError):
@@ -111,7 +114,7 @@ class EtcdClient:
                 json=request,
                 headers=REQUIRE_LEADER_HEADERS,
                 timeout=aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_SECONDS),
-                read_bufsize=2**23,
+                read_bufsize=MAX_WATCH_RESPONSE_BYTES // 2,
             ) as response:
                 async for line in response.content:
                     result = msgspec.json.decode(line).get("result")
@@ -119,6 +122,6 @@ class EtcdClient:
                         break
                     if events := result.get("events"):
                         yield [_decode_change(e["kv"], e.get("type") == "DELETE") for e in events]
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except (aiohttp.ClientError, LineTooLong, OSError, msgspec.DecodeError) as error:
             raise EtcdError(f"etcd watch failed: {type(error).__name__}") from error
         raise EtcdError("etcd ended the watch")
