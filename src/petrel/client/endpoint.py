@@ -212,9 +212,11 @@ def _create_pool(
         return urllib3.PoolManager(ssl_context=tls_context, maxsize=4)
     if proxy_url.scheme not in ("http", "https"):
         raise CredentialsError(f"HTTPS_PROXY has scheme {proxy_url.scheme}; expected http or https")
+    # urllib3 encodes the text as Latin-1, so this sends the bytes that the URL spells.
+    basic_auth = unquote(proxy_url.auth or "", encoding="latin-1")
     return urllib3.ProxyManager(
         proxy_url._replace(auth=None).url,
-        proxy_headers=urllib3.make_headers(proxy_basic_auth=unquote(proxy_url.auth or "") or None),
+        proxy_headers=urllib3.make_headers(proxy_basic_auth=basic_auth or None),
         proxy_ssl_context=tls_context,
         ssl_context=tls_context,
         maxsize=4,
