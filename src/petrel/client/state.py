@@ -24,6 +24,7 @@ import msgspec
 import platformdirs
 
 from petrel.client.errors import StateError
+from petrel.protocol.directories import create_directory, sync_directory
 from petrel.protocol.messages import Manifest, SiteInfo
 
 T = TypeVar("T")
@@ -50,22 +51,7 @@ def replace_atomically(path: Path, *, should_sync: bool = True) -> Iterator[Bina
     finally:
         temporary_path.unlink(missing_ok=True)
     if should_sync:
-        _sync_directory(path.parent)
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def _create_directory(directory: Path) -> None:
-    if not directory.is_dir():
-        _create_directory(directory.parent)
-        directory.mkdir(mode=0o700, exist_ok=True)
-        _sync_directory(directory.parent)
+        sync_directory(path.parent)
 
 
 def _hash_name(name: str) -> str:
@@ -100,7 +86,7 @@ class StateDirectory:
 
     def write_record(self, path: Path, record: msgspec.Struct) -> None:
         with self._translate_errors():
-            _create_directory(path.parent)
+            create_directory(path.parent)
             with replace_atomically(path) as file:
                 file.write(msgspec.json.encode(record))
 
@@ -112,7 +98,7 @@ class StateDirectory:
     def write_cache(self, path: Path, content: bytes | memoryview) -> None:
         """Cache `content`. A failure costs a later download, so it is only logged."""
         try:
-            _create_directory(path.parent)
+            create_directory(path.parent)
             for leftover in path.parent.glob(f".*{TEMPORARY_SUFFIX}"):
                 with suppress(FileNotFoundError):
                     if time.time() - leftover.stat().st_mtime > MAX_TEMPORARY_AGE_SECONDS:
@@ -126,7 +112,7 @@ class StateDirectory:
     def lock_directory(self, directory: Path, waiting_message: str = "") -> Iterator[None]:
         """Exclude other threads and processes. The kernel releases a dead process's lock."""
         with self._translate_errors():
-            _create_directory(directory)
+            create_directory(directory)
             file = (directory / ".lock").open("ab")
         with file:
             with self._translate_errors():

@@ -13,13 +13,9 @@ from typing import Literal, NamedTuple, cast, get_args
 
 import xxhash
 
+from petrel.protocol.directories import create_directory, open_descriptor, sync_directory
 from petrel.protocol.errors import UnavailableError
-from petrel.storage.disk import (
-    create_directory,
-    open_descriptor,
-    sync_directory,
-    translate_disk_errors,
-)
+from petrel.storage.disk import translate_disk_errors
 
 BLOCK_SIZE = 2**18
 

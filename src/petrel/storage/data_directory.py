@@ -5,9 +5,9 @@ import os
 import shutil
 from pathlib import Path
 
+from petrel.protocol.directories import create_directory
 from petrel.protocol.errors import PetrelError
 from petrel.storage.blob_store import BlobStore
-from petrel.storage.disk import create_directory
 from petrel.storage.fragment_store import FragmentStore
 
 # The version is a file name, so that no corrupt or torn content can make a node refuse to start.

@@ -1,7 +1,6 @@
-"""File-system operations shared by the stores."""
+"""Disk errors and free space, as the stores report them."""
 
 import errno
-import os
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -21,28 +20,6 @@ def translate_disk_errors() -> Iterator[None]:
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             raise ApiError(ErrorCode.INSUFFICIENT_STORAGE, "a node's disk is full") from error
         raise UnavailableError(f"a node's disk failed: {error.strerror}") from error
-
-
-@contextmanager
-def open_descriptor(path: Path | str, flags: int) -> Iterator[int]:
-    descriptor = os.open(path, flags, 0o600)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
-
-
-def sync_directory(path: Path) -> None:
-    with open_descriptor(path, os.O_RDONLY) as descriptor:
-        os.fsync(descriptor)
-
-
-def create_directory(path: Path) -> None:
-    """Create `path` and its missing parents durably."""
-    if not path.is_dir():
-        create_directory(path.parent)
-        path.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(path.parent)
 
 
 def get_usable_bytes(path: Path) -> int:

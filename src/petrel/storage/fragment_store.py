@@ -14,13 +14,8 @@ from typing import NamedTuple
 
 import xxhash
 
-from petrel.storage.disk import (
-    create_directory,
-    get_usable_bytes,
-    open_descriptor,
-    sync_directory,
-    translate_disk_errors,
-)
+from petrel.protocol.directories import create_directory, open_descriptor, sync_directory
+from petrel.storage.disk import get_usable_bytes, translate_disk_errors
 
 FORMAT_VERSION = 1
 RECORD_HEADER = struct.Struct("<QQ")
