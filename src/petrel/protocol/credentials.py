@@ -8,6 +8,7 @@ from typing import Annotated
 
 import msgspec
 
+from petrel.protocol.directories import sync_directory
 from petrel.protocol.errors import PetrelError
 
 
@@ -52,8 +53,9 @@ def write_private_file(path: Path, content: bytes) -> None:
 
 
 def replace_private_file(path: Path, content: bytes) -> None:
-    """Like `write_private_file`, but replace an existing file atomically."""
+    """Like `write_private_file`, but replace an existing file atomically and durably."""
     staged_path = path.with_name(f"{path.name}.new")
     staged_path.unlink(missing_ok=True)
     write_private_file(staged_path, content)
     staged_path.replace(path)
+    sync_directory(path.parent)

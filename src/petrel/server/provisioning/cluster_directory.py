@@ -22,6 +22,7 @@ from petrel.protocol.credentials import (
     write_credentials,
     write_private_file,
 )
+from petrel.protocol.directories import sync_directory
 from petrel.protocol.proxy_set import compute_proxy_set_id
 from petrel.protocol.settings import Settings
 from petrel.server import config
@@ -150,6 +151,7 @@ def create_cluster_directory(
             write_credentials(staging_path / ADMIN_CREDENTIALS_FILE, credentials)
             for staged_path in sorted(staging_path.iterdir()):
                 staged_path.rename(path / staged_path.name)
+        sync_directory(path)
     except OSError as error:
         raise ConfigError(f"cannot create the cluster directory {path}: {error}") from error
     return credentials
@@ -167,3 +169,4 @@ def _write_directory(path: Path, files: dict[str, bytes]) -> None:
     path.mkdir(mode=0o700)
     for name, content in files.items():
         write_private_file(path / name, content)
+    sync_directory(path)
