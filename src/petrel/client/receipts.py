@@ -6,10 +6,8 @@ from dataclasses import dataclass
 from petrel.client.endpoint import Response
 from petrel.client.errors import ProblemError
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.messages import Receipt
+from petrel.protocol.messages import ROUND_STATE_HEADER, Receipt
 from petrel.protocol.signatures import decode_signed
-
-ROUND_STATE_HEADER = "Petrel-Round-State"
 
 
 @dataclass(frozen=True)

@@ -21,6 +21,10 @@ def get_latest_version(snapshot: Snapshot) -> int:
     return 0 if latest is None else latest.manifest.version
 
 
+def get_first_kept_version(snapshot: Snapshot) -> int:
+    return snapshot.get(records.FIRST_KEPT_VERSION) or 1
+
+
 def get_page_index(round_number: int) -> int:
     return (round_number - 1) // ROUNDS_PER_ARCHIVE_PAGE
 

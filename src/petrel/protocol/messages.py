@@ -11,6 +11,7 @@ import msgspec
 
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
 PROXY_SET_HEADER = "Petrel-Proxy-Set"
+ROUND_STATE_HEADER = "Petrel-Round-State"
 UPLOAD_LENGTH_HEADER = "Upload-Length"
 UPLOAD_OFFSET_HEADER = "Upload-Offset"
 MAX_IDEMPOTENCY_KEY_BYTES = 128

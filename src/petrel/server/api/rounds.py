@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from petrel.metadata import records, rounds
 from petrel.metadata.attempts import KEY_HISTORY_LENGTH, find_saved_round
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.protocol.messages import ProxySetInfo, RoundInfo, SiteInfo
+from petrel.protocol.messages import ROUND_STATE_HEADER, ProxySetInfo, RoundInfo, SiteInfo
 from petrel.server.api.access import Caller
 from petrel.server.api.files import send_file
 from petrel.server.api.messages import (
@@ -22,8 +22,6 @@ from petrel.server.concurrency import run_on_disk
 from petrel.server.config import IMAGE_IDS_FILE
 from petrel.storage.blob_store import BLOCK_SIZE
 from petrel.storage.disk import translate_disk_errors
-
-ROUND_STATE_HEADER = "Petrel-Round-State"
 
 
 async def get_proxy_set(request: web.Request, _: Caller) -> web.Response:

@@ -5,6 +5,7 @@ import time
 from contextlib import suppress
 
 from petrel.metadata import records
+from petrel.metadata.publication import get_first_kept_version
 from petrel.metadata.records import LatestTeacher
 from petrel.metadata.rounds import list_rounds
 from petrel.metadata.store import MetadataStore
@@ -68,7 +69,7 @@ class BlobKeeper:
         state = (
             pointers[-1:],
             snapshot.get_all(records.STATISTICS),
-            snapshot.get(records.FIRST_KEPT_VERSION),
+            get_first_kept_version(snapshot),
             self._epoch.value,
             time.monotonic() // RECONCILE_INTERVAL_SECONDS,
         )
@@ -101,7 +102,7 @@ class BlobKeeper:
 
     async def _list_referenced_blobs(self, snapshot: Snapshot) -> list[BlobName]:
         """Return the blobs that `snapshot` refers to, newest first."""
-        first_kept_version = snapshot.get(records.FIRST_KEPT_VERSION) or 1
+        first_kept_version = get_first_kept_version(snapshot)
         manifests = [round_.manifest for round_ in list_rounds(snapshot)]
         names = [
             BlobName("statistics", int(number), sha256)

@@ -76,7 +76,7 @@ class Coordinator:
             return
         retention = timedelta(days=settings.storage.teacher_retention_days)
         period = timedelta(seconds=settings.round.period_seconds)
-        first_version = snapshot.get(records.FIRST_KEPT_VERSION) or 1
+        first_version = publication.get_first_kept_version(snapshot)
         for manifest in await self._archive.list_manifests(snapshot, first_version):
             is_recent = datetime.now(UTC) - manifest.published_at < retention
             if is_recent or (
