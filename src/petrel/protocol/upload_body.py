@@ -61,6 +61,17 @@ def parse_header(prefix: bytes, media_type: str, shape: tuple[int, int]) -> Body
     return _parse_npy_header(prefix, shape)
 
 
+def read_npy_header(stream: io.BytesIO) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+    """Return the shape, whether the order is Fortran's, and the dtype; raise ValueError."""
+    try:
+        if npy_format.read_magic(stream) == (1, 0):
+            return npy_format.read_array_header_1_0(stream)
+        return npy_format.read_array_header_2_0(stream)
+    except (ValueError, TypeError, SyntaxError, TokenError, RecursionError, MemoryError):
+        # NumPy's message quotes the content, which must not reach a response or a log.
+        raise ValueError("the .npy header is invalid") from None
+
+
 def _parse_codes_header(prefix: bytes, finding_count: int) -> BodyHeader:
     size = len(CODES_MAGIC) + finding_count
     flags = prefix[len(CODES_MAGIC) : size]
@@ -77,12 +88,8 @@ def _parse_codes_header(prefix: bytes, finding_count: int) -> BodyHeader:
 def _parse_npy_header(prefix: bytes, expected_shape: tuple[int, int]) -> BodyHeader:
     stream = io.BytesIO(prefix)
     try:
-        if npy_format.read_magic(stream) == (1, 0):
-            shape, is_fortran_order, dtype = npy_format.read_array_header_1_0(stream)
-        else:
-            shape, is_fortran_order, dtype = npy_format.read_array_header_2_0(stream)
-    except (ValueError, TypeError, SyntaxError, TokenError, RecursionError, MemoryError):
-        # NumPy's message quotes the body, which must not reach a response or a log.
+        shape, is_fortran_order, dtype = read_npy_header(stream)
+    except ValueError:
         raise ApiError(
             ErrorCode.INVALID_FORMAT,
             "the body has no valid .npy header; write it with numpy.save (pickles, .npz and CSV "

@@ -6,7 +6,6 @@ import math
 import zipfile
 import zlib
 from pathlib import Path
-from tokenize import TokenError
 from typing import Any
 
 import numpy as np
@@ -16,6 +15,7 @@ from numpy.typing import NDArray
 from petrel.client.errors import PredictionError
 from petrel.client.predictions.options import ReadOptions
 from petrel.client.proxy_set import ProxySet
+from petrel.protocol.upload_body import read_npy_header
 
 GZIP_MAGIC = b"\x1f\x8b"
 ZIP_MAGICS = (b"PK\x03\x04", b"PK\x05\x06")
@@ -70,11 +70,8 @@ def _check_size(size: int, max_size: int) -> None:
 def _read_npy(content: bytes) -> NDArray[Any]:
     stream = io.BytesIO(content)
     try:
-        if npy_format.read_magic(stream) == (1, 0):
-            shape, is_fortran_order, dtype = npy_format.read_array_header_1_0(stream)
-        else:
-            shape, is_fortran_order, dtype = npy_format.read_array_header_2_0(stream)
-    except (ValueError, TypeError, SyntaxError, TokenError) as error:
+        shape, is_fortran_order, dtype = read_npy_header(stream)
+    except ValueError as error:
         raise PredictionError("the .npy header is truncated or damaged; write it again") from error
     if dtype.hasobject:
         raise PredictionError(
