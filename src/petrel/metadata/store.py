@@ -27,7 +27,6 @@ class MetadataStore:
 
     def __init__(self, client: EtcdClient, is_member_serving: Callable[[], bool]) -> None:
         self.snapshot = Snapshot()
-        self.is_connected = False
         self._client = client
         self._is_member_serving = is_member_serving
         self._changed = asyncio.Event()
@@ -119,12 +118,11 @@ class MetadataStore:
                 snapshot = Snapshot()
                 snapshot.apply_changes(await self._client.read_prefix(MIRRORED_PREFIX, revision))
                 snapshot.revision = revision
-                self.snapshot, self.is_connected = snapshot, True
+                self.snapshot = snapshot
                 self._notify_waiters()
                 async for changes in self._client.watch_prefix(MIRRORED_PREFIX, revision):
                     snapshot.apply_changes(changes)
                     self._notify_waiters()
-            self.is_connected = False
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _wait_for_member(self) -> None:

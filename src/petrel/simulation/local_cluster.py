@@ -115,10 +115,6 @@ class LocalCluster:
             node_path = self.get_node_directory(node_index)
             self._processes[node_index] = start_node_process(node_path, log, self._python)
 
-    def stop_node(self, node_index: int) -> None:
-        """Stop the node with SIGTERM and wait for its exit."""
-        stop_node_processes([self._processes[node_index]])
-
     def kill_node(self, node_index: int) -> None:
         """Send SIGKILL to the node; return once neither it nor its etcd member can write."""
         process = self._processes[node_index]

@@ -16,7 +16,7 @@ from petrel.protocol.messages import Manifest
 from petrel.protocol.settings import flatten_settings
 from petrel.server.admin import reports
 from petrel.server.admin.calls import Call, route
-from petrel.server.data.archive import list_pointers
+from petrel.server.data.archive import get_live_audit_records, list_pointers
 from petrel.server.publishing.exclusions import unseal_exclusions
 
 
@@ -211,13 +211,13 @@ async def get_audit_page(call: Call, page: Annotated[int, Meta(ge=0)] = 0) -> me
     last_page = max(0, len(pointers) - 1)
     if page > last_page:
         raise ApiError(ErrorCode.NOT_FOUND, f"page is {page}; the last page is {last_page}")
-    recent = sorted(snapshot.get_all(records.AUDIT_LOG).items()) if page == last_page else []
+    recent = get_live_audit_records(snapshot) if page == last_page else []
     archived = (
         (await call.context.archive.read_page(pointers[page])).audit_records if pointers else []
     )
     entries = [
         messages.AuditEntry(record.time, record.actor, record.action, record.details)
-        for record in [*archived, *(record for _, record in recent)]
+        for record in archived + recent
     ]
     return messages.AuditPage(entries, None if page == last_page else page + 1)
 

@@ -81,18 +81,12 @@ class Archive:
                 rounds[:0] = [entry.round for entry in (await self.read_page(pointer)).rounds]
         return [r.manifest for r in rounds if r.manifest and r.manifest.version >= first_version]
 
-    async def list_audit_records(self, snapshot: Snapshot) -> list[AuditRecord]:
-        """Return the whole audit log, oldest first."""
-        recent = _get_live_audit_records(snapshot)
-        pages = [await self.read_page(pointer) for pointer in list_pointers(snapshot)]
-        return [record for page in pages for record in page.audit_records] + recent
-
     async def archive_round(self, snapshot: Snapshot, round_: Round) -> None:
         """Move the oldest round and the audit log out of etcd. Raises ApiError."""
         number, pointers = round_.number, list_pointers(snapshot)
         receipts = _get_live_receipts(snapshot, number)
         audit_names = set(snapshot.get_all(records.AUDIT_LOG))
-        audit_records = _get_live_audit_records(snapshot)
+        audit_records = get_live_audit_records(snapshot)
         page = ArchivePage(records.FORMAT_VERSION, [], [])
         if previous := snapshot.get(records.ARCHIVE, publication.get_page_index(number)):
             page = await self.read_page(previous)
@@ -131,7 +125,7 @@ def _get_live_receipts(snapshot: Snapshot, round_number: int) -> dict[str, Recei
     return {site_name: upload.receipt for site_name, upload in uploads.items()}
 
 
-def _get_live_audit_records(snapshot: Snapshot) -> list[AuditRecord]:
+def get_live_audit_records(snapshot: Snapshot) -> list[AuditRecord]:
     audit_log = snapshot.get_all(records.AUDIT_LOG)
     return [audit_log[name] for name in sorted(audit_log)]
 
