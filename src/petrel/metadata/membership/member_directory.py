@@ -18,6 +18,7 @@ from typing import Literal
 import msgspec
 
 from petrel.metadata.membership import wal
+from petrel.protocol.directories import sync_directory
 from petrel.protocol.errors import PetrelError
 
 
@@ -96,7 +97,7 @@ class MemberDirectory:
         # etcd syncs its files, but not the entries of the directories above them.
         for directory in (self.path / "member", self.path, self.path.parent):
             if directory.exists():
-                _sync_directory(directory)
+                sync_directory(directory)
 
     def record_first_commit(self, member_id: int) -> None:
         """Mark the member as a voter and use up the bootstrap token. Idempotent."""
@@ -104,19 +105,11 @@ class MemberDirectory:
             self.write_marker(VoterMarker(member_id))
         if self._token_path.exists():
             self._token_path.unlink()
-            _sync_directory(self._token_path.parent)
+            sync_directory(self._token_path.parent)
 
     def discard_member(self) -> None:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._marker_path.unlink(missing_ok=True)
-        _sync_directory(self.path)
+        sync_directory(self.path)
         if (self.path / "member").exists():
             shutil.rmtree(self.path / "member")
-
-
-def _sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
