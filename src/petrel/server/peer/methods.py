@@ -73,6 +73,7 @@ class RoundTask(Struct, frozen=True):
     round_number: int
     index: int
     build_id: str = ""
+    coordinator_index: int = 0
 
 
 class StateSlice(Struct, frozen=True):

@@ -111,10 +111,10 @@ class Publisher:
                 peers.node_count,
                 get_tile_count(len(closed.uploads) * geometry.max_slice_size) + 1,
                 lambda node, i: peers.call(
-                    node, methods.COMBINE_SHARD, RoundTask(number, i, build_id)
+                    node, methods.COMBINE_SHARD, RoundTask(number, i, build_id, peers.node_index)
                 ),
             )
-            outcomes = await self._seal_teacher(RoundTask(number, 0, build_id))
+            outcomes = await self._seal_teacher(RoundTask(number, 0, build_id, peers.node_index))
             if digests := _find_agreement(outcomes, peers.copy_count):
                 return digests, {i: o.epoch for i, o in outcomes.items() if o.digests == digests}
             shards = {shard for outcome in outcomes.values() for shard in outcome.missing_shards}

@@ -18,7 +18,9 @@ from petrel.server.peer.peers import Peers
 from petrel.server.publishing.teacher_builder import TeacherBuilder
 from petrel.server.round_plans import RoundPlanner
 
-MAX_BUILD_COUNT = 3
+# A shared limit would let coordinators evict each other's builds for ever. The second build keeps
+# a late slice of the previous pass from evicting the current one.
+MAX_BUILDS_PER_COORDINATOR = 2
 # Owners wait for only f + 1 nodes, so the last slices may reach this node after the seal request.
 LATE_SLICE_TIMEOUT_SECONDS = 1.0
 
@@ -26,6 +28,7 @@ LATE_SLICE_TIMEOUT_SECONDS = 1.0
 @dataclass
 class _Build:
     round_number: int
+    coordinator_index: int
     builder: TeacherBuilder
     progressed: asyncio.Event = field(default_factory=asyncio.Event)
     write_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -103,6 +106,9 @@ class TeacherAssembly:
             builder = TeacherBuilder(
                 round_.number, geometry, self._blobs.store, self._temporary_directory
             )
-            builds = [*self._builds.items(), (task.build_id, _Build(round_.number, builder))]
-            self._builds = dict(builds[-MAX_BUILD_COUNT:])
+            index = task.coordinator_index
+            self._builds[task.build_id] = _Build(round_.number, index, builder)
+            build_ids = [i for i, build in self._builds.items() if build.coordinator_index == index]
+            for build_id in build_ids[:-MAX_BUILDS_PER_COORDINATOR]:
+                del self._builds[build_id]
         return self._builds[task.build_id]
