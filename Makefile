@@ -1,8 +1,18 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/installed
+PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
+# Excluded from `make test`, which must take under 10 minutes on 2 cores.
+SLOW_TESTS := \
+	tests/admin/test_openapi.py \
+	tests/metadata/test_start_rules_model.py \
+	tests/server/test_combining_rule.py \
+	tests/simulation/test_populations.py \
+	tests/simulation/test_round_benchmark.py \
+	tests/simulation/test_simulate.py \
+	tests/test_tutorial.py
 
-.PHONY: install demo test faults lint clean
+.PHONY: install demo test test-slow faults lint clean
 
 install: $(INSTALLED)
 
@@ -15,7 +25,10 @@ demo: install
 	$(BIN)/petrel demo
 
 test: install
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile --ignore tests/faults
+	$(PYTEST) $(addprefix --ignore=,tests/faults $(SLOW_TESTS))
+
+test-slow: install
+	$(PYTEST) $(SLOW_TESTS)
 
 # Each test runs a cluster, which needs about two cores.
 faults: install
