@@ -1,21 +1,15 @@
 import json
-import os
 import re
 import shutil
-import signal
 import subprocess
-import sys
-from contextlib import suppress
 from pathlib import Path
 
 import psutil
 import pytest
 
 from petrel.protocol.settings import Settings, flatten_settings
-from petrel.simulation.local_cluster import reserve_ports
 from tests.admin.operator_support import run_command, run_json_command, wait_until
-
-REPOSITORY = Path(__file__).parents[2]
+from tests.shell_blocks import REPOSITORY, read_shell_blocks, start_five_node_script
 
 
 def test_settings_page_lists_every_setting_with_its_default():
@@ -33,40 +27,21 @@ def test_alerts_fire_in_their_scenarios():
 
 
 def test_runbook_starts_five_nodes_that_outlive_the_loss_of_one(tmp_path):
-    blocks = re.findall(
-        r"```sh\n(.*?)```", (REPOSITORY / "docs/operations.md").read_text(), re.DOTALL
-    )
-    base_port, reservation = reserve_ports(5)
-    script = "".join(blocks).replace("--nodes 5", f"--nodes 5 --base-port {base_port}")
-    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
-    with reservation, (tmp_path / "output.txt").open("w") as output:
-        shell = subprocess.Popen(
-            ["bash", "-ec", f"{script}\necho $! > cluster.pid\nwait $!"],
-            cwd=tmp_path,
-            env=environment,
-            stdout=output,
-            stderr=output,
-            start_new_session=True,
-        )
-        try:
-            wait_until(lambda: shell.poll() is not None or (tmp_path / "cluster.pid").exists(), 400)
-            assert shell.poll() is None, (tmp_path / "output.txt").read_text()
-            assert "admin,operator.add" in (tmp_path / "audit.csv").read_text()
-            [supervisor] = psutil.Process(shell.pid).children()
-            processes = supervisor.children(recursive=True)
-            next(node for node in supervisor.children() if "node-3" in node.cmdline()[-1]).kill()
+    script = read_shell_blocks("operations.md") + "echo $! > cluster.pid\nwait $!"
+    with start_five_node_script(script, tmp_path) as shell:
+        wait_until(lambda: shell.poll() is not None or (tmp_path / "cluster.pid").exists(), 400)
+        assert shell.poll() is None, (tmp_path / "output.txt").read_text()
+        assert "admin,operator.add" in (tmp_path / "audit.csv").read_text()
+        [supervisor] = psutil.Process(shell.pid).children()
+        processes = supervisor.children(recursive=True)
+        next(node for node in supervisor.children() if "node-3" in node.cmdline()[-1]).kill()
 
-            alice = tmp_path / "operators/alice.toml"
-            wait_until(lambda: "node-3 exited" in (tmp_path / "cluster.log").read_text())
-            wait_until(lambda: run_command(alice, "status").count(" ready ") == 4)
-            assert "unreachable" in run_command(alice, "status", "--wait=0", exit_code=1)
-            assert len(run_json_command(alice, "site", "list")) == 3
+        alice = tmp_path / "operators/alice.toml"
+        wait_until(lambda: "node-3 exited" in (tmp_path / "cluster.log").read_text())
+        wait_until(lambda: run_command(alice, "status").count(" ready ") == 4)
+        assert "unreachable" in run_command(alice, "status", "--wait=0", exit_code=1)
+        assert len(run_json_command(alice, "site", "list")) == 3
 
-            supervisor.terminate()
-            assert shell.wait(120) == 0
-            assert not [
-                p for p in processes if p.is_running() and p.status() != psutil.STATUS_ZOMBIE
-            ]
-        finally:
-            with suppress(ProcessLookupError):
-                os.killpg(shell.pid, signal.SIGKILL)
+        supervisor.terminate()
+        assert shell.wait(120) == 0
+        assert not [p for p in processes if p.is_running() and p.status() != psutil.STATUS_ZOMBIE]

@@ -1,21 +1,18 @@
 """Runs the shell blocks of docs/http-api.md as they are printed."""
 
 import json
-import re
 import shutil
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 from tests.client.network import create_predictions, wait_for_process
-
-PAGE = Path(__file__).parents[2] / "docs" / "http-api.md"
+from tests.shell_blocks import read_shell_blocks
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
 def test_site_takes_part_with_curl_alone(network, credentials, shell, tmp_path):
-    script = "".join(re.findall(r"```sh\n(.*?)```", PAGE.read_text(), re.DOTALL))
+    script = read_shell_blocks("http-api.md")
     np.save(tmp_path / "predictions.npy", create_predictions(1000))
     process = shell.start("sh", "-eu", "-c", script)
     network.wait_for_receipt(credentials, process)

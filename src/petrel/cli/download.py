@@ -35,6 +35,9 @@ def download(
     if round_number is None:
         teacher = client.get_latest_teacher(on_progress=progress)
     else:
+        click.echo(
+            f"Waiting up to {timeout:g} s for the teacher of round {round_number}.", err=True
+        )
         teacher = client.wait_for_teacher(round_number, timeout, on_progress=progress)
     if teacher is None:
         raise click.ClickException(

@@ -91,7 +91,8 @@ def _format_nodes(nodes: list[NodeReport]) -> str:
         )
         for node in nodes
     ]
-    return format_table(["Node", "Endpoint", "State", "Version", "Repairs", "Disk free", ""], rows)
+    headers = ["Node", "Endpoint", "State", "Version", "Repairs", "Disk free", "Detail"]
+    return format_table(headers, rows)
 
 
 def _format_rounds(status: ClusterStatus) -> str:
