@@ -58,6 +58,17 @@ def test_filter_leaves_a_quorum_even_if_all_faulty_sites_then_abstain():
     assert get_quorum(45, inputs.settings) + 45 <= eligible_count < 300 - 45
 
 
+def test_filter_leaves_a_quorum_on_the_images_where_many_sites_abstain():
+    _, logits = generate_logits(300, 2000)
+    logits += np.random.default_rng(1).normal(0, 0.6, (7, 2000))[np.arange(300) % 7]
+    logits[::3, :200] = np.nan
+    inputs = create_inputs(300)
+
+    is_eligible = analyze(inputs, encode_logits(logits)).is_eligible[:, 0]
+
+    assert (~np.isnan(logits[is_eligible, 0])).sum() >= get_quorum(45, inputs.settings) + 12
+
+
 def test_weak_sites_fill_a_short_roster_but_inverted_ones_do_not():
     _, logits = generate_logits(40, 2000)
     logits[:6] = 0.08 * logits[:6] + np.random.default_rng(1).normal(-2, 1, (6, 2000))

@@ -33,6 +33,16 @@ def test_audit_excludes_exactly_the_sites_that_attack_few_images(image_indices, 
     assert set(aggregator.excluded_until) == {(index, 0) for index in range(expected_count)}
 
 
+def test_audit_excludes_no_site_when_honest_sites_differ_gradually_on_few_images():
+    _, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    logits[:, ::200] += np.random.default_rng(1).normal(0, 1.5, (SITE_COUNT, 1))
+    aggregator = create_aggregator()
+
+    aggregator.combine_codes(list(range(SITE_COUNT)), encode_logits(logits)[:, None])
+
+    assert not aggregator.excluded_until
+
+
 def test_exclusions_apply_from_the_next_round_and_expire():
     aggregator, votes = create_aggregator(), attack_images(slice(0, None, 200))
     eligible_counts = []
@@ -44,12 +54,12 @@ def test_exclusions_apply_from_the_next_round_and_expire():
     assert eligible_counts == [200, 170, 170, 200]
 
 
-def test_audit_leaves_three_times_the_fault_budget():
+def test_audit_leaves_more_than_three_times_the_fault_budget():
     aggregator, votes = create_aggregator(), attack_images(slice(0, None, 200))
 
     aggregator.combine_codes(list(range(110)), votes[:110])
 
-    assert len(aggregator.excluded_until) == 110 - 3 * BAD_COUNT
+    assert len(aggregator.excluded_until) == 110 - (5 * BAD_COUNT - 55)
 
 
 def test_summary_is_bounded_and_independent_of_shards_and_merge_order(monkeypatch):

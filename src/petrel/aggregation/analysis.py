@@ -4,12 +4,15 @@ These steps only remove votes or map them monotonically, and never reduce the fa
 guarantee of the trimmed mean therefore holds even if they are deceived.
 """
 
+from math import ceil
+
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.collusion import find_separated_sites
 from petrel.aggregation.consensus import ConsensusFit, Doubles, Mask, Sample
 from petrel.aggregation.inputs import RoundInputs, get_group_size, get_reserve
+from petrel.aggregation.release import get_quorum
 from petrel.aggregation.statistics import UNIT_GAIN, Category, SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import MAX_CODE, Codes
@@ -20,6 +23,8 @@ MIN_CORRELATION = 0.2
 MAX_GROUP_COUNT = 3
 MAX_SHARPENING = 1.6
 MAX_GAIN = 16
+SPARSE_IMAGE_SHARE = 0.03
+MIN_SPARSE_VOTE_SHARE = 0.6
 
 Categories = NDArray[np.uint8]
 
@@ -79,15 +84,29 @@ def _analyze_permitted_sites(
     if settings.enable_collusion_filter:
         rows = np.flatnonzero(is_informed)
         group_size = get_group_size(site_count, fault_budget, settings)
-        max_count = min(len(rows) - max(reserve, group_size), MAX_GROUP_COUNT * group_size)
+        min_count = max(reserve, fault_budget + 1)
+        if reserve:
+            # Keep a quorum also on images where many sites, and half of the colluders, abstain.
+            quorum = get_quorum(fault_budget, settings)
+            sparse_reserve = ceil(quorum / _compute_sparse_share(sample, rows) + group_size / 2)
+            min_count = max(min_count, sparse_reserve)
+        max_count = min(len(rows) - min_count, MAX_GROUP_COUNT * group_size)
         signs = sample.compute_residual_signs(fit, rows)
-        flagged_rows = rows[find_separated_sites(signs, importances, group_size, max_count)]
+        flagged_rows = rows[
+            find_separated_sites(signs, importances, (group_size, fault_budget), max_count)
+        ]
         categories[flagged_rows] = Category.CORRELATED_GROUP
     if settings.enable_calibration:
         # Filtered sites count toward the targets; without them, hidden colluders would weigh more.
         calibration = _fit_calibration(sample, fit, importances, is_informed)
         coefficients[:, has_votes] = calibration[:, has_votes]
     return categories, coefficients
+
+
+def _compute_sparse_share(sample: Sample, rows: NDArray[np.intp]) -> float:
+    """Return the share of the sites in `rows` that vote on the images with the fewest votes."""
+    vote_count = float(np.quantile(sample.has_voted[rows].sum(axis=0), SPARSE_IMAGE_SHARE))
+    return max(vote_count / len(rows), MIN_SPARSE_VOTE_SHARE)
 
 
 def _select_weak_sites(categories: Categories, fit: ConsensusFit, reserve: int) -> NDArray[np.intp]:

@@ -35,12 +35,15 @@ def select_exclusions(
 ) -> list[int]:
     """Return the indices of the sites to exclude from the finding, most suspicious first.
 
-    Enough voters always remain for a quorum, and for three times the fault budget, so that
-    colluders gain little by getting honest sites excluded.
+    Enough voters always remain for a quorum, for three times the fault budget and, on a large
+    roster, for the collusion filter to remove a group. So colluders gain little by getting honest
+    sites excluded.
     """
     fault_budget, settings = inputs.fault_budgets[finding_index], inputs.settings
     rows = statistics.list_audited_rows(finding_index)
-    floor = max(get_quorum(fault_budget, settings) + RESERVE_MARGIN, 3 * fault_budget)
+    floor = max(
+        get_quorum(fault_budget, settings) + RESERVE_MARGIN, 3 * fault_budget, 5 * fault_budget - 55
+    )
     max_count = len(rows) - floor
     permitted_count = int(inputs.may_vote[:, finding_index].sum())
     group_size = get_group_size(permitted_count, fault_budget, settings)

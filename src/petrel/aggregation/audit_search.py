@@ -19,6 +19,11 @@ MAX_GROUP_COUNT = 3
 CANDIDATE_COUNTS = (768, 64, 64, 16, 16)
 """The best candidates that enter each step of the search."""
 VECTOR_NORM = 1024
+MIN_SEPARATION = 6
+"""Distance of a group at the threshold from the other sites, in their standard deviations.
+
+Honest sites also disagree on unusual images, but their loadings form a continuum.
+"""
 
 
 class Group(NamedTuple):
@@ -38,13 +43,21 @@ class GroupSearch:
         """Return groups with `evidence_count` of `patterns` [image, site] beyond `threshold`."""
         vectors = _normalize(patterns.astype(np.float32) @ self.whitening.astype(np.float32))
         groups: list[Group] = []
-        while len(groups) < MAX_GROUP_COUNT and len(vectors) > 2 * evidence_count:
+        for _ in range(MAX_GROUP_COUNT):
+            if len(vectors) <= 2 * evidence_count:
+                break
             distances, loadings = self._find_direction(vectors, evidence_count)
             distance = float(np.sort(distances)[-evidence_count])
             if distance <= threshold:
                 break
-            member_count = self._mark_members(loadings[None]).sum()
-            groups.append(Group(distance, np.argsort(-loadings, kind="stable")[:member_count]))
+            ranked = np.argsort(-loadings, kind="stable")
+            core, others = (
+                loadings[ranked[: self.group_size // 2]],
+                loadings[ranked[self.max_group_size :]],
+            )
+            separation = (core.mean() - np.median(loadings)) / (others.std() + 1)
+            if separation * distance >= MIN_SEPARATION * threshold:
+                groups.append(Group(distance, ranked[: self._mark_members(loadings[None]).sum()]))
             vectors = vectors[distances < threshold / 2]
         return groups
 

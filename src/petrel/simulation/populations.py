@@ -82,6 +82,18 @@ DESIGNS = {
         median_row_count=2500,
         are_rare_findings_sparse=False,
     ),
+    "backbones": Design(
+        tasks.TabularTask,
+        (
+            Family(0.45, "network", backbone_width=192),
+            Family(0.25, "network", 48),
+            Family(0.12, "network", 16, backbone_width=96),
+            Family(0.1, "naive_bayes"),
+            Family(0.08, "kernel", 128),
+        ),
+        median_row_count=3000,
+        are_rare_findings_sparse=False,
+    ),
 }
 
 
