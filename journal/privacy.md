@@ -73,12 +73,14 @@ that real models are not linear in the reader's features, and that only 192 cent
 The first runs had the filter on and showed only 8%, which looked like a solved problem. The filter had
 removed 45% of the sites, so some of the departed sites had never counted, and its choice changes with
 every sample. The documents therefore lead with the run without it. When sites retrain, their drift is as
-large as one departure, and four departures per row could not separate the cases.
+large as one departure, and four departures per row could not separate the cases. These runs used early
+revisions of the filter and the calibration, with the final noise and smoothing.
 
 ## The collusion audit reads outside the pool
 
 The proof needs every decision about a site to depend only on the secret pool. The collusion audit cannot
 meet that, since its purpose is to see the images that the sample misses. Its threshold has a keyed
 jitter, but which sites it names also depends on the values, so the guarantee is stated as conditional on
-its result. One extreme value changed that result in up to 15% of the trials on attacked images. A reader
+its result. One extreme value changed that result in up to 19% of the trials on attacked images (15% for an
+earlier revision of the audit). A reader
 would see such a change only as a departure of some unnamed sites, but it is a real gap in the proof.
