@@ -62,9 +62,9 @@ def test_resources_stay_flat_over_500_rounds(tmp_path):
     for node_index, node_samples in enumerate(zip(*samples, strict=True)):
         for name, max_growth in MAX_GROWTH.items():
             values = [sample[name] for sample in node_samples]
-            early, late = statistics.mean(values[100:300]), statistics.mean(values[300:])
-            print(f"node {node_index} {name}: {early:.0f} -> {late:.0f}, maximum {max(values)}")
-            if late - early > max_growth:
+            means = [round(statistics.mean(values[i : i + 100])) for i in range(0, 500, 100)]
+            print(f"node {node_index} {name}: means of 100 rounds {means}, maximum {max(values)}")
+            if statistics.mean(values[300:]) - statistics.mean(values[100:300]) > max_growth:
                 excessive_growth.append((node_index, name))
     assert not excessive_growth
 

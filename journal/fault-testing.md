@@ -1,0 +1,66 @@
+# Fault testing
+
+## Problem
+
+The promises are about histories, not single responses: a double count or a stale read looks like
+success to each client. The suite was written from the promises and the public API, apart from the
+server code. [docs/promises.md](../docs/promises.md) describes it as it is.
+
+## Making counting visible
+
+| Option | Result |
+|---|---|
+| Compare with `Aggregator` only | Exact, but it shares code with the server, and it does not say which upload is wrong. Kept as the second check. |
+| Fixed probe cells per site, filled to the quorum by helper sites | Rejected on paper: a round in which a helper has no receipt shows nothing, and under faults that is common. |
+| Random votes whose density rises from 0 to 1 along the images | Chosen. Any set of uploads has cells at the quorum and one below it. In a 10-site round a seeded double count published 235 extra cells, a skipped upload withheld 296, and both times the cells named the one site. |
+
+## Injecting faults
+
+| Fault | Chosen | Rejected, and why |
+|---|---|---|
+| Clean-up | One set of network, mount and process namespaces per test | Clean-up handlers do not run after SIGKILL |
+| Partitions | `ip rule ... blackhole` in a routing namespace | A proxy sees only connections, and needs other addresses than production |
+| Lost unsynced writes | ext4 on a loop device, shut down without a journal flush | SIGKILL keeps the page cache. A preloaded library misses etcd, which makes system calls directly |
+| Slow or failing syncs | `strace --inject` | A frozen file system leaves unkillable processes if the test dies. The cost: tracing slows the node's other system calls too |
+| Clock jumps | A small preloaded library | The real clock is shared with the clients. etcd's wall clock is not moved |
+| A lost reply to a commit | Both dropped packets and a patched etcd client | Dropped packets alone also block the reads that precede a transaction, so they hit only those in flight |
+
+## What the suite found
+
+No run showed a lost receipt, a wrong count, a wrong teacher or a stale read. It found four defects
+of availability.
+
+| Defect | How it showed | Fix |
+|---|---|---|
+| An aborted attempt made its gateway suspend every healthy node | With no fault injected, other sites' uploads lost holders; six short runs logged 121 rebuilds | A failed write first checks whether the attempt is still live |
+| Deleting an aborted attempt's files counted as lost data | 48 false reports in the same runs. Each raised the storage epoch, which fails other sites' commits | Only a file that is still needed counts as lost |
+| More than three coordinators evicted each other's builds | With five, 30 rounds took 227 s, and most passes ended in "too few nodes synced" | Builds are limited per coordinator |
+| A slow disk under the etcd leader stalled all nodes | One round took 85 s on 9 nodes and 50 s on 5 | A node with a slow disk hands over the leadership; see [restart-rules.md](restart-rules.md) |
+
+One site could trigger the first two at will.
+
+## What was wrong in the suite
+
+- The first retry loop started a new request whenever an older one failed. It kept three attempts
+  in flight against a limit of two, and so aborted its own for ever: 5 versions in 90 s. Now only
+  the newest request starts a successor. The same change cut the shards from 32 to 17 to save time.
+  The author of the restart rules checked that both changes keep the tests as strict.
+- `asyncio.wait_for` in Python 3.11 drops a cancellation that coincides with its result, which hung
+  the end of the first run.
+- aiohttp repeats an idempotent request after a connection error. That would hide an unknown
+  outcome from the history, so the recorder prevents it.
+- Long soaks spend most of their rounds between faults, because the suite waits for every stored
+  version to be repaired before it damages another disk.
+
+## Runs
+
+All ran on one 32-core machine whose load average was between 80 and 200, so the times say nothing
+about speed. A round is *under a fault* if one was in force between its first receipt and its
+publication. These soaks preceded the last two fixes.
+
+| Nodes | Redundancy | Seed | Rounds | Under a fault | Faults | Requests | Violations |
+|---|---|---|---|---|---|---|---|
+| 9 | coded | 1 | 206 | 48 | 27 | 39,246 | 0 |
+| 9 | replicated | 2 | 226 | 58 | 38 | 54,955 | 0 |
+| 5 | coded | 3 | 200 | 37 | 21 | 32,505 | 0 |
+| 3 | replicated | 4 | 202 | 57 | 30 | 28,517 | 0 |
