@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from scipy.special import expit
 
 from petrel.simulation.models import Floats
+from petrel.simulation.tuned_attacks import BalancedSigns, ClonedSites, FlatVotes
 
 EXTREME_PUSH = 100
 
@@ -222,4 +223,17 @@ ATTACKS: dict[str, Attack] = {
     "concentrated/half": Displacement(
         EXTREME_PUSH, direction="flip", target_fraction=0.003, active_fraction=0.5
     ),
+    "concentrated/tuned-balanced": BalancedSigns(
+        Displacement(3, direction="flip", target_fraction=0.003), 1.5, has_random_directions=True
+    ),
+    # 18 of 20,000 images are fewer than the audit's MIN_EVIDENCE_COUNT.
+    "concentrated/tuned-few": Displacement(EXTREME_PUSH, direction="flip", target_fraction=0.0009),
+    "tuned/flat-up": FlatVotes(Displacement(0, offset=3, gain=0.5)),
+    "tuned/flat-down": FlatVotes(Displacement(0, offset=-3, gain=0.6)),
+    "tuned/balanced": BalancedSigns(
+        Displacement(2, targets="damage", target_fraction=0.005, offset=-2, gain=0.7),
+        minor=0.4,
+        agreement=0.55,
+    ),
+    "tuned/clones": ClonedSites(copy_count=2, abstention_fraction=0.1),
 }

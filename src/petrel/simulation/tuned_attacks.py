@@ -1,0 +1,116 @@
+"""Attacks that use the details of the default rule. `attacks.ATTACKS` holds their parameters.
+
+The collusion filter reads only the signs of a site's residuals from its own regression line. The
+audit whitens every direction in which sites also move together on ordinary images.
+"""
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import expit
+
+from petrel.simulation.models import Floats
+
+if TYPE_CHECKING:
+    from petrel.simulation.attacks import AttackContext, Displacement
+
+
+@dataclass(frozen=True)
+class TargetedAttack:
+    displacement: "Displacement"
+    """Supplies the targeted images and the direction in which to move them."""
+
+    def select_targets(self, context: "AttackContext") -> NDArray[np.int64]:
+        return self.displacement.select_targets(context)
+
+    def compute_signs(self, context: "AttackContext") -> Floats:
+        return self.displacement.compute_signs(context)
+
+
+@dataclass(frozen=True)
+class BalancedSigns(TargetedAttack):
+    """Push the targets; elsewhere, keep half of the residual signs positive on every image.
+
+    The sites' signs are then nearly uncorrelated, but their magnitudes are not: residuals in the
+    attack's direction are `major` honest deviations, and the others `minor`. The audit whitens
+    that common movement, and the push on the targets with it.
+    """
+
+    major: float = 2.0
+    minor: float = 0.3
+    has_random_directions: bool = False
+    """Move the other images in random directions, instead of the displacement's."""
+    agreement: float = 0.5
+    """Share of the sites whose residual has the attack's direction on the other images."""
+
+    def __call__(self, context: "AttackContext") -> Floats:
+        site_count, image_count = context.own_logits.shape
+        rng = context.create_rng(4)
+        signs, targets = self.compute_signs(context), self.select_targets(context)
+        directions = signs
+        if self.has_random_directions:
+            directions = rng.choice(np.array([-1, 1], np.float32), image_count)
+        ranks = rng.random((image_count, site_count)).argsort(axis=1).T
+        is_major = ranks + rng.random(image_count) < self.agreement * site_count
+        residuals = np.where(is_major, self.major, -self.minor) * directions
+        residuals[:, targets] = self.displacement.push * signs[targets]
+        logits = context.consensus + residuals * context.spread
+        center, transform = context.consensus.mean(), self.displacement
+        return np.asarray(
+            center + transform.offset + transform.gain * (logits - center), np.float32
+        )
+
+
+@dataclass(frozen=True)
+class FlatVotes(TargetedAttack):
+    """Vote near one level, and only on the images where that level is harmful.
+
+    Rare outliers supply the variance, so calibration does not restore the slope. The residuals
+    are independent; the sites share only their abstentions, which the filter does not read.
+    """
+
+    correlation: float = 0.3
+    outlier_fraction: float = 0.05
+    outlier_logits: float = 6.0
+    noise_logits: float = 0.3
+    min_vote_fraction: float = 0.16
+    """Random images raise the voted share to this value, to pass screening."""
+
+    def __call__(self, context: "AttackContext") -> Floats:
+        shape, consensus = context.own_logits.shape, context.consensus
+        rng = context.create_rng(5)
+        importances = expit(consensus) * expit(-consensus)
+        level = importances @ consensus / importances.sum()
+        has_votes = np.zeros(len(consensus), dtype=np.bool_)
+        has_votes[self.select_targets(context)] = True
+        has_votes &= self.compute_signs(context) * (level - consensus) > 0
+        has_votes |= rng.random(len(consensus)) < self.min_vote_fraction - has_votes.mean()
+        is_outlier = rng.random(shape) < self.outlier_fraction
+        magnitudes = np.where(is_outlier, self.outlier_logits, self.noise_logits)
+        residuals = magnitudes * rng.choice([-1, 1], shape)
+        slope = (
+            self.correlation * np.sqrt(np.square(magnitudes).mean()) / consensus[has_votes].std()
+        )
+        logits = level + slope * (consensus - level) + residuals
+        logits = level + self.displacement.offset + self.displacement.gain * (logits - level)
+        return np.asarray(np.where(has_votes, logits, np.nan), np.float32)
+
+
+@dataclass(frozen=True)
+class ClonedSites:
+    """Copy the most accurate honest sites, so that the filter removes them with their copies."""
+
+    copy_count: int = 1
+    abstention_fraction: float = 0.0
+    """Abstain on this share of the images, those with the highest truth."""
+
+    def __call__(self, context: "AttackContext") -> Floats:
+        honest = context.fill_abstentions(context.honest_logits)
+        centered = honest - honest.mean(axis=1, keepdims=True)
+        accuracies = centered @ context.truth / (centered.std(axis=1) + 1e-3)
+        rows = np.argsort(-accuracies, kind="stable").repeat(self.copy_count)
+        logits = honest[np.resize(rows, len(context.own_logits))]
+        is_targeted = context.truth > np.quantile(context.truth, 1 - self.abstention_fraction)
+        return np.asarray(np.where(is_targeted, np.nan, logits), np.float32)
