@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/installed
-PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
+PYTEST := $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfile
 # Excluded from `make test`, which must take under 10 minutes on 2 cores.
 SLOW_TESTS := \
 	tests/admin/test_openapi.py \
