@@ -7,6 +7,7 @@ from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.admin.routes import add_admin_routes
 from petrel.server.api import rounds, teachers, uploads
 from petrel.server.api.access import ALL_ROLES, LIMITS, SITES, Limits, require_role
+from petrel.server.api.block_cache import BlockCache
 from petrel.server.api.messages import CONTEXT, create_json_response, create_problem_response
 from petrel.server.context import NodeContext
 
@@ -20,6 +21,7 @@ HTTP_ERROR_CODES = {
 def create_application(context: NodeContext) -> web.Application:
     application = web.Application(middlewares=[_translate_errors])
     application[CONTEXT], application[LIMITS] = context, Limits()
+    application[teachers.BLOCK_CACHE] = BlockCache()
     upload_path = "/v1/rounds/{round}/uploads/{upload_id}"
     application.add_routes(
         [

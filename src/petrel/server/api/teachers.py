@@ -1,5 +1,6 @@
 """The routes of manifests and teacher files. A file is served only through a committed manifest."""
 
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -13,6 +14,7 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest
 from petrel.protocol.teacher_files import build_labels_header
 from petrel.server.api.access import Caller
+from petrel.server.api.block_cache import BlockCache
 from petrel.server.api.files import send_file
 from petrel.server.api.messages import CONTEXT, create_json_response, get_integer
 from petrel.server.concurrency import run_on_cpu
@@ -21,6 +23,8 @@ from petrel.storage.blob_store import BLOCK_SIZE, BlobName
 
 MAX_WAIT_SECONDS = 60
 LABEL_SIZE = 2
+
+BLOCK_CACHE = web.AppKey("block_cache", BlockCache)
 
 
 async def get_latest_manifest(request: web.Request, _: Caller) -> web.Response:
@@ -65,26 +69,36 @@ async def get_labels(request: web.Request, _: Caller) -> web.StreamResponse:
     header = build_labels_header(manifest.image_count, len(manifest.findings))
     size = len(header) + LABEL_SIZE * await request.app[CONTEXT].blobs.ensure_blob(name)
 
+    async def decode_block(index: int) -> bytes:
+        codes = np.frombuffer(await _read_blob_block(request, name, index), np.uint8)
+        return (await run_on_cpu(decode_codes, codes)).tobytes()
+
     async def read_block(offset: int) -> bytes:
         if offset < len(header):
             return header[offset:]
-        cell_index, skipped_size = divmod(offset - len(header), LABEL_SIZE)
-        codes = np.frombuffer(await _read_blob_block(request, name, cell_index), np.uint8)
-        return (await run_on_cpu(decode_codes, codes)).tobytes()[skipped_size:]
+        index, start = divmod(offset - len(header), LABEL_SIZE * BLOCK_SIZE)
+        cache = request.app[BLOCK_CACHE]
+        return (await cache.get_block((manifest.sha256, index), lambda: decode_block(index)))[
+            start:
+        ]
 
     return await send_file(request, size, manifest.sha256, read_block)
 
 
 async def _send_blob(request: web.Request, name: BlobName) -> web.StreamResponse:
     size = await request.app[CONTEXT].blobs.ensure_blob(name)
-    return await send_file(
-        request, size, name.sha256, lambda at: _read_blob_block(request, name, at)
-    )
+
+    async def read_block(offset: int) -> bytes:
+        index, start = divmod(offset, BLOCK_SIZE)
+        load = partial(_read_blob_block, request, name, index)
+        return (await request.app[BLOCK_CACHE].get_block((name, index), load))[start:]
+
+    return await send_file(request, size, name.sha256, read_block)
 
 
-async def _read_blob_block(request: web.Request, name: BlobName, offset: int) -> bytes:
-    stop = (offset // BLOCK_SIZE + 1) * BLOCK_SIZE
-    return await request.app[CONTEXT].blobs.read_range(name, offset, stop)
+async def _read_blob_block(request: web.Request, name: BlobName, index: int) -> bytes:
+    blobs = request.app[CONTEXT].blobs
+    return await blobs.read_range(name, index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE)
 
 
 async def _find_manifest(request: web.Request) -> Manifest:

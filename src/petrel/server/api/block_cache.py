@@ -1,0 +1,39 @@
+"""Verified blocks of teacher files, shared by the sites that download them at the same time."""
+
+import time
+from collections.abc import Callable, Coroutine, Hashable
+from typing import Any
+
+from petrel.server.concurrency import SingleFlight
+
+CAPACITY_BYTES = 64 * 2**20
+# Bounds the time for which a cached block can hide a damaged file.
+LIFETIME_SECONDS = 20
+
+
+class BlockCache:
+    def __init__(self) -> None:
+        self._blocks: dict[Hashable, tuple[float, bytes]] = {}
+        """Key -> expiry time and content, oldest first."""
+        self._size = 0
+        self._loads = SingleFlight[Hashable, bytes]()
+
+    async def get_block(
+        self, key: Hashable, load: Callable[[], Coroutine[Any, Any, bytes]]
+    ) -> bytes:
+        self._evict_blocks()
+        if entry := self._blocks.get(key):
+            return entry[1]
+        block = await self._loads.run(key, load)
+        if key not in self._blocks:
+            self._blocks[key] = (time.monotonic() + LIFETIME_SECONDS, block)
+            self._size += len(block)
+        return block
+
+    def _evict_blocks(self) -> None:
+        while self._blocks:
+            key, (expires_at, block) = next(iter(self._blocks.items()))
+            if self._size <= CAPACITY_BYTES and time.monotonic() < expires_at:
+                return
+            del self._blocks[key]
+            self._size -= len(block)
