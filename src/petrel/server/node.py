@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import aiofastnet
 import structlog
 import uvloop
 from aiohttp import web
@@ -16,8 +17,10 @@ from threadpoolctl import threadpool_limits
 
 from petrel.metadata import records
 from petrel.metadata.compaction import compact_history
+from petrel.metadata.rounds import list_backlog
+from petrel.server.allocator import configure_allocator, release_free_memory
 from petrel.server.api.application import create_application
-from petrel.server.concurrency import repeat_step
+from petrel.server.concurrency import repeat_step, run_on_cpu
 from petrel.server.config import (
     PUBLIC_CERTIFICATE_FILE,
     PUBLIC_KEY_FILE,
@@ -35,6 +38,7 @@ logger = structlog.get_logger()
 
 def run_node(node_directory: Path, data_directory: Path) -> None:
     """Serve until SIGTERM or SIGINT. Raises PetrelError if the node cannot run."""
+    configure_allocator()
     directory = NodeDirectory(node_directory)
     configure_logging(directory.config.node_index)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -47,6 +51,8 @@ def run_node(node_directory: Path, data_directory: Path) -> None:
 
 
 async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
+    # Its TLS transport does not release and retake the GIL for each 16 KiB record.
+    aiofastnet.patch_loop(asyncio.get_running_loop())
     config = directory.config
     address = config.nodes[config.node_index]
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -103,6 +109,10 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         context.worker.release_finished_rounds()
         context.assembly.release_finished_rounds()
 
+    async def release_memory_if_idle() -> None:
+        if not context.gateway.sessions and not list_backlog(store.snapshot):
+            await run_on_cpu(release_free_memory)
+
     async def compact_if_coordinating() -> None:
         if coordinator.is_active:
             await compact_history(context.etcd)
@@ -126,4 +136,5 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(context.blob_keeper.reconcile_blobs, 1),
         repeat_once_joined(context.blob_keeper.scrub_blobs, 10),
         repeat_once_joined(release_finished_rounds, 0.5),
+        repeat_once_joined(release_memory_if_idle, 5),
     ]

@@ -12,7 +12,7 @@ from petrel.server.data.fragment_reader import FragmentReader
 from petrel.server.publishing.closed_round import ClosedRound
 from petrel.server.round_plans import RoundPlanner
 
-TILE_BUDGET_BYTES = 256 * 2**20
+TILE_BUDGET_BYTES = 192 * 2**20
 
 
 def get_tile_count(tile_size: int) -> int:

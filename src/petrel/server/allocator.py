@@ -1,0 +1,30 @@
+"""Tuning of glibc's allocator for buffers that one thread allocates and another frees.
+
+By default each thread gets its own arena, and each arena keeps its peak size. A burst and the
+aggregation after it then add up, although they never need their memory at the same time.
+"""
+
+import ctypes
+import platform
+
+M_TRIM_THRESHOLD = -1
+M_MMAP_THRESHOLD = -3
+M_ARENA_MAX = -8
+
+# Stripes and batches stay below M_MMAP_THRESHOLD, so they reuse pages instead of faulting them in.
+PARAMETERS = {M_ARENA_MAX: 1, M_MMAP_THRESHOLD: 8 * 2**20, M_TRIM_THRESHOLD: 64 * 2**20}
+
+_glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
+
+
+def configure_allocator() -> None:
+    """Call it before any thread starts."""
+    if _glibc is not None:
+        for parameter, value in PARAMETERS.items():
+            _glibc.mallopt(parameter, value)
+
+
+def release_free_memory() -> None:
+    """Return free pages in the middle of the heap to the operating system. Blocks."""
+    if _glibc is not None:
+        _glibc.malloc_trim(0)
