@@ -24,7 +24,7 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class StorageSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    redundancy: Redundancy = "replicated"
+    redundancy: Redundancy = "coded"
     teacher_retention_days: Annotated[float, msgspec.Meta(gt=0, le=36600)] | None = None
     """None keeps every version."""
 
