@@ -47,7 +47,8 @@ class BlobKeeper:
     ) -> None:
         self.stored_version = 0
         """The newest version whose files this node has verified."""
-        self.repair_backlog = 0
+        self.repair_backlog = 1
+        """Not 0 before the first scan: operators wait for 0 before they replace another disk."""
         self._store = store
         self._blobs = blobs
         self._archive = archive

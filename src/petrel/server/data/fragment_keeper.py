@@ -32,7 +32,8 @@ class FragmentKeeper:
         service: FragmentService,
         reader: FragmentReader,
     ) -> None:
-        self.repair_backlog = 0
+        self.repair_backlog = 1
+        """Not 0 before the first scan: operators wait for 0 before they replace another disk."""
         self._node_index = node_index
         self._store = store
         self._planner = planner
@@ -65,14 +66,15 @@ class FragmentKeeper:
         uploads = self._list_uploads(
             snapshot, set() if is_scrub_due else self._service.complete_files
         )
-        self.repair_backlog = sum(u.name not in self._service.complete_files for u in uploads)
+        pending_names = {upload.name for upload in uploads} - self._service.complete_files
+        self.repair_backlog = len(pending_names)
         last_error = None
         for upload in uploads:
             round_ = self._store.snapshot.get(records.ROUNDS, upload.name.round_number)
             try:
                 if round_ is not None and round_.state in ("open", "closed"):
                     await self._repair_file(upload)
-                self.repair_backlog = max(0, self.repair_backlog - 1)
+                self.repair_backlog -= upload.name in pending_names
             except ApiError as error:
                 last_error = error
         if last_error is not None:
