@@ -46,12 +46,37 @@ round after any exclusions, without smoothing or clipping, at `noise_sigma_logit
 
 - **Withholding.** The lowest coverage was 99.6% / 93.4% / 100%, under `tuned/flat-down`. It is 100%
   without an attack.
-- **Removing honest sites.** No attack removed more than 36% of them, against 20% to 22% without an
-  attack. Removal alone did little harm: clones without abstentions removed up to 33%, and raised
+- **Removing honest sites.** No attack in the search removed more than 36% of them,
+  against 20% to 22% without an attack.
+  Removal alone did little harm: clones without abstentions removed up to 33%, and raised
   AUROC on two populations.
 
 The search was short, so these figures are lower bounds on the worst case. It did not cover networks
 without rosters, attacks that change between rounds, or 1,000,000 images.
+
+## Confirmation
+
+The six attacks then ran with default settings on all 10 findings of seed 1, which the search did
+not use. The baselines' worst case is also taken over these six attacks only, and they are not tuned
+against the baselines, so the ratios to the baselines may be lower over all attacks.
+
+```sh
+python benchmarks/accuracy.py --population tabular --population cohorts --population digits \
+    --seed 1 --attack '*tuned*' --rounds 12 goals
+```
+
+| Worst of the six | Goal | `tabular` | `cohorts` | `digits` |
+|---|---|---|---|---|
+| AUROC gap | at most 0.01 | 0.0089 (`flat-up`) | 0.0134 (`flat-up`) | 0.0227 (`balanced`) |
+| AUROC, Petrel / median | | 0.867 / 0.855 | 0.866 / 0.854 | 0.920 / 0.899 |
+| Excess error, Petrel / better baseline | ratio at most 0.5 | 0.155 / 0.088 | 0.146 / 0.101 | 0.119 / 0.115 |
+| Shift in logits, Petrel / median | ratio at most 0.5 | 0.61 / 0.39 | 0.46 / 0.44 | 0.89 / 0.68 |
+| Students' gain over that from the oracle | at least 0.9 | 0.93 | 0.90 | 0.90 |
+| Honest sites removed, attack / none | | 38% / 23% | 29% / 18% | 28% / 23% |
+
+The rule keeps a higher AUROC than the median. It misses the AUROC goal on two populations, and the
+goals for excess error and shift on all three. A likely cause of the last two: the filter removes
+honest sites and keeps the bad ones, which raises the bad sites' share of the votes.
 
 ## Invariants
 
