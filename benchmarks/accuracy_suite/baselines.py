@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from petrel.protocol.codes import NAN_CODE, decode_codes
+from petrel.protocol.codes import NAN_CODE, get_decoding_table
 
 TRIMMED_FRACTIONS = {"mean": 0.0, "median": 0.5, "trimmed mean": 0.15}
 
