@@ -18,7 +18,7 @@ def compute_baselines(votes: np.ndarray, may_vote: np.ndarray) -> dict[str, np.n
 def _combine_finding(votes: np.ndarray) -> np.ndarray:
     ordered = np.sort(votes.T.astype(np.uint16, order="C"), axis=1)
     counts = (ordered != NAN_CODE).sum(axis=1, keepdims=True)
-    probabilities = decode_codes(np.arange(256, dtype=np.uint8)).astype(np.float64)[ordered]
+    probabilities = get_decoding_table().astype(np.float64)[ordered]
     sums = np.pad(probabilities.cumsum(axis=1), ((0, 0), (1, 0)))
     trims = (counts * np.array(list(TRIMMED_FRACTIONS.values()))).astype(int)
     trims = np.minimum(trims, np.maximum(counts - 1, 0) // 2)
