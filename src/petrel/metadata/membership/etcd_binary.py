@@ -45,14 +45,16 @@ def _install_atomically(prefix: Path) -> None:
     for directory in (staging_prefix, prefix):
         shutil.rmtree(directory, ignore_errors=True)
     # A child process keeps the solver's memory and threads out of the long-lived node.
-    script = f"from {__name__} import install_etcd; import sys; install_etcd(sys.argv[1])"
+    # It skips interpreter finalization, during which a thread of rattler can abort the process.
+    script = f"import os, sys, {__name__} as module; module.install_etcd(sys.argv[1]); os._exit(0)"
     result = subprocess.run(
         [sys.executable, "-c", script, staging_prefix], capture_output=True, text=True
     )
     if not (staging_prefix / "bin" / "etcd").exists() or result.returncode != 0:
         raise EtcdBinaryError(
-            "etcd is not on PATH, and its installation from conda-forge failed. Install etcd 3.4 "
-            f"or later, or set etcd_binary in node.toml. Cause: {result.stderr.strip()[-400:]}"
+            "etcd is not on PATH, and its installation from conda-forge failed with exit status "
+            f"{result.returncode}. Install etcd 3.4 or later, or set etcd_binary in node.toml. "
+            f"Cause: {result.stderr.strip()[-400:]}"
         )
     staging_prefix.rename(prefix)
 
