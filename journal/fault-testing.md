@@ -32,8 +32,8 @@ of availability.
 
 | Defect | How it showed | Fix |
 |---|---|---|
-| An aborted attempt made its gateway suspend every healthy node | With no fault injected, other sites' uploads lost holders; six short runs logged 121 rebuilds | A failed write first checks whether the attempt is still live |
-| Deleting an aborted attempt's files counted as lost data | 48 false reports in the same runs. Each raised the storage epoch, which fails other sites' commits | Only a file that is still needed counts as lost |
+| An aborted attempt made its gateway suspend every healthy node | With no fault injected, uploads lost holders, and nodes rebuilt fragments in each of the first 7 rounds | A failed write first checks whether the attempt is still live |
+| Deleting an aborted attempt's files counted as lost data | False reports in 5 of those 7 rounds. Each raised the storage epoch, which fails other sites' commits | Only a file that is still needed counts as lost |
 | More than three coordinators evicted each other's builds | With five, 30 rounds took 227 s, and most passes ended in "too few nodes synced" | Builds are limited per coordinator |
 | A slow disk under the etcd leader stalled all nodes | One round took 85 s on 9 nodes and 50 s on 5 | A node with a slow disk hands over the leadership; see [restart-rules.md](restart-rules.md) |
 
@@ -44,7 +44,7 @@ One site could trigger the first two at will.
 - The first retry loop started a new request whenever an older one failed. It kept three attempts
   in flight against a limit of two, and so aborted its own for ever: 5 versions in 90 s. Now only
   the newest request starts a successor. The same change cut the shards from 32 to 17 to save time.
-  The author of the restart rules checked that both changes keep the tests as strict.
+  A separate review found the tests as strict after both changes.
 - `asyncio.wait_for` in Python 3.11 drops a cancellation that coincides with its result, which hung
   the end of the first run.
 - aiohttp repeats an idempotent request after a connection error. That would hide an unknown
