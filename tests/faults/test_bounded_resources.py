@@ -1,12 +1,16 @@
 """Resources stay bounded over many rounds, and against one site that floods or stalls."""
 
 import asyncio
+import ssl
 import statistics
 from contextlib import suppress
 
 import pytest
 
+from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_prefix
+from petrel.server.config import NodeDirectory
 from tests.faults.clients import hostile_traffic
+from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
 from tests.faults.local_run import run_scenario
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, close_round, upload_from_sites
@@ -17,10 +21,10 @@ ROUND_COUNT = 500
 MAX_GROWTH = {
     "memory_bytes": 16 * 2**20,
     "file_descriptors": 40,
-    "fragment_bytes": 2**18,
-    "etcd_database_bytes": 2**20,
+    "etcd_database_bytes": 4 * 2**20,
 }
 """Between the means of rounds 101 to 300 and 301 to 500, on any node."""
+MAX_KEY_COUNT = 100
 
 
 def measure_file_sizes(paths) -> int:
@@ -42,6 +46,25 @@ def measure_resources(node) -> dict[str, int]:
     }
 
 
+async def describe_leftovers(run) -> str | None:
+    """Unlike the sizes under load, the state of an idle cluster does not depend on its speed."""
+    for node in run.nodes:
+        paths = node.disk.list_files("fragments")
+        if paths := [path for path in paths if int(path.parent.name) <= ROUND_COUNT]:
+            return f"fragments of finished rounds remain: {paths[:5]}"
+    certificates = NodeDirectory(run.output_directory / "cluster" / "node-0").peer_certificates
+    context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
+    client = EtcdClient(run.nodes[0].address.etcd_client_url, context)
+    try:
+        response = await client.call("kv/range", {**encode_prefix("/"), "count_only": True}, 60)
+    except EtcdError as error:
+        return str(error)
+    finally:
+        await client.close()
+    print(f"etcd has {response['count']} keys")
+    return f"etcd has {response['count']} keys" if int(response["count"]) > MAX_KEY_COUNT else None
+
+
 def test_resources_stay_flat_over_500_rounds(tmp_path):
     samples = []
 
@@ -55,16 +78,19 @@ def test_resources_stay_flat_over_500_rounds(tmp_path):
         for round_number in range(1, ROUND_COUNT + 1):
             await run.require_publication(round_number)
             samples.append([measure_resources(node) for node in run.nodes])
+        await run.sender.cancel_tasks()
+        await wait_until_resolved(lambda: describe_leftovers(run))
 
     report = run_scenario(run_rounds, tmp_path)
     assert not report.violations, str(report)
     excessive_growth = []
     for node_index, node_samples in enumerate(zip(*samples, strict=True)):
-        for name, max_growth in MAX_GROWTH.items():
+        for name in node_samples[0]:
             values = [sample[name] for sample in node_samples]
             means = [round(statistics.mean(values[i : i + 100])) for i in range(0, 500, 100)]
             print(f"node {node_index} {name}: means of 100 rounds {means}, maximum {max(values)}")
-            if statistics.mean(values[300:]) - statistics.mean(values[100:300]) > max_growth:
+            growth = statistics.mean(values[300:]) - statistics.mean(values[100:300])
+            if name in MAX_GROWTH and growth > MAX_GROWTH[name]:
                 excessive_growth.append((node_index, name))
     assert not excessive_growth
 

@@ -18,6 +18,7 @@ from tests.faults.testbed.isolation import REPOSITORY_DIRECTORY, RUNTIME_DIRECTO
 from tests.faults.testbed.network import build_namespace_prefix
 
 EXIT_TIMEOUT_SECONDS = 60
+STOP_TIMEOUT_SECONDS = 5
 
 
 def compile_clock_library() -> Path:
@@ -76,7 +77,7 @@ class Node:
     @contextmanager
     def pause(self, includes_etcd=True):
         processes = self.list_processes()[: None if includes_etcd else 1]
-        _send_signal(processes, signal.SIGSTOP)
+        _stop_processes(processes)
         try:
             yield
         finally:
@@ -109,7 +110,7 @@ def tamper_with_syncs(process_ids: list[int], injection: str):
 
 def kill_nodes(nodes: list[Node]):
     """Send SIGKILL to each node but not to its etcd member, which must exit with it."""
-    _send_signal([p for node in nodes for p in node.list_processes()[:1]], signal.SIGSTOP)
+    _stop_processes([process for node in nodes for process in node.list_processes()[:1]])
     children = [process for node in nodes for process in node.list_processes()[1:]]
     for node in nodes:
         node.process.kill()
@@ -120,6 +121,24 @@ def kill_nodes(nodes: list[Node]):
     while running := [child for child in children if child.is_running()]:
         assert time.monotonic() < deadline, f"{running} did not exit with the node"
         time.sleep(0.002)
+
+
+def _stop_processes(processes):
+    """Return once every thread has stopped; the others run until one has handled the signal."""
+    _send_signal(processes, signal.SIGSTOP)
+    # A parent that waits in vfork for a stopped child never stops, but it does not run either.
+    deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+    for process in processes:
+        while _has_running_thread(process) and time.monotonic() < deadline:
+            time.sleep(0.001)
+
+
+def _has_running_thread(process: psutil.Process) -> bool:
+    try:
+        states = {psutil.Process(thread.id).status() for thread in process.threads()}
+    except psutil.NoSuchProcess:
+        return process.is_running()
+    return not states <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
 
 
 def _send_signal(processes, signal_number):
