@@ -25,6 +25,7 @@ MAX_GROWTH = {
 }
 """Between the means of rounds 101 to 300 and 301 to 500, on any node."""
 MAX_KEY_COUNT = 100
+MAX_ROUNDS_WITH_FRAGMENTS = 50
 
 
 def measure_file_sizes(paths) -> int:
@@ -78,6 +79,9 @@ def test_resources_stay_flat_over_500_rounds(tmp_path):
         for round_number in range(1, ROUND_COUNT + 1):
             await run.require_publication(round_number)
             samples.append([measure_resources(node) for node in run.nodes])
+            for node in run.nodes:
+                directories = {path.parent for path in node.disk.list_files("fragments")}
+                assert len(directories) <= MAX_ROUNDS_WITH_FRAGMENTS
         await run.sender.cancel_tasks()
         await wait_until_resolved(lambda: describe_leftovers(run))
 
