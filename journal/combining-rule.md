@@ -17,11 +17,11 @@ We kept what those results settle: binary eligibility, a trim that is a count, r
 
 ## Method
 
-Tuning used `tabular`, `cohorts` and `digits` with seeds 0 and 1. Petrel's rule first ran on `waveforms` and on seed 100 after it was frozen. Except for the ablations, the figures below come from a faster harness that ran one finding at a time, without the audit, and simulated 24 rounds of noise. Triples are `tabular` / `cohorts` / `digits`. The *gap* is the oracle's macro AUROC minus the rule's. The attack list grew during tuning, so compare figures only within one table.
+Tuning used `tabular`, `cohorts` and `digits` with seeds 0 and 1. `waveforms` and seed 100 were held out for a first evaluation, which led to one more change (below). `backbones` and seed 101 were first run after that change. Except for the ablations, the figures below come from a faster harness that ran one finding at a time, without the audit, and simulated 24 rounds of noise. Triples are `tabular` / `cohorts` / `digits`. The *gap* is the oracle's macro AUROC minus the rule's. The attack list grew during tuning, so compare figures only within one table.
 
 ## Ablations
 
-Each step alone, and the rule without it. Means over the three tuning populations, seed 1, 20 rounds, 6 attacks (`benchmarks/accuracy.py ablations`). The run predates two small changes: the calibration target (below) and the audit's third search.
+Each step alone, and the rule without it. Means over the three tuning populations, seed 1, 20 rounds, 6 attacks (`benchmarks/accuracy.py ablations`). The run predates the calibration target, the audit's third search and the changes after the first held-out evaluation.
 
 | Variant | Gap, no attack | Error, no attack | Worst gap | Worst error | Concentrated shift |
 |---|---|---|---|---|---|
@@ -103,6 +103,27 @@ The prototype whitened all residual ranks of a finding and searched for a heavy-
 | **A third search, for 100 images at 0.85 of the threshold** | On 21 findings, honest groups reached at most 0.84 of the threshold, and 2% attacks at least 0.95 on all but one. |
 
 A public rotation would let attackers pause in the audited round, so the order of findings is secret. Exclusions last 168 rounds. With 20 findings, returning attackers then act in about 6% of the rounds (calculated).
+
+## The first held-out evaluation failed
+
+On seed 100 the frozen rule missed most goals, and on `waveforms` it was worse than the median:
+
+| `tabular` / `cohorts` / `digits` / `waveforms` | Result |
+|---|---|
+| No attack: AUROC minus the better baseline's | -0.004 / -0.003 / -0.006 / -0.017 |
+| Worst gap | 0.013 / 0.017 / 0.014 / 0.099 |
+| Worst excess error over the better baseline's | 0.42 / 1.24 / 0.17 / 1.44 |
+
+The tuning harness ran the filter and the audit separately, and the defect was in their interaction. The audit's search of random images excluded honest groups on 19 of 30 findings. Within seven rounds the exclusions had used up the room above the reserve, so the filter could remove nobody: sites that copied the consensus and then defected kept 99% of their votes. The lost voters also pushed images with many abstentions below the quorum.
+
+| Change | Its own effect, seed 100 |
+|---|---|
+| The audit requires a group to be separated from the other sites | Honest groups had separations of 2.8 to 4.6, attackers 4.2 to 19. With the distance as a factor, all 19 honest groups fall below the limit and all 91 attacking groups stay above it. |
+| The audit leaves `5b - 55` voters, not `3b` | The filter can always remove one group from a full roster. Not measured alone. |
+| The filter keeps a quorum on the 3% of images with the fewest votes | Abstention on positives, `waveforms`: gap 0.026 to 0.008. |
+| The filter's "other sites" exclude the top `b`, not only the likely number | A group slightly larger than expected had inflated the spread and hidden itself. Not measured alone. |
+
+Ranking separated groups by their agreement instead of their separation helped weak attackers (gap 0.011 against 0.004) and was dropped.
 
 ## What remains
 
