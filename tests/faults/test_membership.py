@@ -238,8 +238,11 @@ async def test_member_returns_after_its_disk_was_full(tmp_path):
             with contextlib.suppress(OSError), (volume_path / "filler").open("wb", 0) as file:
                 while True:
                     file.write(bytes(2**20))
-            await cluster.write_receipts(1, size=150_000)
-            await cluster.wait_for_status(0, "no space left on device")
+            # The status can end before the writes do: a restart frees etcd's preallocated segment.
+            await asyncio.gather(
+                cluster.wait_for_status(0, "no space left on device"),
+                cluster.write_receipts(1, size=150_000),
+            )
             (volume_path / "filler").unlink()
             await cluster.check_receipts()
         finally:

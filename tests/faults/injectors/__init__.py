@@ -1,5 +1,6 @@
 """The catalogue of faults, and the scenario that injects a list of them under load."""
 
+from tests.faults.clients.progress import StallError
 from tests.faults.clients.workload import Workload
 from tests.faults.injectors import combinations, disks, partitions, processes
 from tests.faults.injectors.context import Injection
@@ -39,5 +40,10 @@ async def inject_faults(run: LocalRun, schedule):
     Workload(run.sender).start()
     await run.require_recovery()
     for name, phase in schedule:
-        await INJECTORS[name](Injection(run, name, phase))
-        await run.require_recovery()
+        try:
+            await INJECTORS[name](Injection(run, name, phase))
+            await run.require_recovery()
+        except StallError:
+            for node in run.nodes:
+                print(f"node {node.index} exit status: {node.process and node.process.poll()}")
+            raise

@@ -41,6 +41,7 @@ class Node:
         self._clock_path = RUNTIME_DIRECTORY / f"clock-{self.index}"
         self._clock_path.write_bytes(bytes(8))
         self._environment = os.environ | {
+            "PYTHONFAULTHANDLER": "1",
             "LD_PRELOAD": str(clock_library_path),
             "CLOCK_OFFSET_PATH": str(self._clock_path),
         }
