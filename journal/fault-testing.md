@@ -28,7 +28,7 @@ server code. [docs/promises.md](../docs/promises.md) describes it as it is.
 ## What the suite found
 
 No run showed a lost receipt, a wrong count, a wrong teacher or a stale read. It found four defects
-of availability.
+of availability, and writing its tests revealed a fifth.
 
 | Defect | How it showed | Fix |
 |---|---|---|
@@ -36,6 +36,7 @@ of availability.
 | Deleting an aborted attempt's files counted as lost data | False reports in 5 of those 7 rounds. Each raised the storage epoch, which fails other sites' commits | Only a file that is still needed counts as lost |
 | More than three coordinators evicted each other's builds | With five, 30 rounds took 227 s, and most passes ended in "too few nodes synced" | Builds are limited per coordinator |
 | A slow disk under the etcd leader stalled all nodes | One round took 85 s on 9 nodes and 50 s on 5 | A node with a slow disk hands over the leadership; see [restart-rules.md](restart-rules.md) |
+| A node with an erased disk reported no pending repair before its first scan | By reading: an operator who trusted the count could erase the next minority too early | The count is positive until the first scan |
 
 One site could trigger the first two at will.
 
@@ -49,14 +50,18 @@ One site could trigger the first two at will.
   the end of the first run.
 - aiohttp repeats an idempotent request after a connection error. That would hide an unknown
   outcome from the history, so the recorder prevents it.
+- Two limits of the 500-round test depended on the round rate. The bound on the growth of fragment
+  bytes became "no file of a finished round remains, and at most 50 rounds have files under load".
+  The bound on etcd's file went from 1 to 4 MiB, beside a new one of 100 keys. Neither had failed.
+- The etcd member's full-disk test looked for a status only after its writes, and once missed it.
 - Long soaks spend most of their rounds between faults, because the suite waits for every stored
   version to be repaired before it damages another disk.
 
 ## Runs
 
-All ran on one 32-core machine whose load average was between 80 and 200, so the times say nothing
+All ran on one 32-core machine whose load average was between 80 and 320, so the times say nothing
 about speed. A round is *under a fault* if one was in force between its first receipt and its
-publication. These soaks preceded the last two fixes.
+publication. These soaks preceded the last three fixes.
 
 | Nodes | Redundancy | Seed | Rounds | Under a fault | Faults | Requests | Violations |
 |---|---|---|---|---|---|---|---|
@@ -64,3 +69,31 @@ publication. These soaks preceded the last two fixes.
 | 9 | replicated | 2 | 226 | 58 | 38 | 54,955 | 0 |
 | 5 | coded | 3 | 200 | 37 | 21 | 32,505 | 0 |
 | 3 | replicated | 4 | 202 | 57 | 30 | 28,517 | 0 |
+
+The 18 runs of `test_fault_matrix.py`, as part of the whole suite:
+
+| Clusters at once | Load average | Rounds | Under a fault | Faults | Result |
+|---|---|---|---|---|---|
+| 6 | 75 to 200 | 677 | 244 | 138 | No violation |
+| 16, on about 14 free cores | up to 320 | 543 | 214 | 128 | Two runs exceeded the 120 s progress timeout; no wrong answer |
+
+Neither timeout has a proven cause:
+
+- With two of five nodes down, the other three published one round in 120 s. They logged each other
+  as unreachable, because a status request has 2 s. CPU starvation is the likely cause.
+- A paused node disappeared without a log line. The first guess, a crash of the TLS transport on
+  resuming, was wrong: its connections were reset 0.1 to 0.3 s before SIGCONT, when it ran no code.
+  That suggests a SIGKILL from outside the test. More than 60 further pauses did not repeat it. The
+  suite now prints exit statuses after a timeout.
+
+Means per 100 rounds on one of three nodes, with stalled and abandoned uploads and unread downloads:
+
+| Rounds | 1-100 | 101-200 | 201-300 | 301-400 | 401-500 |
+|---|---|---|---|---|---|
+| Process memory, MB | 108 | 117 | 125 | 122 | 126 |
+| File descriptors | 67 | 57 | 57 | 54 | 54 |
+| Fragments, kB | 256 | 479 | 652 | 596 | 576 |
+| etcd's database, MB | 1.6 | 4.3 | 5.1 | 5.2 | 5.5 |
+
+The round rate rose during this run. Memory grew by 4 to 6 MB between rounds 101-300 and 301-500
+in two other runs, so 500 rounds do not rule out a leak of about 25 kB a round.
