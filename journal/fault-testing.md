@@ -76,6 +76,7 @@ The 18 runs of `test_fault_matrix.py`, as part of the whole suite:
 |---|---|---|---|---|---|
 | 6 | 75 to 200 | 677 | 244 | 138 | No violation |
 | 16, on about 14 free cores | up to 320 | 543 | 214 | 128 | Two runs exceeded the 120 s progress timeout; no wrong answer |
+| 16, on about 17 free cores | up to 320 | 616 | 234 | 138 | No violation, on the same server code, so it clears neither timeout |
 
 Neither timeout has a proven cause:
 
@@ -97,3 +98,7 @@ Means per 100 rounds on one of three nodes, with stalled and abandoned uploads a
 
 The round rate rose during this run. Memory grew by 4 to 6 MB between rounds 101-300 and 301-500
 in two other runs, so 500 rounds do not rule out a leak of about 25 kB a round.
+
+`make faults` took 11 to 13 minutes on that loaded machine, and was not timed on an idle one. Pinned
+to two of its cores, one matrix run took 99, 138 and 265 s on 3, 5 and 9 nodes. That extrapolates to
+about 70 minutes for the whole suite on two cores.
