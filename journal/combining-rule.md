@@ -127,4 +127,4 @@ Ranking separated groups by their agreement instead of their separation helped w
 
 ## What remains
 
-A group that is no more separated than an honest model family cannot be told from one without labels. The rule bounds that group's effect and does not remove it. Every attack in the list was written by the rule's author or found by a search over the author's attack family.
+A group that is no more separated than an honest model family cannot be told from one without labels. The rule bounds that group's effect and does not remove it. The same limit costs accuracy with no attack: on `backbones`, the population held out last, the filter removes useful honest families and loses 0.010 AUROC. The [attacks tuned against the finished rule](tuned-attacks.md) move targeted cells further than they move the median. We have not changed the rule in response to either result.
