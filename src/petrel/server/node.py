@@ -9,7 +9,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import aiofastnet
 import structlog
 import uvloop
 from aiohttp import web
@@ -51,8 +50,6 @@ def run_node(node_directory: Path, data_directory: Path) -> None:
 
 
 async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
-    # Its TLS transport does not release and retake the GIL for each 16 KiB record.
-    aiofastnet.patch_loop(asyncio.get_running_loop())
     config = directory.config
     address = config.nodes[config.node_index]
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
