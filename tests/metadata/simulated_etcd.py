@@ -32,14 +32,29 @@ class SimulatedEtcd:
     def __init__(self, check_commit, ignored_prefix=None):
         self.snapshot = Snapshot()
         self.history = []
+        self.batch_count = 0
         self.changed = asyncio.Event()
         self._entries = {}
         self._check_commit = check_commit
         self._ignored_prefix = ignored_prefix
 
     def apply_transaction(self, request):
-        if not all(map(self._evaluate_comparison, request["compare"])):
-            return {}
+        """Like etcd, evaluate the comparisons of nested transactions before any write."""
+        if "compare" in request:
+            return self._apply_operations(request) if self._evaluate_comparisons(request) else {}
+        self.batch_count += 1
+        nested = [operation["request_txn"] for operation in request["success"]]
+        outcomes = list(map(self._evaluate_comparisons, nested))
+        responses = [
+            {"response_txn": self._apply_operations(transaction) if has_succeeded else {}}
+            for transaction, has_succeeded in zip(nested, outcomes, strict=True)
+        ]
+        return {"succeeded": True, "responses": responses}
+
+    def _evaluate_comparisons(self, request):
+        return all(map(self._evaluate_comparison, request["compare"]))
+
+    def _apply_operations(self, request):
         revision = len(self.history) + 1
         changes = []
         for operation in request["success"]:

@@ -19,8 +19,8 @@ def test_no_seed_breaks_an_invariant():
     for seed in range(SEED_COUNT):
         simulation = Simulation(seed).run()
         assert not simulation.violations, f"seed {seed}"
-        counts += simulation.counts
-    expected_events = {"receipt", "retry", "version", "archived", "deletion"} | {
+        counts += simulation.counts + Counter(batch=simulation.etcd.batch_count)
+    expected_events = {"receipt", "retry", "version", "archived", "deletion", "batch"} | {
         ErrorCode.OUTCOME_UNKNOWN,
         ErrorCode.ATTEMPT_ABORTED,
         ErrorCode.ALREADY_UPLOADED,

@@ -2,12 +2,12 @@
 
 import asyncio
 import random
-from base64 import b64encode
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Concatenate, ParamSpec, TypeVar
 
-from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_key, encode_prefix
+from petrel.metadata.commit_queue import CommitQueue
+from petrel.metadata.etcd_client import EtcdClient, EtcdError
 from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 
@@ -15,6 +15,7 @@ from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 READ_TIMEOUT_SECONDS = 5.0
 TRANSACTION_TIMEOUT_SECONDS = 15.0
 RETRY_DELAY_SECONDS = 0.05
+QUORUM_CHECK_INTERVAL_SECONDS = 5.0
 # The mirror covers every key, so that its revision always reaches etcd's.
 MIRRORED_PREFIX = "/"
 
@@ -28,13 +29,21 @@ class MetadataStore:
     def __init__(self, client: EtcdClient, is_member_serving: Callable[[], bool]) -> None:
         self.snapshot = Snapshot()
         self._client = client
+        self._commits = CommitQueue(client)
         self._is_member_serving = is_member_serving
+        self._confirmed_at = float("-inf")
         self._changed = asyncio.Event()
         self._read_requested = asyncio.Event()
         self._next_read: asyncio.Future[int] = asyncio.Future()
 
     async def run(self) -> None:
-        await asyncio.gather(self._mirror_changes(), self._serve_reads())
+        await asyncio.gather(self._mirror_changes(), self._serve_reads(), self._commits.run())
+
+    @property
+    def is_quorum_check_due(self) -> bool:
+        """Whether the last linearizable read is old, or a read or the watch has failed since."""
+        age_seconds = asyncio.get_running_loop().time() - self._confirmed_at
+        return age_seconds > QUORUM_CHECK_INTERVAL_SECONDS
 
     async def read_snapshot(self) -> Snapshot:
         """Return a snapshot with every write committed before this call; raise UnavailableError."""
@@ -48,6 +57,7 @@ class MetadataStore:
                     await self._changed.wait()
         except TimeoutError:
             raise UnavailableError("this node cannot reach a metadata quorum") from None
+        self._confirmed_at = asyncio.get_running_loop().time()
         return self.snapshot
 
     async def wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> None:
@@ -85,8 +95,7 @@ class MetadataStore:
                         return result
                     was_unknown, is_outcome_unknown = is_outcome_unknown, True
                     with suppress(EtcdError):
-                        response = await self._client.call("kv/txn", _build_request(transaction))
-                        if response.get("succeeded"):
+                        if await self._commits.commit_transaction(transaction):
                             return result
                         is_outcome_unknown = was_unknown
                     await asyncio.sleep(random.uniform(0, RETRY_DELAY_SECONDS))
@@ -108,6 +117,7 @@ class MetadataStore:
                 try:
                     read.set_result(await self._client.get_revision())
                 except EtcdError:
+                    self._confirmed_at = float("-inf")
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _mirror_changes(self) -> None:
@@ -123,6 +133,7 @@ class MetadataStore:
                 async for changes in self._client.watch_prefix(MIRRORED_PREFIX, revision):
                     snapshot.apply_changes(changes)
                     self._notify_waiters()
+            self._confirmed_at = float("-inf")
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _wait_for_member(self) -> None:
@@ -132,24 +143,3 @@ class MetadataStore:
     def _notify_waiters(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()
-
-
-def _build_request(transaction: Transaction) -> dict[str, Any]:
-    comparisons: list[dict[str, Any]] = [
-        {"key": encode_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
-        for key, revision in transaction.key_conditions.items()
-    ]
-    comparisons += [
-        {**encode_prefix(prefix), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
-        for prefix, revision in transaction.prefix_conditions.items()
-    ]
-    operations = [
-        {"request_delete_range": encode_prefix(prefix)} for prefix in transaction.deleted_prefixes
-    ]
-    operations += [
-        {"request_delete_range": {"key": encode_key(key)}}
-        if value is None
-        else {"request_put": {"key": encode_key(key), "value": b64encode(value).decode()}}
-        for key, value in transaction.writes.items()
-    ]
-    return {"compare": comparisons, "success": operations}

@@ -108,7 +108,12 @@ class NodeContext:
     async def check_quorum(self) -> None:
         """Confirm the quorum, and on the first start create the cluster. Raises ApiError."""
         try:
-            await self._join_cluster()
+            if (
+                self._quorum_error
+                or self.store.is_quorum_check_due
+                or not self.supervisor.has_leader
+            ):
+                await self._join_cluster()
             await self.epoch.increment_if_due()
         except ApiError as error:
             self._quorum_error = f"{error.detail.capitalize()}."

@@ -20,6 +20,8 @@ RETAINED_LINE_COUNT = 200
 TERMINATION_TIMEOUT_SECONDS = 1.0
 EXIT_CAUSE_PATTERN = re.compile(r'"error":"(.+?)"|^(?:panic|fatal error): (.+)')
 BACKEND_QUOTA_BYTES = 8 * 2**30
+# Without madvdontneed, Go 1.12 to 1.15 leave freed pages resident until the kernel needs them.
+GO_ENVIRONMENT = {"GOMAXPROCS": "2", "GOTRACEBACK": "none", "GODEBUG": "madvdontneed=1"}
 # Runs between fork and exec, where preexec_fn could deadlock a process that has threads.
 # prctl(PR_SET_PDEATHSIG, SIGKILL) survives exec; the parent may have died before the call.
 LAUNCHER_SCRIPT = """
@@ -105,7 +107,7 @@ class EtcdProcess:
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
             # Inherited ETCD_* and proxy variables would change etcd's configuration.
-            env={"GOMAXPROCS": "2", "GOTRACEBACK": "none", **_get_platform_environment()},
+            env={**GO_ENVIRONMENT, **_get_platform_environment()},
             pass_fds=[lock_descriptor],
             limit=2**22,
         )

@@ -79,6 +79,12 @@ class MemberSupervisor:
         return monitor is not None and monitor.is_verified
 
     @property
+    def has_leader(self) -> bool:
+        """Whether the member followed a leader at its last probe."""
+        monitor = self._get_live_monitor()
+        return monitor is not None and monitor.has_leader
+
+    @property
     def has_slow_disk(self) -> bool:
         """Whether a quorum of other nodes syncs several times faster than this one."""
         return self._slow_disk.is_slow
@@ -100,7 +106,7 @@ class MemberSupervisor:
             )
         if self._member is None:
             raise UnavailableError(self._status)
-        if self._has_leader():
+        if self.has_leader:
             raise ApiError(ErrorCode.CONFLICT, "etcd has a quorum, so no recovery is waiting")
         logger.warning("nodes_declared_lost", node_indices=node_indices)
         self._member.lost_nodes |= set(node_indices)
@@ -252,7 +258,7 @@ class MemberSupervisor:
                     monitor = self._get_live_monitor()
                     return await monitor.answer_hash_request(revision) if monitor else None
                 case messages.JoinRecovery(recovery_id):
-                    return None if self._has_leader() else await member.join_recovery(recovery_id)
+                    return None if self.has_leader else await member.join_recovery(recovery_id)
                 case messages.ConfirmRecovery(recovery_id):
                     return await member.confirm_recovery(recovery_id)
                 case messages.StartMember():
@@ -266,7 +272,7 @@ class MemberSupervisor:
             has_log=member.has_usable_log(),
             can_bootstrap=self._directory.can_bootstrap(),
             is_running=member.is_running,
-            has_leader=self._has_leader(),
+            has_leader=self.has_leader,
             is_serving=self.is_serving,
             is_replacing=self._is_replacing,
             lost_nodes=member.lost_nodes,
@@ -276,10 +282,6 @@ class MemberSupervisor:
     def _get_live_monitor(self) -> MemberMonitor | None:
         monitor = self._monitor
         return None if monitor is None or monitor.process.has_exited else monitor
-
-    def _has_leader(self) -> bool:
-        monitor = self._get_live_monitor()
-        return monitor is not None and monitor.has_leader
 
     def _get_admin(self, node_index: int) -> EtcdAdmin:
         if node_index not in self._admins:

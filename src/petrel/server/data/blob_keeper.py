@@ -65,7 +65,7 @@ class BlobKeeper:
     async def reconcile_blobs(self) -> None:
         """Fetch every referenced blob that is absent, and delete those that never can be."""
         await self._epoch.increment_if_due()
-        snapshot = await self._store.read_snapshot()
+        snapshot = self._store.snapshot
         pointers = list_pointers(snapshot)
         state = (
             pointers[-1:],
@@ -76,6 +76,8 @@ class BlobKeeper:
         )
         if state == self._reconciled_state:
             return
+        snapshot = await self._store.read_snapshot()
+        pointers = list_pointers(snapshot)
         self._referenced = dict.fromkeys(await self._list_referenced_blobs(snapshot))
         present = await run_on_disk(self._blobs.store.list_blobs)
         # Only a transaction on a round that is still in etcd can add a reference to its blobs.

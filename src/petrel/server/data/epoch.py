@@ -1,5 +1,7 @@
 """This node's storage epoch; metadata/epochs.py states the invariant."""
 
+import asyncio
+
 import structlog
 
 from petrel.metadata.epochs import increment_epoch
@@ -16,6 +18,7 @@ class StorageEpoch:
         self._node_index = node_index
         self._store = store
         self._is_increment_due = True
+        self._increment_lock = asyncio.Lock()
 
     def get_value(self) -> int:
         """Return the epoch for an acknowledgement. Call it before the data is synced."""
@@ -28,13 +31,17 @@ class StorageEpoch:
         self._is_increment_due = True
 
     async def increment_if_due(self) -> None:
-        """Must succeed before each scan for repairs. Raises ApiError."""
-        if not self._is_increment_due:
-            return
-        self._is_increment_due = False
-        try:
-            epoch = await self._store.run_transaction(increment_epoch, self._node_index)
-        except BaseException:
-            self._is_increment_due = True
-            raise
-        self.value = max(self.value, epoch)
+        """Must succeed before each scan for repairs. Raises ApiError.
+
+        The mirror then has every commit that counted this node in an earlier epoch.
+        """
+        async with self._increment_lock:
+            if not self._is_increment_due:
+                return
+            self._is_increment_due = False
+            try:
+                self.value = await self._store.run_transaction(increment_epoch, self._node_index)
+                await self._store.read_snapshot()
+            except BaseException:
+                self._is_increment_due = True
+                raise

@@ -45,8 +45,11 @@ class FragmentKeeper:
     async def delete_unneeded_files(self) -> None:
         names = await run_on_disk(self._service.store.list_files)
         known_names = names | self._service.complete_files
-        snapshot = await self._store.read_snapshot()  # Must follow the listing.
+        snapshot = self._store.snapshot
         needed = _select_needed_files(snapshot, known_names)
+        if needed != known_names:
+            snapshot = await self._store.read_snapshot()  # Must follow the listing.
+            needed = _select_needed_files(snapshot, known_names)
         self._service.complete_files -= known_names - needed
         open_round = get_newest_round(snapshot).number
         await run_on_disk(self._service.store.delete_files, names - needed, open_round)
@@ -62,9 +65,8 @@ class FragmentKeeper:
         is_scrub_due = time.monotonic() > self._scrubbed_at + SCRUB_INTERVAL_SECONDS
         if is_scrub_due:
             self._scrubbed_at = time.monotonic()
-        snapshot = await self._store.read_snapshot()
         uploads = self._list_uploads(
-            snapshot, set() if is_scrub_due else self._service.complete_files
+            self._store.snapshot, set() if is_scrub_due else self._service.complete_files
         )
         pending_names = {upload.name for upload in uploads} - self._service.complete_files
         self.repair_backlog = len(pending_names)
@@ -120,7 +122,7 @@ class FragmentKeeper:
 
 
 def _select_needed_files(snapshot: Snapshot, names: set[FileName]) -> set[FileName]:
-    """`names` must have existed before the linearizable read of `snapshot`."""
+    """The rest of `names` may be deleted if they existed before a linearizable `snapshot`."""
     numbers = {name.round_number for name in names}
     needed_ids = {number: list_needed_attempts(snapshot, number) for number in numbers}
     return {name for name in names if name.attempt_id in needed_ids[name.round_number]}

@@ -97,7 +97,8 @@ class Gateway:
     async def expire_attempts(self) -> None:
         """End sessions that are idle or no longer live, and abort attempts without a session."""
         sessions = [session for session in self.sessions.values() if not session.is_busy]
-        snapshot = await self._store.read_snapshot()  # Includes the registration of `sessions`.
+        # A read includes the registration of `sessions`. The aborts below are conditional.
+        snapshot = await self._store.read_snapshot() if sessions else self._store.snapshot
         round_ = get_newest_round(snapshot)
         site_by_attempt = {
             attempt.id: site_name

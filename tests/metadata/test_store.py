@@ -1,0 +1,62 @@
+"""Group commit against a real etcd."""
+
+import asyncio
+
+import pytest
+
+from petrel.metadata.store import MetadataStore
+from petrel.metadata.transaction import Table
+from tests.metadata.member_cluster import MemberCluster
+
+COUNTERS = Table("counters", int)
+TEXTS = Table("texts", str)
+
+
+@pytest.fixture
+async def store(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        store = MetadataStore(cluster.clients[0], lambda: True)
+        task = asyncio.create_task(store.run())
+        yield store
+        task.cancel()
+
+
+def claim_counter(transaction, name, claimant):
+    """Create the counter if it is absent; return whether `claimant` created it."""
+    if (owner := transaction.get(COUNTERS, name)) is not None:
+        return owner == claimant
+    transaction.put(COUNTERS, name, claimant)
+    return True
+
+
+async def test_concurrent_transactions_share_revisions_and_stay_serializable(store):
+    names = [*range(200), *[200] * 5, *range(0, 200, 10)]
+    outcomes = await asyncio.gather(
+        *(store.run_transaction(claim_counter, name, index) for index, name in enumerate(names))
+    )
+    snapshot = await store.read_snapshot()
+    winners = [(str(names[index]), index) for index, has_won in enumerate(outcomes) if has_won]
+    assert sorted(winners) == sorted(snapshot.get_all(COUNTERS).items())
+    assert len(winners) == 201
+    assert snapshot.revision < 30
+
+
+async def test_write_skew_is_impossible_within_a_batch(store):
+    def claim_unless_other_exists(transaction, name):
+        if transaction.get(COUNTERS, name ^ 1) is None:
+            transaction.put(COUNTERS, name, 1)
+
+    await asyncio.gather(*(store.run_transaction(claim_unless_other_exists, n) for n in range(20)))
+    names = (await store.read_snapshot()).get_all(COUNTERS)
+    assert sorted(int(name) // 2 for name in names) == list(range(10))
+
+
+@pytest.mark.parametrize(("key_count", "value_size"), [(64, 120), (128, 1), (1, 100_000)])
+async def test_batches_stay_within_the_request_limits_of_etcd(store, key_count, value_size):
+    def write_texts(transaction, index):
+        for offset in range(key_count):
+            if transaction.get(TEXTS, f"{index}-{offset}") is None:
+                transaction.put(TEXTS, f"{index}-{offset}", "x" * value_size)
+
+    await asyncio.gather(*(store.run_transaction(write_texts, index) for index in range(66)))
+    assert (await store.read_snapshot()).count_records(TEXTS) == 66 * key_count

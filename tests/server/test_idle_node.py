@@ -1,0 +1,34 @@
+"""What a node costs while no site is active."""
+
+import ssl
+import time
+
+import urllib3
+from prometheus_client.parser import text_string_to_metric_families
+
+from petrel.server.config import NodeDirectory
+from petrel.simulation.local_cluster import LocalCluster
+
+
+def count_etcd_reads(cluster):
+    """Return the number of range requests, linearizable or not, that node 0's member served."""
+    certificates = NodeDirectory(cluster.get_node_directory(0)).peer_certificates
+    context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
+    with urllib3.PoolManager(ssl_context=context) as pool:
+        text = pool.request("GET", f"{cluster.addresses[0].etcd_client_url}/metrics").data.decode()
+    return sum(
+        sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+        if sample.name == "grpc_server_started_total" and sample.labels["grpc_method"] == "Range"
+    )
+
+
+def test_idle_node_sends_etcd_little_besides_the_leader_probe(tmp_path):
+    with LocalCluster(tmp_path, 1) as cluster:
+        started_at, initial_count = time.monotonic(), count_etcd_reads(cluster)
+        time.sleep(5)
+        read_count = count_etcd_reads(cluster) - initial_count
+        # Per second: 2 leader probes, 0.2 quorum checks and 0.2 compaction checks. A slow machine
+        # only lowers these rates, and the constant allows for each loop's first pass.
+        assert 0 < read_count <= 2.4 * (time.monotonic() - started_at) + 8
