@@ -12,6 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from petrel import Client
 from petrel.client.transport import order_endpoints
 from petrel.protocol.credentials import Credentials
 from tests.client.network import SiteShell, create_predictions, wait_for_process
@@ -67,6 +68,22 @@ def test_unknown_outcome_exits_with_75(credentials, interceptor, tmp_path):
     shell = SiteShell(tmp_path, interceptor.route(credentials))
     result = shell.run_petrel("upload", "predictions.npy", "--retry-seconds", 5)
     assert (result.returncode, result.stderr.count("Outcome unknown")) == (75, 1)
+
+
+@pytest.mark.parametrize("redirection", [">/dev/full", "2>/dev/full", ">/dev/full 2>&1"])
+def test_saved_upload_exits_with_0_when_its_log_cannot_be_written(
+    network, credentials, shell, tmp_path, redirection
+):
+    np.save(tmp_path / "predictions.npy", PREDICTIONS)
+    script = f"{sys.executable} -m petrel upload predictions.npy {redirection}"
+    assert wait_for_process(shell.start("sh", "-c", script)).returncode == 0
+    with Client(credentials) as client:
+        assert client.get_receipt(network.get_round_number()) is not None
+
+
+def test_missing_credentials_file_is_an_outcome_in_json(shell):
+    result = shell.run_petrel("upload", "predictions.npy", "--credentials=missing.toml", "--json")
+    assert (result.returncode, json.loads(result.stdout)["outcome"]) == (1, "not_saved")
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import functools
 import math
+import os
 import sys
 import time
 from collections.abc import Callable
@@ -117,6 +118,17 @@ def pass_read_options(command: Command) -> Command:
     return run
 
 
+def print_or_discard(message: str | bytes, *, err: bool = False, nl: bool = True) -> None:
+    """Like `click.echo`, but a full disk or a closed pipe does not change the exit status."""
+    try:
+        click.echo(message, err=err, nl=nl)
+    except (OSError, UnicodeError):
+        # Python would flush the stream again at exit, and exit with 120.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), (sys.stderr if err else sys.stdout).fileno())
+        if not err:
+            print_or_discard(f"Cannot write to standard output: {message!r}", err=True)
+
+
 class ProgressPrinter:
     """A ProgressCallback that rewrites one line on a terminal, and logs seldom otherwise."""
 
@@ -136,4 +148,4 @@ class ProgressPrinter:
             f"({byte_count / max(1, total_byte_count):.0%})"
         )
         prefix = "\r" if self._is_terminal else ""
-        click.echo(prefix + line, err=True, nl=is_complete or not self._is_terminal)
+        print_or_discard(prefix + line, err=True, nl=is_complete or not self._is_terminal)

@@ -25,6 +25,10 @@ ca_file_option = click.option(
 json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON document.")
 
 
+def format_json(document: Any) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(document))
+
+
 def print_json(document: Any) -> None:
-    """Print anything that msgspec encodes to standard output."""
-    click.echo(msgspec.json.format(msgspec.json.encode(document)).decode())
+    """Print anything that msgspec encodes to standard output, as UTF-8 in every locale."""
+    click.echo(format_json(document))

@@ -1,21 +1,45 @@
 """`petrel upload`."""
 
 import dataclasses
+import functools
 import math
 import os
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import click
 
-from petrel.cli.client_support import ProgressPrinter, pass_client, pass_read_options
-from petrel.cli.options import print_json
+from petrel.cli.client_support import (
+    Command,
+    ProgressPrinter,
+    pass_client,
+    pass_read_options,
+    print_or_discard,
+)
+from petrel.cli.options import format_json
 from petrel.client.errors import OutcomeUnknownError
 from petrel.client.predictions import ReadOptions
 from petrel.client.site import Client
 from petrel.protocol.errors import PetrelError
 
 EXIT_STATUSES = {"not_saved": 1, "unknown": os.EX_TEMPFAIL}
+
+
+def report_failure(command: Command) -> Command:
+    """Turn every error, also one of the credentials file, into an outcome and its exit status."""
+
+    @functools.wraps(command)
+    def run(*, as_json: bool, **arguments: Any) -> None:
+        try:
+            command(as_json=as_json, **arguments)
+        except OutcomeUnknownError as error:
+            _exit_with_outcome("unknown", str(error), as_json)
+        except PetrelError as error:
+            _exit_with_outcome("not_saved", str(error), as_json)
+        except KeyboardInterrupt:
+            _exit_with_outcome("unknown", "interrupted; run the same command again", as_json)
+
+    return run
 
 
 @click.command()
@@ -27,6 +51,7 @@ EXIT_STATUSES = {"not_saved": 1, "unknown": os.EX_TEMPFAIL}
     help="Upload to this round only. Default: the open round.",
 )
 @click.option("--wait", "should_wait", is_flag=True, help="If no round is open, wait for the next.")
+@report_failure
 @pass_read_options
 @pass_client()
 def upload(
@@ -42,24 +67,17 @@ def upload(
     Exit status: 0 saved, 1 not saved, 75 unknown. After 75, run the same command again: it never
     counts the predictions twice.
     """
-    try:
-        receipt = client.upload_predictions(
-            file,
-            **dataclasses.asdict(options),
-            round_number=round_number,
-            wait_seconds=math.inf if should_wait else 0,
-            on_progress=ProgressPrinter("Uploaded"),
-        )
-    except OutcomeUnknownError as error:
-        _exit_with_outcome("unknown", str(error), as_json)
-    except PetrelError as error:
-        _exit_with_outcome("not_saved", str(error), as_json)
-    except KeyboardInterrupt:
-        _exit_with_outcome("unknown", "interrupted; run the same command again", as_json)
+    receipt = client.upload_predictions(
+        file,
+        **dataclasses.asdict(options),
+        round_number=round_number,
+        wait_seconds=math.inf if should_wait else 0,
+        on_progress=ProgressPrinter("Uploaded"),
+    )
     if as_json:
-        print_json(receipt)
+        print_or_discard(format_json(receipt))
         return
-    click.echo(
+    print_or_discard(
         f"Saved in round {receipt.round} for {receipt.site}.\n"
         f"  saved at         {receipt.saved_at:%Y-%m-%d %H:%M:%S %Z}\n"
         f"  sha256           {receipt.sha256}\n"
@@ -69,6 +87,8 @@ def upload(
 
 def _exit_with_outcome(outcome: str, detail: str, as_json: bool) -> NoReturn:
     if as_json:
-        print_json({"outcome": outcome, "detail": detail})
-    click.echo(f"{'Outcome unknown' if outcome == 'unknown' else 'Not saved'}: {detail}", err=True)
+        print_or_discard(format_json({"outcome": outcome, "detail": detail}))
+    print_or_discard(
+        f"{'Outcome unknown' if outcome == 'unknown' else 'Not saved'}: {detail}", err=True
+    )
     raise SystemExit(EXIT_STATUSES[outcome])
