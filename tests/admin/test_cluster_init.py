@@ -12,6 +12,7 @@ from petrel.server.config import NodeDirectory
 from petrel.server.provisioning.certificates import Authority, get_expiry
 
 CLEAN_PROXY_SET = "image_id,Edema,Lung Opacity\n007,,\nb.png,,\n"
+FORMULAS = [b"=1+1", b"+1", b"-1", b"@A1", b" =1", b"a;=1+1"]
 
 
 def run_cluster_command(*arguments):
@@ -108,12 +109,16 @@ def test_invalid_options_write_nothing(tmp_path, options, message):
         "\ufeff" + CLEAN_PROXY_SET.replace("\n", "\r\n"),
         CLEAN_PROXY_SET.replace(",", ";"),
         CLEAN_PROXY_SET.replace(",", "\t"),
+        ",image_id,Edema,Lung Opacity\n0,007,,\n1,b.png,,\n",
+        "Edema\tLung Opacity\tImage ID\n\t\t007\n\t\tb.png\n",
+        CLEAN_PROXY_SET.replace("b.png", "image_id,Edema,Lung Opacity\nb.png"),
         'Proxy set,,\n\n"Image_ID","Edema","Lung Opacity",\n"007",0.5,1,\n,,,\n b.png \n\n',
     ],
 )
 def test_saved_variants_give_the_same_proxy_set(tmp_path, content):
     initialize_from_csv(tmp_path / "clean", CLEAN_PROXY_SET.encode())
-    initialize_from_csv(tmp_path / "variant", content.encode())
+    result = initialize_from_csv(tmp_path / "variant", content.encode())
+    assert "cannot change later: Edema, Lung Opacity\n" in result.output
     clean, variant = (NodeDirectory(tmp_path / name / "node-0") for name in ("clean", "variant"))
     assert variant.config.proxy_set == clean.config.proxy_set
     assert variant.config.proxy_set.findings == ["Edema", "Lung Opacity"]
@@ -129,7 +134,8 @@ def test_saved_variants_give_the_same_proxy_set(tmp_path, content):
         (b"image_id,A,a\nx\n", "'A' occurs more than once"),
         (b"image_id,,B\nx\n", "column 2"),
         (b"image_id,A\nx\ny\nx\n", "line 4: image_id 'x' repeats line 2"),
-        (b"image_id,A\n=1+1\n", "the first not ="),
+        *[(b"image_id,A\n%s\n" % name, "read a formula") for name in FORMULAS],
+        *[(b"image_id,%s\nx\n" % name, "read a formula") for name in FORMULAS],
         (b"image_id,A\n,0.5\n", "line 2: image_id is ''"),
         (b'image_id,A\n"x\ny",\n', "printable characters"),
         (b'image_id,A\n"x,\n', "unexpected end of data"),

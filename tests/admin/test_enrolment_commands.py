@@ -1,6 +1,9 @@
 import csv
 import json
+import os
 import stat
+import subprocess
+import sys
 
 import pytest
 
@@ -156,3 +159,41 @@ def test_settings_are_validated_and_audited_under_the_operator_name(admin, tmp_p
 def test_operator_can_revoke_their_own_token(admin, tmp_path):
     run_command(admin, "operator", "add", "leaving", "--output-directory", tmp_path)
     assert "leaving" not in run_command(tmp_path / "leaving.toml", "operator", "revoke", "leaving")
+
+
+@pytest.mark.parametrize("name", ["=1+1", "+1", "-1", "@A1", "a;=1+1", 'a; "@A1'])
+def test_name_that_a_spreadsheet_reads_as_a_formula_is_refused(cluster, admin, tmp_path, name):
+    for group in ("site", "operator"):
+        arguments = [group, "add", "--output-directory", tmp_path, "--", name]
+        assert "is invalid" in run_command(admin, *arguments, exit_code=1)
+    assert not list(tmp_path.iterdir())
+    with pytest.raises(ProblemError):
+        cluster.operator.add_sites([name])
+    with pytest.raises(ProblemError):
+        cluster.operator.add_operator(name)
+
+
+def run_at_terminal(credentials_path, typed_text, *arguments):
+    """Return the exit status of a command whose standard streams are a pseudo-terminal."""
+    controller, terminal = os.openpty()
+    try:
+        os.write(controller, typed_text.encode())
+        command = [sys.executable, "-m", "petrel", *arguments, f"--credentials={credentials_path}"]
+        streams = dict.fromkeys(["stdin", "stdout", "stderr"], terminal)
+        return subprocess.run(command, timeout=120, **streams).returncode
+    finally:
+        os.close(controller)
+        os.close(terminal)
+
+
+def test_destructive_commands_ask_for_confirmation_at_a_terminal(cluster, admin):
+    cluster.add_sites(["departing"])
+    for arguments in ["round abandon 1", "site revoke departing"]:
+        assert run_at_terminal(admin, "\n", *arguments.split()) == 1
+    assert cluster.operator.get_round(1).state == "open"
+    assert cluster.operator.list_sites()[-1].state == "active"
+    assert run_at_terminal(admin, "y\n", "site", "revoke", "departing") == 0
+    assert cluster.operator.list_sites()[-1].state == "revoked"
+    for option in ("--yes", "--json"):
+        assert run_at_terminal(admin, "n\n", "round", "abandon", "1", option) == 0
+    assert cluster.operator.get_round(1).state == "abandoned"

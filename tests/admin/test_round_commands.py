@@ -109,6 +109,7 @@ def test_site_categories(admin):
     assert sites["site-5"][:2] == ["eligible", "not_approved"]
     assert sites[MISSING_SITE][:2] == ["no_upload", "not_approved"]
     assert re.search("site-0 +uncorrelated +Common", run_command(admin, "site", "categories"))
+    assert "no site is named" in run_command(admin, "site", "categories", "site-99", exit_code=1)
 
 
 def test_privacy_report_follows_the_latest_manifest(cluster, admin):

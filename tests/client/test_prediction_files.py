@@ -251,6 +251,22 @@ def test_row_counter_matches_only_ids_that_are_exactly_row_numbers(load):
             load(source, proxy_set)
 
 
+def test_unnamed_row_counter_from_1_does_not_match_padded_ids(load):
+    padded = create_proxy_set([f"{index:04d}" for index in range(1, 13)])
+    frame = FRAME.set_axis(range(1, 13))
+    with pytest.raises(PredictionError, match="never matched by position"):
+        load(frame.to_csv(), padded)
+    assert np.array_equal(load(frame.to_csv(index_label="file"), padded).codes, EXPECTED_CODES)
+
+
+def test_series_is_matched_by_its_index(load):
+    proxy_set = create_proxy_set(findings=["Edema"])
+    series = FRAME["Edema"].iloc[::-1]
+    assert np.array_equal(load(series, proxy_set).codes, EXPECTED_CODES[:1])
+    with pytest.raises(PredictionError, match="never matched by position"):
+        load(series.reset_index(drop=True), proxy_set)
+
+
 def test_filled_template_is_accepted(load):
     proxy_set = create_proxy_set(["a,1", 'b"2', "NA", "é"], ["x;y", "Ödem"])
     filled = proxy_set.build_template().replace(b",,\n", b",0,1\n")

@@ -33,7 +33,7 @@ def export_audit_log(output: TextIO, as_csv: bool, credentials_path: Path, as_js
     with OperatorClient.from_credentials(credentials_path) as client:
         entries = list(client.iterate_audit_entries())
     if as_csv:
-        # No cell can be a formula: names start with a letter or digit, and details with a brace.
+        # No cell can be a formula: see check_new_name; details start with a brace.
         writer = csv.writer(output)
         writer.writerow(["time", "actor", "action", "details"])
         for entry in entries:

@@ -126,6 +126,9 @@ def initialize_cluster(
         ),
     )
     click.echo(f"Proxy set: {proxy_set.image_count:,} images, {len(proxy_set.findings)} findings")
+    if proxy_set_path:
+        click.echo(f"Findings, which cannot change later: {', '.join(proxy_set.findings)}")
+    click.echo(f"Nodes: {len(addresses)}, of which {(len(addresses) - 1) // 2} may fail")
     for node_index, address in enumerate(addresses):
         click.echo(f"{cluster_directory.get_node_path(directory, node_index)}: {address.endpoint}")
     click.echo(f"Operator credentials: {directory / cluster_directory.ADMIN_CREDENTIALS_FILE}")

@@ -1,6 +1,8 @@
 """The client, the options and the table format that the operator's commands share."""
 
 import functools
+import os
+import sys
 from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
 from pathlib import Path
@@ -16,6 +18,7 @@ Output = tuple[Any, str]
 """A command's result as a JSON document and as text."""
 
 ROUND_NUMBER = click.IntRange(1, 2**31)
+CONFIRMED_KEY = "petrel.is_confirmed"
 
 output_directory_option = click.option(
     "--output-directory",
@@ -23,6 +26,21 @@ output_directory_option = click.option(
     required=True,
     help="Where each NAME.toml is written.",
 )
+
+yes_option = click.option(
+    "--yes",
+    is_flag=True,
+    expose_value=False,
+    callback=lambda context, _, value: context.meta.update({CONFIRMED_KEY: value}),
+    help="Do not ask for confirmation. Only a terminal without --json is asked.",
+)
+
+
+def needs_confirmation() -> bool:
+    """Whether a user at a terminal runs a command that has `yes_option`, without --yes."""
+    context = click.get_current_context()
+    is_interactive = os.isatty(0) and sys.stdout.isatty() and not context.params["as_json"]
+    return is_interactive and not context.meta[CONFIRMED_KEY]
 
 
 def pass_operator_client(function: Callable[..., Output]) -> Callable[..., None]:

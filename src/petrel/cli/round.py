@@ -2,7 +2,14 @@
 
 import click
 
-from petrel.cli.operator_support import ROUND_NUMBER, Output, format_time, pass_operator_client
+from petrel.cli.operator_support import (
+    ROUND_NUMBER,
+    Output,
+    format_time,
+    needs_confirmation,
+    pass_operator_client,
+    yes_option,
+)
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import RoundReport
 
@@ -48,9 +55,13 @@ def close_round(client: OperatorClient, round_number: int | None) -> Output:
 
 @round_group.command("abandon")
 @click.argument("round_number", metavar="ROUND", type=ROUND_NUMBER)
+@yes_option
 @pass_operator_client
 def abandon_round(client: OperatorClient, round_number: int) -> Output:
     """Discard an unpublished round and all its uploads. This cannot be undone."""
+    if needs_confirmation():
+        click.echo(format_round(client.get_round(round_number)))
+        click.confirm(f"Discard round {round_number} and its saved uploads for ever?", abort=True)
     report = client.abandon_round(round_number)
     return report, format_round(report)
 

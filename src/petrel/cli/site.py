@@ -13,12 +13,14 @@ from petrel.cli.operator_support import (
     ROUND_NUMBER,
     Output,
     format_table,
+    needs_confirmation,
     output_directory_option,
     pass_operator_client,
+    yes_option,
 )
 from petrel.cli.site_table import Rosters, match_findings, read_site_table
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import MAX_SITES_PER_REQUEST, SiteDetails, check_name
+from petrel.protocol.admin_messages import MAX_SITES_PER_REQUEST, SiteDetails, check_new_name
 from petrel.protocol.credentials import Credentials
 
 names_argument = click.argument("names", metavar="NAME...", nargs=-1, required=True)
@@ -88,9 +90,13 @@ def list_sites(client: OperatorClient) -> Output:
 
 @site.command("revoke")
 @names_argument
+@yes_option
 @pass_operator_client
 def revoke_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
     """Invalidate the sites' tokens at once and for ever. Saved uploads still count."""
+    _check_enrolled(client, names)
+    if needs_confirmation():
+        click.confirm(f"Revoke {', '.join(names)}? A revoked name is never reused.", abort=True)
     return _format_sites(client.revoke_sites(names))
 
 
@@ -163,6 +169,7 @@ def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
     """Show whose votes were missing or failed a check in the latest version."""
     report = client.get_site_categories()
     if names:
+        _check_enrolled(client, names)
         sites = {name: row for name, row in report.sites.items() if name in names}
         report = msgspec.structs.replace(report, sites=sites)
     rows = []
@@ -186,8 +193,6 @@ def _collect_rosters(
     known_findings = client.get_proxy_set().findings
     if csv_path:
         return read_site_table(csv_path, known_findings)
-    for name in names:
-        check_name(name)
     if len({name.casefold() for name in names}) < len(names):
         raise click.UsageError("a site name is repeated")
     return dict.fromkeys(names, match_findings(findings, known_findings) if findings else None)
@@ -196,6 +201,8 @@ def _collect_rosters(
 def _check_addition(
     client: OperatorClient, directory: Path, name: str, existing: SiteDetails | None
 ) -> None:
+    if existing is None:
+        check_new_name(name)
     path = get_credentials_path(directory, name)
     if existing is None and path.exists():
         raise click.ClickException(f"{path} already exists; refusing to overwrite it")

@@ -7,13 +7,14 @@ from pathlib import Path
 from petrel.protocol.admin_messages import check_name
 from petrel.protocol.csv_rows import TableError, read_csv_rows
 from petrel.protocol.errors import ApiError
+from petrel.protocol.names import find_name
 
 Rosters = dict[str, list[str] | None]
 """By site name; None approves every finding."""
 
 APPROVALS = {
-    **dict.fromkeys(["1", "x", "y", "yes", "true"], True),
-    **dict.fromkeys(["0", "", "n", "no", "false"], False),
+    **dict.fromkeys(["1", "1.0", "x", "y", "yes", "true"], True),
+    **dict.fromkeys(["0", "0.0", "", "n", "no", "false"], False),
 }
 
 
@@ -41,12 +42,13 @@ def read_site_table(path: Path, findings: Sequence[str]) -> Rosters:
 
 def match_findings(names: Sequence[str], findings: Sequence[str]) -> list[str]:
     """Return the named findings in the proxy set's order and spelling. Raises TableError."""
-    known_names = {finding.casefold() for finding in findings}
-    for name in names:
-        if name.casefold() not in known_names:
-            raise TableError(f"unknown finding {name!r}; expected one of {', '.join(findings)}")
-    selected_names = {name.casefold() for name in names}
-    return [finding for finding in findings if finding.casefold() in selected_names]
+    return [findings[i] for i in sorted({_find_finding(name, findings) for name in names})]
+
+
+def _find_finding(name: str, findings: Sequence[str]) -> int:
+    if (index := find_name(name, findings)) is None:
+        raise TableError(f"unknown finding {name!r}; expected one of {', '.join(findings)}")
+    return index
 
 
 def _parse_row(columns: list[str], values: list[str], findings: Sequence[str]) -> list[str] | None:
@@ -62,11 +64,10 @@ def _parse_row(columns: list[str], values: list[str], findings: Sequence[str]) -
         if not names:
             raise TableError("findings is empty; expected names separated by ; or * for all")
         return match_findings(names, findings)
-    approved = []
-    for finding in match_findings(columns, findings):
-        value = cells[finding.casefold()]
-        if value.casefold() not in APPROVALS:
-            raise TableError(f"the column {finding} has {value!r}; expected yes, no, 1 or 0")
-        if APPROVALS[value.casefold()]:
-            approved.append(finding)
-    return approved
+    if len(match_findings(columns, findings)) < len(columns):
+        raise TableError("the header repeats a finding")
+    for column in columns:
+        if (value := cells[column.casefold()]).casefold() not in APPROVALS:
+            raise TableError(f"the column {column} has {value!r}; expected yes, no, 1 or 0")
+    approved = [column for column in columns if APPROVALS[cells[column.casefold()].casefold()]]
+    return match_findings(approved, findings)

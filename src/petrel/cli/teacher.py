@@ -9,7 +9,9 @@ from petrel.cli.operator_support import (
     Output,
     format_table,
     format_time,
+    needs_confirmation,
     pass_operator_client,
+    yes_option,
 )
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import MAX_LISTED_VERSIONS, PruneResult
@@ -42,6 +44,7 @@ def list_teachers(client: OperatorClient, count: int) -> Output:
 @teacher.command("prune")
 @click.option("--keep", "kept_count", type=ROUND_NUMBER, help="Keep this many newest versions.")
 @click.option("--before", "first_kept", type=ROUND_NUMBER, help="Keep this and later versions.")
+@yes_option
 @pass_operator_client
 def prune_teachers(
     client: OperatorClient, kept_count: int | None, first_kept: int | None
@@ -54,5 +57,7 @@ def prune_teachers(
         first_kept = latest_version - (kept_count or 1) + 1
     if first_kept <= 1:
         return PruneResult(1), "No version is old enough; nothing was pruned."
+    if needs_confirmation():
+        click.confirm(f"Delete the labels of versions 1 to {first_kept - 1} for ever?", abort=True)
     result = client.prune_teachers(first_kept)
     return result, f"The versions before {result.first_kept_version} are pruned."

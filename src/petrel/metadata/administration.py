@@ -10,7 +10,7 @@ from petrel.metadata.publication import get_latest_version, prune_versions
 from petrel.metadata.records import Principal
 from petrel.metadata.rounds import get_settings
 from petrel.metadata.transaction import Snapshot, Transaction
-from petrel.protocol.admin_messages import NewOperator, check_name
+from petrel.protocol.admin_messages import NewOperator, check_new_name
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.settings import flatten_settings, override_settings
 
@@ -31,7 +31,7 @@ def add_token(transaction: Transaction, token_sha256: str, principal: Principal)
 
 
 def add_operator(transaction: Transaction, request: NewOperator, actor: str, now: datetime) -> None:
-    check_name(request.name)
+    check_new_name(request.name)
     principal = Principal(request.role, request.name)
     if transaction.get_all(records.TOKENS).get(request.token_sha256) == principal:
         return

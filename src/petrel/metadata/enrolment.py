@@ -22,7 +22,7 @@ from petrel.protocol.admin_messages import (
     SiteSchedule,
     SiteState,
     TokenRotation,
-    check_name,
+    check_new_name,
 )
 from petrel.protocol.errors import ApiError, ErrorCode
 
@@ -57,7 +57,7 @@ def enrol_sites(
     first_round = request.first_round or get_current_round_number(transaction.snapshot)
     added_sites = {}
     for new_site in request.sites:
-        check_name(new_site.name)
+        check_new_name(new_site.name)
         roster = _parse_roster(new_site.findings, findings)
         site = sites.get(new_site.name)
         if site and not site.is_revoked and site.token_sha256 == new_site.token_sha256:

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, RoundState
+from petrel.protocol.names import FORMULA_START
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 
 MAX_SITES_PER_REQUEST = 50
@@ -27,13 +28,24 @@ GapReason = Literal["roster", "uploads", "screening", "abstentions"]
 
 
 def check_name(name: str) -> None:
-    """Raise ApiError unless `name` is usable as a file name, a key and a spreadsheet cell."""
+    """Raise ApiError unless `name` is usable as a file name and a key."""
     is_valid = name.isprintable() and re.fullmatch(r"\w([^/\\]*[^/\\ ])?", name)
     if not is_valid or len(name.encode()) > MAX_NAME_BYTES:
         raise ApiError(
             ErrorCode.INVALID_REQUEST,
             f"the name {name[:MAX_NAME_BYTES]!r} is invalid; expected a letter or digit first, no "
             f"slash, control character or final space, and at most {MAX_NAME_BYTES} bytes",
+        )
+
+
+def check_new_name(name: str) -> None:
+    """Also raise ApiError if a spreadsheet could read a formula in `name`."""
+    check_name(name)
+    if FORMULA_START.search(name):
+        raise ApiError(
+            ErrorCode.INVALID_REQUEST,
+            f"the name {name!r} is invalid; a spreadsheet would read the =, +, - or @ after its "
+            "semicolon as a formula",
         )
 
 

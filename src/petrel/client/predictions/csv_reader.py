@@ -13,9 +13,10 @@ import pyarrow.csv
 
 from petrel.client.errors import PredictionError
 from petrel.client.predictions.arrow import SourceTable
-from petrel.client.predictions.names import ID_COLUMN_NAMES, PROBABILITY_PREFIX, normalize_name
+from petrel.client.predictions.names import ID_COLUMN_NAMES, PROBABILITY_PREFIX
 from petrel.client.predictions.options import ReadOptions
 from petrel.client.proxy_set import ProxySet
+from petrel.protocol.names import normalize_name
 
 DELIMITERS = ",;\t|"
 MAX_TITLE_LINE_COUNT = 30

@@ -73,6 +73,9 @@ def load_predictions(
 def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Predictions:
     if isinstance(source, np.ndarray) and source.dtype.names:
         source = {name: source[name] for name in source.dtype.names}
+    if hasattr(source, "to_frame") and not hasattr(source, "columns"):
+        # A Series has image IDs in its index, which converting it to an array would ignore.
+        source = source.to_frame()
     if isinstance(source, Mapping) or hasattr(source, "columns"):
         # pyarrow takes longer to import than a full-size array takes to upload.
         from petrel.client.predictions.tables import match_table

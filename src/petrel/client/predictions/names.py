@@ -1,35 +1,15 @@
 """Matching column names to findings."""
 
 import re
-import unicodedata
 from collections.abc import Sequence
 
 from petrel.client.errors import PredictionError
 from petrel.client.predictions.options import ReadOptions
+from petrel.protocol.names import find_name, normalize_name
 
 ID_COLUMN_NAMES = ("image_id", "image_ids", "imageid", "image_index", "image_name", "image", "id")
 """Normalized names, in order of preference."""
 PROBABILITY_PREFIX = re.compile(r"^(prob|proba|probability)_")
-UNNAMED_COLUMN = re.compile(r"|unnamed:_\d+|index_level_\d+")
-
-
-def normalize_name(name: str) -> str:
-    """Ignore letter case, Unicode composition and the choice of word separator."""
-    return re.sub(r"[\s_-]+", "_", unicodedata.normalize("NFKC", name).casefold()).strip("_")
-
-
-def is_unnamed(name: str) -> bool:
-    """Whether `name` is empty, or what pandas substitutes for an empty name."""
-    return UNNAMED_COLUMN.fullmatch(normalize_name(name)) is not None
-
-
-def find_name(name: str, candidates: Sequence[str]) -> int | None:
-    """Return the index of `name`, or else of the only candidate that normalizes alike."""
-    if name in candidates:
-        return candidates.index(name)
-    key = normalize_name(name)
-    indices = [index for index, other in enumerate(candidates) if normalize_name(other) == key]
-    return indices[0] if len(indices) == 1 else None
 
 
 def find_column(name: str, column_names: Sequence[str], option: str) -> int:

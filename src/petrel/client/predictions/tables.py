@@ -23,6 +23,7 @@ from petrel.client.predictions.options import ReadOptions
 from petrel.client.predictions.values import convert_to_probabilities
 from petrel.client.proxy_set import ProxySet
 from petrel.protocol.codes import NAN_CODE, Codes, encode_by_finding
+from petrel.protocol.names import find_name, is_unnamed, normalize_name
 
 MAX_THREAD_COUNT = 4
 REPEAT_TOLERANCE = 2e-3
@@ -111,9 +112,7 @@ def _check_orientation(table: SourceTable, proxy_set: ProxySet) -> None:
         return
     for column_index in (0, len(table.names) - 1):
         cells = [table.names[column_index], *table.columns[column_index].to_pylist()]
-        finding_count = sum(
-            names.find_name(str(cell), proxy_set.findings) is not None for cell in cells
-        )
+        finding_count = sum(find_name(str(cell), proxy_set.findings) is not None for cell in cells)
         if finding_count > 1 or finding_count == len(proxy_set.findings) < len(table.names) - 2:
             raise PredictionError(
                 "the table is transposed; write one row per image and one column per finding"
@@ -126,13 +125,15 @@ def _select_id_column(
     """Prefer a customary name, then a named column with known IDs, then an unnamed one."""
     for id_name in names.ID_COLUMN_NAMES:
         for index in candidates:
-            if names.normalize_name(table.names[index]) == id_name:
+            if normalize_name(table.names[index]) == id_name:
                 return index
-    for index in sorted(candidates, key=lambda index: names.is_unnamed(table.names[index]))[:8]:
+    for index in sorted(candidates, key=lambda index: is_unnamed(table.names[index]))[:8]:
         cells = convert_to_text(table, index)[:1000]
         cells = cells.filter(pc.not_equal(cells, ""))
-        row_counter = pa.array(np.arange(len(cells))).cast(pa.string())
         # A row counter must not match IDs such as 0000, 0001: that would match by position.
+        # pandas counts from 0, and R writes an unnamed column that counts from 1.
+        start = int(is_unnamed(table.names[index]) and cells[:1].to_pylist() == ["1"])
+        row_counter = pa.array(np.arange(start, start + len(cells))).cast(pa.string())
         is_row_counter = pc.all(pc.equal(cells, row_counter)).as_py()
         find_rows = image_index.find_exact_rows if is_row_counter else image_index.find_rows
         if 2 * len(set(find_rows(cells).tolist()) - {-1}) >= max(1, len(cells)):
@@ -142,7 +143,7 @@ def _select_id_column(
 
 def _is_filler_column(table: SourceTable, column_index: int) -> bool:
     """Whether the column is unnamed, and empty or a saved DataFrame's integer index."""
-    if not names.is_unnamed(table.names[column_index]):
+    if not is_unnamed(table.names[column_index]):
         return False
     text = convert_to_text(table, column_index)
     return bool(pc.all(pc.match_substring_regex(text, r"^\d*$")).as_py())

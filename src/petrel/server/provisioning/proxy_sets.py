@@ -5,12 +5,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from petrel.protocol.csv_rows import TableError, read_csv_rows
+from petrel.protocol.names import FORMULA_START
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, join_image_ids
 
 MAX_IMAGE_COUNT = 10_000_000
 MAX_NAME_LENGTH = 256
-# Names reach spreadsheets unchanged, where these first characters start a formula.
-NAME_RULE = f"expected 1 to {MAX_NAME_LENGTH} printable characters, the first not =, +, - or @"
+NAME_RULE = (
+    f"expected 1 to {MAX_NAME_LENGTH} printable characters, with no =, +, - or @ at the start or "
+    "after a semicolon, where a spreadsheet would read a formula"
+)
 
 
 @dataclass(frozen=True)
@@ -70,4 +73,6 @@ def _parse_findings(path: Path, header: list[str]) -> list[str]:
 
 
 def _is_valid_name(name: str) -> bool:
-    return 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable() and name[0] not in "=+-@"
+    return (
+        0 < len(name) <= MAX_NAME_LENGTH and name.isprintable() and not FORMULA_START.search(name)
+    )

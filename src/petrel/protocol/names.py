@@ -1,0 +1,29 @@
+"""Comparing the names that users type or that spreadsheets save."""
+
+import re
+import unicodedata
+from collections.abc import Sequence
+
+UNNAMED_COLUMN = re.compile(r"|unnamed:_\d+|index_level_\d+")
+FORMULA_START = re.compile(r'(?:^|;)[\s"]*[=+@-]')
+"""Where a spreadsheet would read a formula. In many locales it splits a CSV line at semicolons,
+also inside a quoted cell that follows a comma."""
+
+
+def normalize_name(name: str) -> str:
+    """Ignore letter case, Unicode composition and the choice of word separator."""
+    return re.sub(r"[\s_-]+", "_", unicodedata.normalize("NFKC", name).casefold()).strip("_")
+
+
+def is_unnamed(name: str) -> bool:
+    """Whether `name` is empty, or what pandas substitutes for an empty name."""
+    return UNNAMED_COLUMN.fullmatch(normalize_name(name)) is not None
+
+
+def find_name(name: str, candidates: Sequence[str]) -> int | None:
+    """Return the index of `name`, or else of the only candidate that normalizes alike."""
+    if name in candidates:
+        return candidates.index(name)
+    key = normalize_name(name)
+    indices = [index for index, other in enumerate(candidates) if normalize_name(other) == key]
+    return indices[0] if len(indices) == 1 else None
