@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 import click
 import msgspec
@@ -10,7 +11,9 @@ import pytest
 
 from petrel.cli.simulate import parse_range
 from petrel.simulation.local_cluster import LocalCluster
-from petrel.simulation.results import SimulationReport, build_report
+from petrel.simulation.populations import Population
+from petrel.simulation.results import SimulationReport, build_report, summarize_round
+from petrel.simulation.sites import SiteSimulation
 
 PETREL = [sys.executable, "-m", "petrel"]
 
@@ -59,6 +62,32 @@ def test_machines_run_ranges_of_sites_but_never_beside_real_ones(tmp_path):
         assert result.returncode == 1
         assert "'st-marys'" in result.stderr
         assert cluster.operator.get_round(3).upload_count == 0
+
+
+def test_late_site_distills_and_a_timeout_keeps_completed_rounds(tmp_path):
+    settings = {"round.period_seconds": 0, "round.min_uploads": 2}
+    with LocalCluster(tmp_path / "cluster", 1, 2000, 2, settings) as cluster:
+        command = [*PETREL, "simulate", f"--credentials={cluster.admin_credentials_path}"]
+        command += ["--sites=3", "--json"]
+        subprocess.run([*command, "--enrol-only"], check=True)
+        population = Population("tabular", 3, 2000, 2, min_known_fraction=1)
+        with (
+            SiteSimulation(cluster.operator, population, [2], tmp_path / "late", 60) as late_site,
+            subprocess.Popen(
+                [*command, "--range=0-1", "--rounds=2", "--timeout-seconds=20"],
+                stdout=subprocess.PIPE,
+            ) as machine,
+        ):
+            while cluster.operator.get_round(1).upload_count < 2:
+                assert machine.poll() is None
+                time.sleep(0.1)
+            cluster.operator.close_round(1)
+            late_result = late_site.run_round(1)
+            report = msgspec.json.decode(machine.communicate()[0], type=SimulationReport)
+        assert machine.returncode == 1
+        assert summarize_round(late_result).receipt_latency_seconds is None
+        [summary] = build_report([*report.rounds, late_result]).summaries
+        assert (summary.round, summary.site_count, summary.missing_receipt_count) == (1, 3, 1)
 
 
 @pytest.mark.parametrize("text", ["12", "3-2", "0-12", "-1", "a", "1-2-3"])

@@ -6,9 +6,11 @@ import tempfile
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from petrel.cli.options import credentials_option, json_option, print_json
 from petrel.client.operator import OperatorClient
+from petrel.protocol.credentials import read_credentials
 from petrel.simulation.populations import DESIGNS, Population
 from petrel.simulation.results import build_report, format_summary, summarize_round
 from petrel.simulation.sites import SiteSimulation, enrol_population
@@ -73,7 +75,11 @@ def simulate(
         min_known_fraction = min(1, max(0.15, 80 / site_count))
     # Bad sites would log the SDK's warnings about their own predictions.
     logging.getLogger("petrel.client").setLevel(logging.ERROR)
-    with OperatorClient.from_credentials(credentials_path, retry_seconds=60) as operator:
+    # All machines share one token, which by default prefers one node and has a rate limit on each.
+    credentials = replace(
+        read_credentials(credentials_path), preferred_endpoint_index=site_indices.start
+    )
+    with OperatorClient(credentials, retry_seconds=60) as operator:
         proxy_set = operator.get_proxy_set()
         population = Population(
             population_name,
@@ -97,9 +103,11 @@ def simulate(
                 operator, population, site_indices, Path(directory), timeout_seconds
             ) as simulation,
         ):
-            for round_index in range(round_count):
-                start_time = start_at + round_index * period_seconds
-                results.append(simulation.run_round(first_round + round_index, start_time))
-                click.echo(format_summary(summarize_round(results[-1])), err=as_json)
-    if as_json:
-        print_json(build_report(results))
+            try:
+                for round_index in range(round_count):
+                    start_time = start_at + round_index * period_seconds
+                    results.append(simulation.run_round(first_round + round_index, start_time))
+                    click.echo(format_summary(summarize_round(results[-1])), err=as_json)
+            finally:
+                if as_json:
+                    print_json(build_report(results))

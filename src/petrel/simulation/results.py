@@ -18,9 +18,11 @@ class ModelScore(Struct, frozen=True):
 
 
 class SiteResult(Struct, frozen=True):
+    """`receipt_latency_seconds` is None if the round closed before the upload was saved."""
+
     site_index: int
     fault: str | None
-    receipt_latency_seconds: float
+    receipt_latency_seconds: float | None
     teacher_wait_seconds: float
     alone: ModelScore
     student: ModelScore
@@ -53,12 +55,14 @@ class RoundSummary(Struct, frozen=True):
     improved_site_count: int
     """Honest sites whose student beats their own model on the findings of their roster."""
     teacher_wait_seconds: Percentiles
-    receipt_latency_seconds: Percentiles
+    receipt_latency_seconds: Percentiles | None
+    """None if no site has a receipt."""
     coverage: float
     teacher_auroc: float
     plain_mean_auroc: float | None
     alone: ModelScore | None
     student: ModelScore | None
+    missing_receipt_count: int = 0
 
 
 class SimulationReport(Struct, frozen=True):
@@ -81,18 +85,24 @@ def build_report(results: Iterable[RoundResult]) -> SimulationReport:
 
 def summarize_round(result: RoundResult) -> RoundSummary:
     honest_sites = [site for site in result.sites if site.fault is None]
+    receipt_latencies = [
+        site.receipt_latency_seconds
+        for site in result.sites
+        if site.receipt_latency_seconds is not None
+    ]
     return RoundSummary(
         result.round,
         len(result.sites),
         len(honest_sites),
         sum(site.student.roster_auroc > site.alone.roster_auroc for site in honest_sites),
         _compute_percentiles([site.teacher_wait_seconds for site in result.sites]),
-        _compute_percentiles([site.receipt_latency_seconds for site in result.sites]),
+        _compute_percentiles(receipt_latencies) if receipt_latencies else None,
         _compute_mean(result.coverage),
         _compute_mean(result.teacher_aurocs),
         _compute_mean(result.plain_mean_aurocs) if result.plain_mean_aurocs else None,
         _compute_median_score([site.alone for site in honest_sites]),
         _compute_median_score([site.student for site in honest_sites]),
+        len(result.sites) - len(receipt_latencies),
     )
 
 
@@ -105,6 +115,8 @@ def format_summary(summary: RoundSummary) -> str:
             f"median student {summary.student.auroc:.3f} (alone {summary.alone.auroc:.3f})"
         )
     parts.append(f"teacher wait p99 {summary.teacher_wait_seconds.p99:.1f} s")
+    if summary.missing_receipt_count:
+        parts.append(f"late uploads: {summary.missing_receipt_count}")
     return f"Round {summary.round}: {', '.join(parts)}"
 
 

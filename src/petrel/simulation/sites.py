@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from petrel.client.endpoint import run_in_background
+from petrel.client.errors import NotSavedError
 from petrel.client.operator import OperatorClient
 from petrel.client.site import Client
 from petrel.client.teacher import Teacher
@@ -37,7 +38,7 @@ def enrol_population(operator: OperatorClient, population: Population) -> None:
 
 @dataclass(frozen=True)
 class Exchange:
-    receipt_latency_seconds: float
+    receipt_latency_seconds: float | None
     teacher: Teacher
     teacher_held_at: float
 
@@ -85,15 +86,17 @@ class SiteSimulation:
             for client, upload in zip(self._clients, uploads, strict=True)
         ]
         exchanges = [future.result() for future in futures]
+        teachers = [exchange.teacher for exchange in exchanges]
+        student_scores = list(map(self._distill_site, self._sites, teachers))
+        teacher_aurocs = self._score_labels(teachers[0].labels)
+        # Requested last, so that it does not compete with the downloads of other machines.
         closed_at = self._operator.get_round(round_number).closed_at
         assert closed_at is not None, "a round with a teacher is closed"
-        teachers = [exchange.teacher for exchange in exchanges]
-        student_scores = map(self._distill_site, self._sites, teachers)
         site_results = [
             SiteResult(
                 site_index,
                 get_fault_name(self._population, site_index),
-                round(exchange.receipt_latency_seconds, 3),
+                exchange.receipt_latency_seconds,
                 round(exchange.teacher_held_at - closed_at.timestamp(), 3),
                 alone_score,
                 student_score,
@@ -107,7 +110,7 @@ class SiteSimulation:
             teachers[0].version,
             teachers[0].manifest.codes_sha256,
             teachers[0].manifest.coverage,
-            self._score_labels(teachers[0].labels),
+            teacher_aurocs,
             self._score_plain_mean(uploads),
             site_results,
         )
@@ -129,18 +132,29 @@ class SiteSimulation:
     def _exchange_labels(
         self, client: Client, upload: Probabilities, round_number: int
     ) -> Exchange:
-        current = client.get_current_round()
-        if current.round == round_number and current.state == "scheduled":
-            time.sleep(max(0, (current.opens_at - current.server_time).total_seconds()))
-        started_at = time.monotonic()
-        client.upload_predictions(
-            upload, round_number=round_number, wait_seconds=self._timeout_seconds
-        )
-        receipt_latency_seconds = time.monotonic() - started_at
+        receipt_latency_seconds = self._time_upload(client, upload, round_number)
         teacher = client.wait_for_teacher(round_number, self._timeout_seconds)
         if teacher.round != round_number:
             raise PetrelError(f"round {teacher.round} was published before {round_number} was read")
         return Exchange(receipt_latency_seconds, teacher, time.time())
+
+    def _time_upload(
+        self, client: Client, upload: Probabilities, round_number: int
+    ) -> float | None:
+        """Return the receipt latency in seconds, or None if the round closed first."""
+        current = client.get_current_round()
+        if current.round == round_number and current.state == "scheduled":
+            time.sleep(max(0, (current.opens_at - current.server_time).total_seconds()))
+        started_at = time.monotonic()
+        try:
+            client.upload_predictions(
+                upload, round_number=round_number, wait_seconds=self._timeout_seconds
+            )
+        except NotSavedError:
+            if self._operator.get_round(round_number).state == "open":
+                raise
+            return None
+        return round(time.monotonic() - started_at, 3)
 
     def _distill_site(self, site: Site, teacher: Teacher) -> ModelScore:
         site.distill(teacher.labels)
