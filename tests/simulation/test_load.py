@@ -1,6 +1,7 @@
 """The parts of the load mode that need no cluster."""
 
 import hashlib
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
@@ -39,6 +40,14 @@ def test_body_decodes_to_the_votes_that_the_check_uses(predictions, body_format)
     )
 
 
+@pytest.mark.parametrize("shard_image_count", [1000, 6400, 6553, 20_001, 30_000])
+def test_shards_partition_the_votes(predictions, shard_image_count):
+    expected = predictions.select_votes(3, np.arange(20_001))
+    starts = range(0, 20_001, shard_image_count)
+    for start, shard in zip(starts, predictions.iterate_shards(3, shard_image_count), strict=True):
+        np.testing.assert_array_equal(shard, expected[:, start : start + shard_image_count])
+
+
 def test_bodies_differ_between_sites_and_rounds(predictions):
     first_blocks = {
         bytes(source.build_body(site_index, "float16").chunks[1][:400])
@@ -64,7 +73,8 @@ def test_reference_equals_the_aggregator_over_many_rounds():
         votes = np.stack([predictions.get_votes(index) for index in site_indices])
         expected = aggregator.combine_codes(site_indices, votes, exclusions=[(1, 0)])
         recorded = RoundInputsReport(settings, site_indices, budgets, [(1, 0)], parent_state_sha256)
-        replay = RoundReplay(SECRET, recorded, site_indices, predictions)
+        with ThreadPoolExecutor(1) as executor:
+            replay = RoundReplay(SECRET, recorded, site_indices, predictions, executor)
         codes = replay.release_cells(np.arange(image_count), cells)
         assert decode_codes(codes).tobytes() == expected.tobytes()
         assert (codes == NAN_CODE).all() == (round_number == 3)

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -70,5 +71,8 @@ def test_two_workers_share_remote_rounds_and_the_check_can_fail(tmp_path):
         secrets_path.write_text(secrets_path.read_text().replace(secret, "00" * 32))
         [check_directory] = cluster.directory.glob("check-*")
         (check_directory / "cells.json").unlink()
-        with pytest.raises(VerificationError, match="version 1 differs from the reference"):
-            check_teachers(cluster.operator, NodeDirectory(node_path), check_directory)
+        with (
+            ThreadPoolExecutor(1) as executor,
+            pytest.raises(VerificationError, match="version 1 differs from the reference"),
+        ):
+            check_teachers(cluster.operator, NodeDirectory(node_path), check_directory, executor)

@@ -118,8 +118,22 @@ class RoundPredictions:
 
     def get_votes(self, site_index: int) -> Codes:
         """Return all codes of one site, [finding, image]."""
+        return next(self.iterate_shards(site_index, self.image_count))
+
+    def iterate_shards(self, site_index: int, shard_image_count: int) -> Iterator[Codes]:
+        """Yield one site's codes shard by shard, as contiguous arrays [finding, image]."""
         pool = self._code_pools[get_profile_index(site_index)]
-        return np.concatenate([pool[:, rows] for rows in self._list_rows(site_index)], axis=1)
+        pieces: list[Codes] = []
+        missing_count = shard_image_count
+        for rows in self._list_rows(site_index):
+            block = pool[:, rows]
+            while block.shape[1] >= missing_count:
+                yield np.concatenate([*pieces, block[:, :missing_count]], axis=1)
+                pieces, block, missing_count = [], block[:, missing_count:], shard_image_count
+            pieces.append(block)
+            missing_count -= block.shape[1]
+        if missing_count < shard_image_count:
+            yield np.concatenate(pieces, axis=1)
 
     def select_votes(self, site_index: int, image_indices: NDArray[np.int64]) -> Codes:
         """Return one site's codes for `image_indices`, [finding, image]."""

@@ -9,20 +9,24 @@ CHECK_DIRECTORY holds each round's report, and the sampled cells' state between 
 """
 
 import hashlib
+import multiprocessing
+import os
 import sys
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from concurrent.futures import Executor, ProcessPoolExecutor
+from functools import lru_cache, partial
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
 
 from petrel import aggregation
 from petrel.aggregation.noise import sample_noise
 from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
 from petrel.protocol.admin_messages import RoundInputsReport, RoundReport
+from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest
@@ -33,6 +37,8 @@ from petrel.simulation.load.bodies import RoundPredictions, is_bad_site
 from petrel.simulation.load.reference import ReferenceCell
 
 SAMPLED_IMAGE_COUNT = 500
+MAX_PROCESS_COUNT = 8
+SITES_PER_TASK = 10
 STATE_FILE = "cells.json"
 
 
@@ -62,7 +68,7 @@ def save_round_report(transport: Transport, check_directory: Path, round_number:
 
 
 def check_teachers(
-    operator: OperatorClient, node: NodeDirectory, check_directory: Path
+    operator: OperatorClient, node: NodeDirectory, check_directory: Path, executor: Executor
 ) -> list[CheckResult]:
     """Check the versions that no earlier call checked. Raises VerificationError if one differs."""
     transport, proxy_set = operator.transport, node.config.proxy_set
@@ -90,6 +96,7 @@ def check_teachers(
             recorded,
             [parse_site_index(site_names[index]) for index in recorded.site_indices],
             RoundPredictions(proxy_set.image_count, len(proxy_set.findings), manifest.round),
+            executor,
         )
         expected = replay.release_cells(image_indices, state.cells)
         actual = _fetch_codes(transport, manifest)[image_indices]
@@ -124,6 +131,7 @@ class RoundReplay:
         recorded: RoundInputsReport,
         load_indices: list[int],
         predictions: RoundPredictions,
+        executor: Executor,
     ) -> None:
         """`load_indices` gives each uploader's index in `predictions`."""
         self._secret = secret
@@ -147,17 +155,16 @@ class RoundReplay:
                 secret, predictions.round_number, predictions.image_count, recorded.settings
             )
         )
-        self._statistics = aggregation.merge_analyses(
-            inputs,
-            [
-                aggregation.analyze_finding(inputs, index, np.ascontiguousarray(sample[:, index]))
-                for index in findings
-            ],
+        analyses = executor.map(partial(_analyze_finding, inputs), findings, sample.swapaxes(0, 1))
+        shape = (predictions.image_count, predictions.finding_count)
+        vote_digests = executor.map(
+            partial(_compute_vote_digest, secret, inputs.settings, shape, inputs.round_number),
+            load_indices,
+            chunksize=SITES_PER_TASK,
         )
-        with ThreadPoolExecutor(4) as executor:
-            vote_digests = list(executor.map(self._compute_vote_digest, self._load_indices))
+        self._statistics = aggregation.merge_analyses(inputs, list(analyses))
         self._noise_key = aggregation.derive_noise_key(
-            secret, inputs, self._statistics, vote_digests, recorded.parent_state_sha256
+            secret, inputs, self._statistics, list(vote_digests), recorded.parent_state_sha256
         )
 
     def release_cells(
@@ -193,13 +200,27 @@ class RoundReplay:
             [self._predictions.select_votes(index, image_indices) for index in self._load_indices]
         )
 
-    def _compute_vote_digest(self, load_index: int) -> str:
-        votes = self._predictions.get_votes(load_index)
-        step = aggregation.get_shard_image_count(len(votes), self._inputs.settings)
-        hasher = aggregation.create_vote_hasher(self._secret)
-        for start in range(0, votes.shape[1], step):
-            hasher.update(np.ascontiguousarray(votes[:, start : start + step]).ravel().data)
-        return hasher.hexdigest()
+
+def _analyze_finding(inputs: aggregation.RoundInputs, finding_index: int, sample: Codes) -> bytes:
+    with threadpool_limits(1):
+        return aggregation.analyze_finding(inputs, finding_index, np.ascontiguousarray(sample))
+
+
+_get_predictions = lru_cache(maxsize=1)(RoundPredictions)
+
+
+def _compute_vote_digest(
+    secret: bytes,
+    settings: AggregationSettings,
+    shape: tuple[int, int],
+    round_number: int,
+    load_index: int,
+) -> str:
+    step = aggregation.get_shard_image_count(shape[1], settings)
+    hasher = aggregation.create_vote_hasher(secret)
+    for votes in _get_predictions(*shape, round_number).iterate_shards(load_index, step):
+        hasher.update(votes.ravel().data)
+    return hasher.hexdigest()
 
 
 def _fetch_manifest(transport: Transport, version: int | str) -> Manifest:
@@ -218,9 +239,15 @@ def _fetch_codes(transport: Transport, manifest: Manifest) -> Codes:
 
 def main() -> None:
     credentials_path, node_path, check_directory = map(Path, sys.argv[1:])
+    process_count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT)
     try:
-        with OperatorClient.from_credentials(credentials_path, retry_seconds=60) as operator:
-            for result in check_teachers(operator, NodeDirectory(node_path), check_directory):
+        # Threads would contend for the GIL at every shard, and be slower than one process.
+        with (
+            ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor,
+            OperatorClient.from_credentials(credentials_path, retry_seconds=60) as operator,
+        ):
+            node = NodeDirectory(node_path)
+            for result in check_teachers(operator, node, check_directory, executor):
                 print(msgspec.json.encode(result).decode())
     except PetrelError as error:
         sys.exit(str(error))
