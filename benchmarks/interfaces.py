@@ -3,7 +3,7 @@
     python benchmarks/interfaces.py [--repeats 3] [--size small --size full]
 
 Prints a Markdown table of median and slowest seconds. All sites are enrolled, but only two upload:
-benchmarks/round.py measures loaded rounds, `simulate` and `node run`.
+benchmarks/round.py measures loaded rounds.
 """
 
 import itertools
@@ -14,7 +14,8 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -25,10 +26,14 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
 
-from petrel import Client
+from petrel import Client, PetrelError
+from petrel.server.provisioning.cluster_directory import read_authorities
 from petrel.simulation.local_cluster import LocalCluster
+from petrel.simulation.node_processes import stop_node_processes
 
 T = TypeVar("T")
+
+START_TIMEOUT_SECONDS = 180
 
 SETTINGS = {
     "round.period_seconds": 0,
@@ -61,11 +66,15 @@ class Session:
         self._cluster = cluster
         self._counter = itertools.count()
 
-    def time_call(self, label: str, function: Callable[..., T], *arguments: Any) -> T:
+    @contextmanager
+    def time_block(self, label: str) -> Iterator[None]:
         started_at = time.perf_counter()
-        result = function(*arguments)
+        yield
         self.seconds[label].append(time.perf_counter() - started_at)
-        return result
+
+    def time_call(self, label: str, function: Callable[..., T], *arguments: Any) -> T:
+        with self.time_block(label):
+            return function(*arguments)
 
     def time_command(self, label: str, arguments: str = "", site: str | None = None) -> None:
         """Run the words of `label` before any comma, then `arguments`."""
@@ -77,16 +86,13 @@ class Session:
             ),
             "PETREL_STATE_DIRECTORY": f"state/{site}",
         }
-        started_at = time.perf_counter()
-        result = subprocess.run(
-            [sys.executable, "-m", "petrel", *command.split(), *arguments.split()],
-            cwd=self._directory,
-            env=environment,
-            capture_output=True,
-        )
-        self.seconds[f"`petrel {command}`{label.removeprefix(command)}"].append(
-            time.perf_counter() - started_at
-        )
+        with self.time_block(f"`petrel {command}`{label.removeprefix(command)}"):
+            result = subprocess.run(
+                [sys.executable, "-m", "petrel", *command.split(), *arguments.split()],
+                cwd=self._directory,
+                env=environment,
+                capture_output=True,
+            )
         if result.returncode:
             raise click.ClickException(
                 f"{label} failed: {(result.stderr + result.stdout).decode()}"
@@ -181,6 +187,66 @@ class Session:
         }.items():
             self.time_command(label, arguments)
 
+    def time_cluster_lifecycle(self) -> None:
+        """Start, use, stop and recover a new cluster."""
+        size = self._size
+        directory = self._directory / f"lifecycle-{next(self._counter)}"
+        settings = SETTINGS | {"round.window_seconds": 0.1}
+        cluster = LocalCluster(directory, 3, size.image_count, size.finding_count, settings)
+        authority = read_authorities(directory).public
+        issued = authority.issue_certificate("node", ["127.0.0.1"], 30, is_client=False)
+        (self._directory / "chain.pem").write_bytes(issued.certificate)
+        (self._directory / "key.pem").write_bytes(issued.private_key)
+        arguments = f"{directory.name} --node 0 --certificate chain.pem --key key.pem"
+        self.time_command("cluster install-certificate", arguments)
+
+        with ExitStack() as cleanup:
+            cleanup.callback(cluster.stop)
+            for start in ("first start", "restart"):
+                with self.time_block(f"`petrel cluster up`, {start}, until ready"):
+                    command = [sys.executable, "-m", "petrel", "cluster", "up", directory]
+                    output = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+                    process = subprocess.Popen(command, **output)
+                    cleanup.callback(stop_node_processes, [process])
+                    for node_index in range(3):
+                        wait_for_readiness(cluster, node_index)
+                if start == "first start":
+                    sites = f"--credentials {directory.name}/admin.toml --sites {size.site_count}"
+                    self.time_command("simulate, enrolment", f"{sites} --enrol-only")
+                    arguments = f"{sites} --range 0-1 --rounds 1"
+                    self.time_command("simulate, two sites, one round", arguments)
+                self.time_call("`petrel cluster up`, stop", stop_node_processes, [process])
+
+            for node_index in (0, 1):
+                cluster.start_node(node_index)
+            wait_for_readiness(cluster, 0, expected_detail="declare-lost")
+            with self.time_block("`petrel node declare-lost`, until ready"):
+                self.time_command("node declare-lost", f"{directory.name}/node-0 2")
+                cluster.wait_until_ready([0, 1])
+            for start in ("after its declared loss", "restart"):
+                with self.time_block(f"`petrel node run`, {start}, until ready"):
+                    cluster.start_node(2)
+                    cluster.wait_until_ready([2])
+                cluster.kill_node(2)
+
+
+def wait_for_readiness(cluster: LocalCluster, node_index: int, expected_detail: str = "") -> None:
+    """Return once `/readyz` succeeds, or fails with `expected_detail`."""
+    transport = cluster.operator.transport
+    url = cluster.addresses[node_index].endpoint
+    [endpoint] = [endpoint for endpoint in transport.endpoints if endpoint.url == url]
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while True:
+        try:
+            transport.send_once(endpoint, "GET", "/readyz")
+            return
+        except PetrelError as error:
+            if expected_detail and expected_detail in str(error):
+                return
+            if time.monotonic() > deadline:
+                raise
+        time.sleep(0.05)
+
 
 def measure_size(size: Size, repeat_count: int) -> dict[str, list[float]]:
     with tempfile.TemporaryDirectory(prefix="petrel-interfaces-") as name:
@@ -194,7 +260,9 @@ def measure_size(size: Size, repeat_count: int) -> dict[str, list[float]]:
             for repeat_index in range(repeat_count):
                 session.time_site_calls(repeat_index)
                 session.time_operator_commands()
-            return session.seconds
+        for _ in range(repeat_count):
+            session.time_cluster_lifecycle()
+        return session.seconds
 
 
 @click.command(help=__doc__)
