@@ -114,6 +114,8 @@ class Session:
         self._table = pa.table(columns, ["image_id", *proxy_set.findings])
         np.save(self._directory / "p.npy", self._predictions.astype(np.float16))
         pyarrow.csv.write_csv(self._table, self._directory / "p.csv")
+        order = np.random.default_rng(0).permutation(proxy_set.image_count)
+        pyarrow.csv.write_csv(self._table.take(order), self._directory / "shuffled.csv")
         pyarrow.parquet.write_table(self._table, self._directory / "p.parquet")
         with self.create_client("site-0") as client:
             receipt = client.upload_predictions(self._predictions)
@@ -130,6 +132,8 @@ class Session:
         for suffix in ("csv", "parquet"):
             self.time_command(f"download, cached, to {suffix}", f"--output t.{suffix}", new_site)
         self.time_command("validate, npy", "p.npy", new_site)
+        self.time_command("validate, csv", "p.csv", new_site)
+        self.time_command("validate, shuffled csv", "shuffled.csv", new_site)
 
         client = self.time_call("`Client.from_credentials`", self.create_client, "site-0")
         proxy_set = self.time_call("`get_proxy_set`", client.get_proxy_set)

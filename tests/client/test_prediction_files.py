@@ -267,6 +267,19 @@ def test_series_is_matched_by_its_index(load):
         load(series.reset_index(drop=True), proxy_set)
 
 
+def test_template_has_one_empty_row_per_image():
+    template = create_proxy_set(["007", "b c"], ["A", "x,y"]).build_template()
+    assert template == b'image_id,A,"x,y"\n007,,\nb c,,\n'
+
+
+def test_irregular_row_in_a_later_block_is_named_by_its_line(load):
+    proxy_set = create_proxy_set([f"image-{index:09d}" for index in range(200_000)], ["A"])
+    content = proxy_set.build_template().replace(b",\n", b",0.5\n")
+    assert load(content, proxy_set).missing_row_count == 0
+    with pytest.raises(PredictionError, match="line 150002 has 3 columns"):
+        load(content.replace(b"150000,0.5", b"150000,0,5"), proxy_set)
+
+
 def test_filled_template_is_accepted(load):
     proxy_set = create_proxy_set(["a,1", 'b"2', "NA", "é"], ["x;y", "Ödem"])
     filled = proxy_set.build_template().replace(b",,\n", b",0,1\n")

@@ -55,11 +55,19 @@ class ProxySet:
             )
         return row_indices
 
+    @property
+    def needs_csv_quotes(self) -> bool:
+        """Whether an image ID has a character that a CSV file must quote."""
+        return any(character in self.image_id_file for character in b',"\r')
+
     def build_template(self) -> bytes:
         """Return a CSV file with the header `image_id,FINDING,...` and empty cells."""
         output = io.StringIO()
         writer = csv.writer(output, lineterminator="\n")
         writer.writerow(["image_id", *self.findings])
+        if not self.needs_csv_quotes:
+            row_end = b"," * len(self.findings) + b"\n"
+            return output.getvalue().encode() + self.image_id_file.replace(b"\n", row_end)
         empty_cells = ("",) * len(self.findings)
         writer.writerows((image_id, *empty_cells) for image_id in self.image_ids)
         return output.getvalue().encode()

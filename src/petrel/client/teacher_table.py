@@ -24,6 +24,6 @@ def write_teacher_table(teacher: "Teacher", file: BinaryIO, *, is_csv: bool) -> 
     if not is_csv:
         pyarrow.parquet.write_table(table, file)
         return
-    needs_quotes = any(character in teacher.proxy_set.image_id_file for character in b',"\r')
-    options = pyarrow.csv.WriteOptions(quoting_style="needed" if needs_quotes else "none")
+    quoting_style = "needed" if teacher.proxy_set.needs_csv_quotes else "none"
+    options = pyarrow.csv.WriteOptions(quoting_style=quoting_style)
     pyarrow.csv.write_csv(table, file, options)

@@ -64,6 +64,10 @@ class ImageIndex:
 
     def find_exact_rows(self, image_ids: Any) -> NDArray[np.int32]:
         """Return -1 for an unknown ID."""
+        is_complete = len(image_ids) == len(self._image_ids)
+        if is_complete and pc.all(pc.equal(image_ids, self._image_ids)).as_py():
+            # A table in the template's order needs no hash table of the IDs.
+            return np.arange(len(image_ids), dtype=np.int32)
         return _find_indices(image_ids, self._image_ids)
 
     def find_rows(self, image_ids: Any) -> NDArray[np.int32]:

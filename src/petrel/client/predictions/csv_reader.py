@@ -50,18 +50,25 @@ def read_csv(content: bytes, proxy_set: ProxySet, options: ReadOptions) -> Sourc
         return "error" if row.text.strip(f' \t"{header.delimiter}') else "skip"
 
     keys = [str(index) for index in range(len(header.names))]
-    try:
-        table = pyarrow.csv.read_csv(
+
+    def parse_rows(use_threads: bool) -> Any:
+        return pyarrow.csv.read_csv(
             pa.BufferReader(pa.py_buffer(content)[header.end_offset :]),
-            # Only the serial reader reports the number of an irregular row.
-            pyarrow.csv.ReadOptions(column_names=keys, use_threads=False),
+            pyarrow.csv.ReadOptions(column_names=keys, use_threads=use_threads),
             pyarrow.csv.ParseOptions(
                 delimiter=header.delimiter,
                 ignore_empty_lines=False,
-                invalid_row_handler=handle_irregular_row,
+                invalid_row_handler=None if use_threads else handle_irregular_row,
             ),
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(keys, pa.string())),
         )
+
+    try:
+        try:
+            table = parse_rows(use_threads=True)
+        except pa.ArrowInvalid:
+            # Only the serial reader reports the number of an irregular row.
+            table = parse_rows(use_threads=False)
     except pa.ArrowInvalid as error:
         # Arrow's message quotes the row, so it is not passed on.
         if "UTF8" in str(error) or not irregular_rows:
