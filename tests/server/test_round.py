@@ -1,9 +1,11 @@
 """Whole rounds on real nodes. Every teacher is compared with that of `Aggregator`."""
 
 import io
+import json
 import os
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -185,6 +187,32 @@ def test_round_completes_after_a_node_is_killed_and_its_disk_erased(network):
     shutil.rmtree(network.cluster.get_data_directory(1))
     try:
         network.upload_sites(round_number, predictions, range(SITE_COUNT // 2, SITE_COUNT))
+        network.publish_round(round_number, predictions)
+    finally:
+        network.restart_node(1)
+
+
+def test_successors_rebuild_the_shards_of_a_dead_owner_while_the_round_is_open(network):
+    cluster = network.cluster
+    if cluster.node_count == 3:
+        pytest.skip("every node holds every slice")
+    round_number, predictions = network.begin_round()
+    network.upload_sites(round_number, predictions)
+
+    def count_prefetched_slices(node_index):
+        lines = cluster.get_log_path(node_index).read_text().splitlines(keepends=True)
+        events = [json.loads(line) for line in lines if "prefetched" in line and "\n" in line]
+        return sum(event["count"] for event in events if event["round"] == round_number)
+
+    cluster.kill_node(1)
+    try:
+        # Node 1 owns shards 1 and 6, whose successors are nodes 0 and 2. A loaded machine can
+        # leave node 1 out of an upload, and a successor may then hold that slice already.
+        deadline = time.monotonic() + RETRY_SECONDS
+        while min(map(count_prefetched_slices, (0, 2))) == 0:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+        assert network.operator.get_round(round_number).state == "open"
         network.publish_round(round_number, predictions)
     finally:
         network.restart_node(1)

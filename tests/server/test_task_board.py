@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+from collections import Counter
 
 import pytest
 
@@ -10,6 +11,7 @@ from petrel.metadata.addresses import get_fault_tolerance
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.server.publishing.task_board import TaskBoard, distribute_tasks
 from petrel.storage.layout import get_owner
+from petrel.storage.successors import get_assignee
 
 STEP_SECONDS = 1 / 16
 
@@ -50,6 +52,13 @@ def test_tasks_of_an_absent_owner_are_shared_without_delay():
     starts, seconds = simulate_tasks(12, 3, {0: 0.25, 2: 0.25})
     assert sorted(task for _, task in starts) == list(range(12))
     assert seconds == 6 * 0.25
+
+
+def test_tasks_of_absent_owners_go_to_their_successors_however_fast_the_others_are():
+    task_seconds = {0: 1, 2: 1.25, 4: 1.5}
+    starts, _ = simulate_tasks(30, 5, task_seconds)
+    assert sorted(starts) == sorted((get_assignee(task, 5, [4, 2, 0]), task) for task in range(30))
+    assert Counter(node for node, _ in starts) == {0: 10, 2: 10, 4: 10}
 
 
 def test_owner_that_is_less_than_twice_as_slow_keeps_its_tasks():

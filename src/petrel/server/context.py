@@ -22,6 +22,7 @@ from petrel.server.data.fragment_keeper import FragmentKeeper
 from petrel.server.data.fragment_reader import FragmentReader
 from petrel.server.data.fragment_service import FragmentService
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.data.slice_prefetcher import SlicePrefetcher
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.auditor import Auditor
@@ -80,6 +81,9 @@ class NodeContext:
         self.resources = PipelineResources(peers, data.temporary_path)
         self.gateway = Gateway(
             config.proxy_set, store, archive, planner, self.resources, keyring, signing_key
+        )
+        self.prefetcher = SlicePrefetcher(
+            peers, store, planner, reader, data.temporary_path, lambda: bool(self.gateway.sessions)
         )
         self.resumption = Resumption(peers, self.gateway, keyring)
         self.worker = Worker(peers, store, planner, reader, blobs, keyring)

@@ -129,6 +129,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(context.gateway.expire_attempts, 1),
         repeat_once_joined(context.fragment_keeper.repair_files, 1),
         repeat_once_joined(context.fragment_keeper.delete_unneeded_files, 1),
+        repeat_once_joined(context.prefetcher.prefetch_slices, 0.5),
         repeat_once_joined(context.blob_keeper.fetch_latest_teacher, 0.25),
         repeat_once_joined(context.blob_keeper.reconcile_blobs, 1),
         repeat_once_joined(context.blob_keeper.scrub_blobs, 10),

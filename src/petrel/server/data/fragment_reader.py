@@ -1,10 +1,11 @@
-"""Reading fragments: from this node, else from their holder, else by decoding k others."""
+"""Reading fragments: from this node's disk, else from their holder, else by decoding k others."""
 
 import asyncio
 from collections import defaultdict
 from dataclasses import dataclass, field
 
 import numpy as np
+from cryptography.exceptions import InvalidTag
 from numpy.typing import NDArray
 
 from petrel.protocol.errors import ApiError, UnavailableError
@@ -15,6 +16,7 @@ from petrel.server.peer.peers import Peers
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.fragment_store import FileName
 from petrel.storage.layout import Stripe
+from petrel.storage.slice_cache import SliceCache
 from petrel.storage.stripe_code import Buffer
 
 BATCH_SIZE = 16
@@ -46,9 +48,14 @@ class FragmentRead:
             return self.fragments[self.holder]
         return self.stripe.code.reconstruct(list(self.fragments.values()), self.position)
 
+    def get_ciphertext(self) -> memoryview:
+        return memoryview(self.get_fragment())[self.stripe.code.header_size :]
+
 
 class FragmentReader:
     def __init__(self, peers: Peers, service: FragmentService) -> None:
+        self.caches: dict[int, SliceCache] = {}
+        """By round number. `SlicePrefetcher` fills and releases them."""
         self._peers = peers
         self._service = service
         self._batch_slots = asyncio.Semaphore(CONCURRENT_BATCH_COUNT)
@@ -70,15 +77,18 @@ class FragmentReader:
             if outcome is not None:
                 raise outcome
 
-    async def complete_reads(self, reads: list[FragmentRead]) -> None:
-        """Fetch until `get_fragment` works for each read; raise UnavailableError."""
+    async def complete_reads(self, reads: list[FragmentRead], is_urgent: bool = True) -> None:
+        """Fetch until `get_fragment` works for each read; raise UnavailableError.
+
+        An urgent read suspends a slow node, which also keeps new uploads away from it.
+        """
         while incomplete := [read for read in reads if not read.is_complete]:
             reads_by_node = defaultdict(list)
             for read in incomplete:
                 for node_index in self._select_sources(read):
                     reads_by_node[node_index].append(read)
             await asyncio.gather(
-                *map(self._fetch_fragments, *zip(*reads_by_node.items(), strict=True))
+                *(self._fetch_fragments(*entry, is_urgent) for entry in reads_by_node.items())
             )
 
     def _read_local_slices(
@@ -91,12 +101,24 @@ class FragmentReader:
             fragment = None
             if stripe.has_fragment(self._peers.node_index, position):
                 fragment = self._service.store.read_fragment(upload.name, stripe.extent)
-            if fragment is None:
-                remote_indices.append(index)
-            else:
+            if fragment is not None:
                 ciphertext = fragment[stripe.code.header_size :]
                 upload.cipher.decrypt_slice(slice_index, ciphertext, rows[index].data)
+            elif not self._read_cached_slice(upload, slice_index, rows[index].data):
+                remote_indices.append(index)
         return remote_indices
+
+    def _read_cached_slice(self, upload: StoredUpload, slice_index: int, row: memoryview) -> bool:
+        """Return whether `row` now has the slice."""
+        cache = self.caches.get(upload.name.round_number)
+        ciphertext = cache.read_slice((upload.name.attempt_id, slice_index)) if cache else None
+        if ciphertext is None:
+            return False
+        try:
+            upload.cipher.decrypt_slice(slice_index, ciphertext, row)
+        except InvalidTag:
+            return False
+        return True
 
     async def _read_remote_slices(
         self,
@@ -114,7 +136,7 @@ class FragmentReader:
 
         def decrypt_slices() -> None:
             for index, read in reads.items():
-                ciphertext = memoryview(read.get_fragment())[read.stripe.code.header_size :]
+                ciphertext = read.get_ciphertext()
                 uploads[index].cipher.decrypt_slice(slice_index, ciphertext, rows[index].data)
 
         async with self._batch_slots:
@@ -148,11 +170,13 @@ class FragmentReader:
         )
         return candidates[:missing_count]
 
-    async def _fetch_fragments(self, node_index: int, reads: list[FragmentRead]) -> None:
+    async def _fetch_fragments(
+        self, node_index: int, reads: list[FragmentRead], is_urgent: bool
+    ) -> None:
         request = [(read.name, read.stripe.extent) for read in reads]
-        timeout_seconds = None if self._peers.is_suspended(node_index) else SLOW_READ_SECONDS
+        may_suspend = is_urgent and not self._peers.is_suspended(node_index)
         try:
-            async with asyncio.timeout(timeout_seconds):
+            async with asyncio.timeout(SLOW_READ_SECONDS if may_suspend else None):
                 found, payload = await self._peers.exchange(
                     node_index, methods.READ_FRAGMENTS, request
                 )

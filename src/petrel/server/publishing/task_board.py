@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.storage.layout import get_owner
+from petrel.storage.successors import get_assignee
 
 MIN_TAKEOVER_DELAY_SECONDS = 0.5
 POLL_INTERVAL_SECONDS = 0.05
@@ -18,8 +18,8 @@ Result = TypeVar("Result")
 class TaskBoard:
     """Pure scheduling state.
 
-    A node takes its own tasks and those of absent owners in index order. Another node reads a
-    shard over the network, which is several times slower, so it takes over from a live owner only
+    A node takes its own tasks and its share of absent owners' in index order. Another node reads
+    a shard over the network, which is several times slower, so it takes over from a live owner only
     once that owner has needed twice as long as most nodes.
     """
 
@@ -57,8 +57,7 @@ class TaskBoard:
     def _select_task(self, node_index: int, now: float) -> int | None:
         waiting = [task for task in self.unfinished if not self._start_times[task]]
         for task in waiting:
-            owner = get_owner(task, self._node_count)
-            if owner == node_index or owner not in self.nodes:
+            if get_assignee(task, self._node_count, self.nodes) == node_index:
                 return task
         if any(node_index in self._start_times[task] for task in self.unfinished):
             return None
