@@ -3,6 +3,7 @@
 The gateway omits default values, writes 64-bit integers as strings and bytes as base64.
 """
 
+import asyncio
 import ssl
 from base64 import b64decode, b64encode
 from collections.abc import AsyncIterator
@@ -50,10 +51,17 @@ def _decode_change(entry: dict[str, str], is_deletion: bool = False) -> KeyChang
     return KeyChange(b64decode(entry["key"]).decode(), value, int(entry["mod_revision"]))
 
 
+def create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
+    """Callers use `asyncio.timeout`: aiohttp's total timeout drops a simultaneous cancellation."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=ssl_context), timeout=aiohttp.ClientTimeout(total=None)
+    )
+
+
 class EtcdClient:
     def __init__(self, url: str, ssl_context: ssl.SSLContext) -> None:
         self._url = url
-        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context))
+        self._session = create_session(ssl_context)
 
     async def close(self) -> None:
         await self._session.close()
@@ -67,12 +75,14 @@ class EtcdClient:
     ) -> dict[str, Any]:
         """Call a method such as `kv/txn` once; raise EtcdError."""
         try:
-            async with self._session.post(
-                f"{self._url}/v3/{method}",
-                data=msgspec.json.encode(request),
-                headers=REQUIRE_LEADER_HEADERS if requires_leader else None,
-                timeout=aiohttp.ClientTimeout(total=timeout_seconds),
-            ) as response:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(
+                    f"{self._url}/v3/{method}",
+                    data=msgspec.json.encode(request),
+                    headers=REQUIRE_LEADER_HEADERS if requires_leader else None,
+                ) as response,
+            ):
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdError(f"etcd {method} failed: {type(error).__name__}") from error

@@ -1,5 +1,6 @@
 """The etcd requests that supervision needs. Each is sent once and raises EtcdError."""
 
+import asyncio
 import ssl
 from base64 import b64decode, b64encode
 from ipaddress import IPv4Address
@@ -9,7 +10,7 @@ import aiohttp
 import msgspec
 
 from petrel.metadata.addresses import NodeAddress
-from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_key
+from petrel.metadata.etcd_client import EtcdClient, EtcdError, create_session, encode_key
 from petrel.metadata.membership.messages import KeyHash
 from petrel.metadata.membership.replacement_rules import Member, ReplacementRecord
 
@@ -32,7 +33,7 @@ class EtcdAdmin:
     def __init__(self, nodes: list[NodeAddress], node_index: int, context: ssl.SSLContext) -> None:
         self._nodes = nodes
         self._peer_url = nodes[node_index].etcd_peer_url
-        self._peer_session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context))
+        self._peer_session = create_session(context)
         self._client = EtcdClient(nodes[node_index].etcd_client_url, context)
 
     async def close(self) -> None:
@@ -126,12 +127,12 @@ class EtcdAdmin:
 
     async def _call_peer_port(self, path: str, request: object, timeout_seconds: float) -> Any:
         try:
-            async with self._peer_session.get(
-                self._peer_url + path,
-                json=request,
-                timeout=aiohttp.ClientTimeout(total=timeout_seconds),
-                raise_for_status=True,
-            ) as response:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._peer_session.get(
+                    self._peer_url + path, json=request, raise_for_status=True
+                ) as response,
+            ):
                 return msgspec.json.decode(await response.read())
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdError(f"etcd {path} failed: {type(error).__name__}") from error

@@ -147,7 +147,8 @@ class EtcdProcess:
         try:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 self._process.terminate()
-                await asyncio.wait_for(self.wait(), TERMINATION_TIMEOUT_SECONDS)
+                async with asyncio.timeout(TERMINATION_TIMEOUT_SECONDS):
+                    await self.wait()
         finally:
             await self.kill()
 
