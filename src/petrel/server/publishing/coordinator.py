@@ -5,7 +5,8 @@ Invariant: every step ends in a conditional transaction, so any number of nodes 
 
 from datetime import UTC, datetime, timedelta
 
-from petrel.metadata import publication, records, rounds
+from petrel.metadata import publication, rounds
+from petrel.metadata.retention import find_first_kept_version
 from petrel.metadata.rounds import RoundRule
 from petrel.metadata.store import MetadataStore
 from petrel.metadata.transaction import Snapshot, Transaction
@@ -65,23 +66,11 @@ class Coordinator:
                 await self._apply_retention(await self._store.read_snapshot())
 
     async def _apply_retention(self, snapshot: Snapshot) -> None:
-        """Prune the oldest versions while they are older than the retention period.
-
-        Pruning is irreversible, so a version must also be old by the count of later rounds: a
-        clock that jumps ahead then deletes nothing, unless round.period_seconds is 0.
-        """
         settings = rounds.get_settings(snapshot)
-        latest = snapshot.get(records.LATEST_TEACHER)
-        if settings.storage.teacher_retention_days is None or latest is None:
+        if settings.storage.teacher_retention_days is None:
             return
         retention = timedelta(days=settings.storage.teacher_retention_days)
-        period = timedelta(seconds=settings.round.period_seconds)
         first_version = publication.get_first_kept_version(snapshot)
-        for manifest in await self._archive.list_manifests(snapshot, first_version):
-            is_recent = datetime.now(UTC) - manifest.published_at < retention
-            if is_recent or (
-                period and (latest.manifest.round - manifest.round) < retention / period
-            ):
-                break
-            first_version = manifest.version + 1
-        await self._store.run_transaction(publication.prune_versions, first_version)
+        if manifests := await self._archive.list_manifests(snapshot, first_version):
+            first_version = find_first_kept_version(manifests, retention, settings.round)
+            await self._store.run_transaction(publication.prune_versions, first_version)
