@@ -25,6 +25,7 @@ from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.data.slice_prefetcher import SlicePrefetcher
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
+from petrel.server.publishing.audit_worker import AuditWorker
 from petrel.server.publishing.auditor import Auditor
 from petrel.server.publishing.coordinator import Coordinator
 from petrel.server.publishing.publisher import Publisher
@@ -87,6 +88,7 @@ class NodeContext:
         )
         self.resumption = Resumption(peers, self.gateway, keyring)
         self.worker = Worker(peers, store, planner, reader, blobs, keyring)
+        self.audit_worker = AuditWorker(peers, store, planner, reader, blobs, keyring)
         self.assembly = TeacherAssembly(peers, store, planner, blobs, epoch, data.temporary_path)
         publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key)
         auditor = Auditor(peers, store, planner, blobs, keyring)

@@ -104,6 +104,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
 
     async def release_finished_rounds() -> None:
         context.worker.release_finished_rounds()
+        context.audit_worker.release_finished_rounds()
         context.assembly.release_finished_rounds()
 
     async def release_memory_if_idle() -> None:

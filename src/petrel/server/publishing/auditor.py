@@ -1,6 +1,7 @@
 """A coordinator's audit of a published round, which precedes the deletion of its uploads."""
 
 import asyncio
+from itertools import accumulate, pairwise
 
 import structlog
 
@@ -55,9 +56,8 @@ class Auditor:
             if closed.inputs.settings.enable_audit:
                 geometry = self._planner.get_plan(closed.round).geometry
                 await self._wait_for_downloads(closed, geometry)
-                found = await asyncio.wait_for(
-                    self._find_exclusions(closed, geometry), TIMEOUT_SECONDS
-                )
+                async with asyncio.timeout(TIMEOUT_SECONDS):
+                    found = await self._find_exclusions(closed, geometry)
         except (ApiError, TimeoutError) as error:
             logger.warning("audit skipped", round=number, reason=str(error) or "timeout")
         previous = (await self._store.read_snapshot()).get(records.EXCLUSIONS)
@@ -74,27 +74,48 @@ class Auditor:
         )
 
     async def _find_exclusions(self, closed: ClosedRound, geometry: Geometry) -> list[Exclusion]:
-        number, peers, secret = closed.round.number, self._peers, self._keyring.cluster_secret
+        number, secret = closed.round.number, self._keyring.cluster_secret
         statistics = await read_statistics(self._store.snapshot, number, self._blobs, self._keyring)
-        summaries_by_owner = await distribute_tasks(
-            range(min(peers.node_count, geometry.shard_count)),
-            peers.list_operational_nodes(),
-            peers.node_count,
-            1,
-            lambda node, i: peers.call(node, methods.AUDIT_SHARDS, methods.RoundTask(number, i)),
-        )
+        owner_count = min(self._peers.node_count, geometry.shard_count)
+        summaries = await collect_summaries(self._peers, self._keyring, number, owner_count)
         findings = aggregation.select_audit_findings(secret, number, geometry.finding_count)
         last_round = number + closed.inputs.settings.exclusion_round_count
-
-        def select_exclusions(finding: int, *sealed: bytes) -> list[Exclusion]:
-            parts = [self._keyring.unseal(get_sealing_purpose(number), part) for part in sealed]
-            summary = aggregation.merge_summaries(parts)
-            sites = aggregation.select_exclusions(
-                secret, closed.inputs, statistics, finding, summary
-            )
-            return [Exclusion(site_index, finding, last_round) for site_index in sites]
-
         exclusions = []
-        for finding, *sealed in zip(findings, *summaries_by_owner.values(), strict=True):
-            exclusions += await run_on_cpu(select_exclusions, finding, *sealed)
+        for finding, summary in zip(findings, summaries, strict=True):
+            sites = await run_on_cpu(
+                aggregation.select_exclusions, secret, closed.inputs, statistics, finding, summary
+            )
+            exclusions += [Exclusion(site_index, finding, last_round) for site_index in sites]
         return exclusions
+
+
+async def collect_summaries(
+    peers: Peers, keyring: Keyring, round_number: int, owner_count: int
+) -> list[bytes]:
+    """Return the merged summary of each audited finding. Raises ApiError.
+
+    All nodes compute at once, but only one owner's summaries are in transfer at a time.
+    """
+    merged: dict[int, bytes] = {}
+    merged_owners: set[int] = set()
+    merge_lock = asyncio.Lock()
+
+    def merge_payload(sizes: list[int], payload: memoryview) -> None:
+        for index, (start, stop) in enumerate(pairwise([0, *accumulate(sizes)])):
+            part = keyring.unseal(get_sealing_purpose(round_number), payload[start:stop])
+            merged[index] = (
+                aggregation.merge_summaries([merged[index], part]) if index in merged else part
+            )
+
+    async def summarize_and_merge(node_index: int, owner_index: int) -> None:
+        task = methods.RoundTask(round_number, owner_index)
+        await peers.call(node_index, methods.SUMMARIZE_SHARDS, task)
+        async with merge_lock:
+            if owner_index not in merged_owners:  # A takeover runs a task twice.
+                reply = await peers.exchange(node_index, methods.READ_SUMMARIES, task)
+                await run_on_cpu(merge_payload, *reply)
+                merged_owners.add(owner_index)
+
+    nodes = peers.list_operational_nodes()
+    await distribute_tasks(range(owner_count), nodes, peers.node_count, 1, summarize_and_merge)
+    return list(merged.values())

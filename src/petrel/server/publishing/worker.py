@@ -61,7 +61,6 @@ class Worker:
         self._preparations = SingleFlight[int, _Release]()
         peers.register_call(methods.ANALYZE_FINDING, self._analyze_finding)
         peers.register_call(methods.COMBINE_SHARD, self._combine_shard)
-        peers.register_call(methods.AUDIT_SHARDS, self._audit_shards)
 
     def release_finished_rounds(self) -> None:
         backlog = {round_.number for round_ in list_backlog(self._store.snapshot)}
@@ -116,42 +115,12 @@ class Worker:
             raise ApiError(ErrorCode.NOT_DURABLE, "too few nodes accepted a teacher slice")
         return methods.Empty()
 
-    async def _audit_shards(self, task: RoundTask) -> list[bytes]:
-        """Summarize the shards of owner `task.index`; return one summary per audited finding."""
-        number, secret = task.round_number, self._keyring.cluster_secret
-        job = await self._create_job(number)
-        statistics = await read_statistics(self._store.snapshot, number, self._blobs, self._keyring)
-        findings = aggregation.select_audit_findings(secret, number, job.geometry.finding_count)
-        summaries: dict[int, list[bytes]] = {finding: [] for finding in findings}
-        sample = await job.get_sample()
-        models = {
-            f: await run_on_cpu(aggregation.fit_audit_model, statistics, f, sample[:, f])
-            for f in findings
-        }
-
-        def add_summaries(votes: Codes) -> None:
-            for finding, merged in summaries.items():
-                summary = aggregation.summarize_shard(models[finding], votes[:, finding])
-                merged[:] = [aggregation.merge_summaries([*merged, summary])]
-
-        for shard_index in range(task.index, job.geometry.shard_count, self._peers.node_count):
-            if list_backlog(self._store.snapshot):
-                raise ApiError(ErrorCode.CONFLICT, "a publication takes precedence over the audit")
-            async with job.read_tile(shard_index) as tile:
-                await run_on_cpu(add_summaries, tile)
-        purpose = get_sealing_purpose(number)
-        return [self._keyring.seal(purpose, summary) for [summary] in summaries.values()]
-
     async def _get_job(self, round_number: int) -> RoundJob:
         if round_number not in self._jobs:
             await self._store.read_snapshot()
         if round_number not in self._jobs:
             self._jobs[round_number] = self._load_job(round_number)
         return self._jobs[round_number]
-
-    async def _create_job(self, round_number: int) -> RoundJob:
-        await self._store.read_snapshot()
-        return self._load_job(round_number)
 
     def _load_job(self, round_number: int) -> RoundJob:
         closed = load_closed_round(self._store.snapshot, round_number, self._keyring)
