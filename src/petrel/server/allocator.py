@@ -1,10 +1,11 @@
-"""Tuning of glibc's allocator for buffers that one thread allocates and another frees.
+"""Tuning of glibc's allocator and Python's collector for a stream of short-lived buffers.
 
 By default each thread gets its own arena, and each arena keeps its peak size. A burst and the
 aggregation after it then add up, although they never need their memory at the same time.
 """
 
 import ctypes
+import gc
 import platform
 
 M_TRIM_THRESHOLD = -1
@@ -13,12 +14,16 @@ M_ARENA_MAX = -8
 
 # Stripes and batches stay below M_MMAP_THRESHOLD, so they reuse pages instead of faulting them in.
 PARAMETERS = {M_ARENA_MAX: 1, M_MMAP_THRESHOLD: 8 * 2**20, M_TRIM_THRESHOLD: 64 * 2**20}
+# Above the number of futures in a burst, which would otherwise reach the older generations.
+YOUNG_COLLECTION_THRESHOLD = 20_000
 
 _glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
 
 def configure_allocator() -> None:
-    """Call it before any thread starts."""
+    """Call it after the imports, and before any thread starts."""
+    gc.freeze()
+    gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
     if _glibc is not None:
         for parameter, value in PARAMETERS.items():
             _glibc.mallopt(parameter, value)

@@ -30,6 +30,8 @@ from petrel.server.context import NodeContext
 from petrel.server.logs import configure_logging
 
 LISTEN_BACKLOG = 2048
+# Below the size of one TLS read, so that a waiting upload buffers one chunk instead of three.
+READ_BUFFER_BYTES = 2**16
 KEEPALIVE_TIMEOUT_SECONDS = 75
 
 logger = structlog.get_logger()
@@ -62,6 +64,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         access_log=None,
         handler_cancellation=True,
         auto_decompress=False,
+        read_bufsize=READ_BUFFER_BYTES,
         keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
         shutdown_timeout=0.5,
     )

@@ -18,17 +18,24 @@ class BlockCache:
         self._size = 0
         self._loads = SingleFlight[Hashable, bytes]()
 
-    async def get_block(
-        self, key: Hashable, load: Callable[[], Coroutine[Any, Any, bytes]]
+    async def read_block(
+        self,
+        file_key: Hashable,
+        block_size: int,
+        load_block: Callable[[int], Coroutine[Any, Any, bytes]],
+        offset: int,
     ) -> bytes:
+        """Return the bytes from `offset` to the end of its block; `load_block` takes an index."""
+        index, start = divmod(offset, block_size)
+        key = (file_key, index)
         self._evict_blocks()
         if entry := self._blocks.get(key):
-            return entry[1]
-        block = await self._loads.run(key, load)
+            return entry[1][start:]
+        block = await self._loads.run(key, lambda: load_block(index))
         if key not in self._blocks:
             self._blocks[key] = (time.monotonic() + LIFETIME_SECONDS, block)
             self._size += len(block)
-        return block
+        return block[start:]
 
     def _evict_blocks(self) -> None:
         while self._blocks:

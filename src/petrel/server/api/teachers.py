@@ -8,7 +8,7 @@ import numpy as np
 from aiohttp import web
 
 from petrel.metadata import records
-from petrel.metadata.publication import get_latest_version
+from petrel.metadata.publication import get_first_kept_version, get_latest_version
 from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest
@@ -76,23 +76,17 @@ async def get_labels(request: web.Request, _: Caller) -> web.StreamResponse:
     async def read_block(offset: int) -> bytes:
         if offset < len(header):
             return header[offset:]
-        index, start = divmod(offset - len(header), LABEL_SIZE * BLOCK_SIZE)
-        cache = request.app[BLOCK_CACHE]
-        return (await cache.get_block((manifest.sha256, index), lambda: decode_block(index)))[
-            start:
-        ]
+        return await request.app[BLOCK_CACHE].read_block(
+            manifest.sha256, LABEL_SIZE * BLOCK_SIZE, decode_block, offset - len(header)
+        )
 
     return await send_file(request, size, manifest.sha256, read_block)
 
 
 async def _send_blob(request: web.Request, name: BlobName) -> web.StreamResponse:
     size = await request.app[CONTEXT].blobs.ensure_blob(name)
-
-    async def read_block(offset: int) -> bytes:
-        index, start = divmod(offset, BLOCK_SIZE)
-        load = partial(_read_blob_block, request, name, index)
-        return (await request.app[BLOCK_CACHE].get_block((name, index), load))[start:]
-
+    load_block = partial(_read_blob_block, request, name)
+    read_block = partial(request.app[BLOCK_CACHE].read_block, name, BLOCK_SIZE, load_block)
     return await send_file(request, size, name.sha256, read_block)
 
 
@@ -110,8 +104,6 @@ async def _find_manifest(request: web.Request) -> Manifest:
 
 async def _find_kept_manifest(request: web.Request) -> Manifest:
     manifest = await _find_manifest(request)
-    if manifest.version < (
-        request.app[CONTEXT].store.snapshot.get(records.FIRST_KEPT_VERSION) or 1
-    ):
+    if manifest.version < get_first_kept_version(request.app[CONTEXT].store.snapshot):
         raise ApiError(ErrorCode.TEACHER_PRUNED, f"version {manifest.version} was pruned")
     return manifest

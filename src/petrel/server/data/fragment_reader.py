@@ -9,7 +9,7 @@ from cryptography.exceptions import InvalidTag
 from numpy.typing import NDArray
 
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.server.concurrency import run_on_cpu, run_on_disk
+from petrel.server.concurrency import CPU_THREAD_COUNT, run_on_cpu, run_on_disk
 from petrel.server.data.fragment_service import FragmentService
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
@@ -59,12 +59,15 @@ class FragmentReader:
         self._peers = peers
         self._service = service
         self._batch_slots = asyncio.Semaphore(CONCURRENT_BATCH_COUNT)
+        # Each slice releases the GIL five times, so concurrent readers mostly wait for each other.
+        self._local_read_slots = asyncio.Semaphore(max(1, CPU_THREAD_COUNT // 4))
 
     async def read_slices(
         self, uploads: list[StoredUpload], slice_index: int, rows: NDArray[np.uint8]
     ) -> None:
         """Decrypt one slice of every upload into `rows` [upload, byte], or raise ApiError."""
-        remote = await run_on_disk(self._read_local_slices, uploads, slice_index, rows)
+        async with self._local_read_slots:
+            remote = await run_on_disk(self._read_local_slices, uploads, slice_index, rows)
         batches = [
             remote[start : start + BATCH_SIZE] for start in range(0, len(remote), BATCH_SIZE)
         ]

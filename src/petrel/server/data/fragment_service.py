@@ -1,7 +1,10 @@
 """The peer methods on this node's fragments."""
 
+from functools import partial
+
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.concurrency import SingleFlight, run_on_disk, run_sync
+from petrel.server.batch_executor import BatchExecutor
+from petrel.server.concurrency import CPU_THREAD_COUNT, SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.data.epoch import StorageEpoch
 from petrel.server.peer import methods
 from petrel.server.peer.connection import Payload
@@ -17,6 +20,7 @@ class FragmentService:
         self.damaged_files: set[FileName] = set()
         """Files that are no longer complete: lost, or deleted because they are not needed."""
         self._epoch = epoch
+        self._write_executor = BatchExecutor[None](run_on_disk, max(1, CPU_THREAD_COUNT // 4))
         self._syncs = SingleFlight[FileName, list[Extent]]()
         peers.register_exchange(methods.WRITE_FRAGMENTS, self._handle_write)
         peers.register_exchange(methods.READ_FRAGMENTS, self._handle_read)
@@ -26,7 +30,7 @@ class FragmentService:
         """Verify and sync all of this node's extents of a file; return the missing ones."""
 
         async def verify_and_sync() -> list[Extent]:
-            missing = await run_sync(self.store.sync_file, name, extents)
+            missing = await run_with_fsync(self.store.sync_file, name, extents)
             if missing:
                 self.report_damage(name)
             else:
@@ -47,7 +51,7 @@ class FragmentService:
         for name, extent in fragments:
             writes.append((name, extent.offset, payload[: extent.size]))
             payload = payload[extent.size :]
-        await run_on_disk(self.store.write_fragments, writes)
+        await self._write_executor.submit_step(partial(self.store.write_fragments, writes))
         return methods.Empty(), ()
 
     async def _handle_read(

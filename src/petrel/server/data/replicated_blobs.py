@@ -10,7 +10,7 @@ from typing import Any
 
 from petrel.metadata.epochs import Acknowledgements
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.server.concurrency import FanOut, SingleFlight, run_on_disk, run_sync
+from petrel.server.concurrency import FanOut, SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.data.epoch import StorageEpoch
 from petrel.server.peer import methods
 from petrel.server.peer.connection import Payload
@@ -110,13 +110,13 @@ class ReplicatedBlobs:
                 break
         if writer.digests.sha256.hexdigest() != name.sha256:
             return None
-        await run_sync(self.store.commit, writer, name.kind, name.round_number)
+        await run_with_fsync(self.store.commit, writer, name.kind, name.round_number)
         return writer.digests.size
 
     async def _handle_write(self, name: BlobName, content: memoryview) -> tuple[int, Payload]:
         epoch = self._epoch.get_value()
         write = asyncio.ensure_future(
-            run_sync(self.store.write_blob, name.kind, name.round_number, content)
+            run_with_fsync(self.store.write_blob, name.kind, name.round_number, content)
         )
         self.track_local_write(write)
         await write

@@ -17,7 +17,7 @@ from petrel.metadata.transaction import Snapshot
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest
 from petrel.protocol.signatures import sign_document
-from petrel.server.concurrency import FanOut, run_on_cpu
+from petrel.server.concurrency import FanOut, run_on_cpu, spawn_task
 from petrel.server.config import NodeConfig
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.peer import methods
@@ -62,10 +62,15 @@ class Publisher:
         started_at = time.monotonic()
         closed = load_closed_round(snapshot, number, self._keyring)
         parent = snapshot.get(records.LATEST_TEACHER)
-        if snapshot.get(records.STATISTICS, number) is None:
-            await self._record_statistics(closed)
-        statistics_seconds = time.monotonic() - started_at
-        digests, acknowledgements = await self._build_teacher(closed)
+        # Owners read their first tiles while the statistics are computed, and then wait for them.
+        build = spawn_task(self._build_teacher(closed))
+        try:
+            if snapshot.get(records.STATISTICS, number) is None:
+                await self._record_statistics(closed)
+            statistics_seconds = time.monotonic() - started_at
+            digests, acknowledgements = await build
+        finally:
+            build.cancel()
         manifest = self._create_manifest(closed, parent.manifest if parent else None, digests)
         teacher = LatestTeacher(sign_document(manifest, self._signing_key), digests.state_sha256)
         await self._store.run_transaction(

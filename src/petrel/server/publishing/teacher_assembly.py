@@ -8,7 +8,7 @@ from pathlib import Path
 from petrel.metadata import records
 from petrel.metadata.store import MetadataStore
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.concurrency import run_on_disk, run_sync, spawn_task
+from petrel.server.concurrency import run_on_disk, run_with_fsync, spawn_task
 from petrel.server.data.epoch import StorageEpoch
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.peer import methods
@@ -91,7 +91,7 @@ class TeacherAssembly:
 
     async def _commit_files(self, builder: TeacherBuilder) -> SealOutcome:
         epoch = self._epoch.get_value()
-        return SealOutcome(epoch, await run_sync(builder.commit_files), [])
+        return SealOutcome(epoch, await run_with_fsync(builder.commit_files), [])
 
     async def _get_build(self, task: RoundTask) -> _Build:
         if task.build_id not in self._builds and not self._store.snapshot.get(

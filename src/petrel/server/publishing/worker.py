@@ -30,6 +30,9 @@ from petrel.server.round_plans import RoundPlanner
 from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
 
+# If the statistics take longer, the pass fails after recording them, and the next one uses them.
+STATISTICS_TIMEOUT_SECONDS = 5
+
 
 @dataclass(frozen=True)
 class _Release:
@@ -78,10 +81,25 @@ class Worker:
     async def _combine_shard(self, task: RoundTask) -> methods.Empty:
         """Compute a shard's state, and send it to every node; return once f + 1 have it."""
         job = await self._get_job(task.round_number)
-        release = self._releases.get(task.round_number) or await self._preparations.run(
-            task.round_number, lambda: self._prepare_release(job)
+        await job.get_sample()  # The statistics need it, so it precedes the tiles.
+        async with job.read_tile(task.index) as tile:
+            payload = await self._compute_slice(job, task.index, tile)
+        request = methods.StateSlice(task, len(payload[0]))
+        nodes = self._peers.list_operational_nodes()
+        sends = FanOut(
+            {i: self._peers.call(i, methods.STORE_STATE_SLICE, request, payload) for i in nodes}
         )
-        images = job.geometry.get_image_range(task.index)
+        if not await sends.wait_until(lambda: len(sends.results) >= self._peers.copy_count):
+            raise ApiError(ErrorCode.NOT_DURABLE, "too few nodes accepted a teacher slice")
+        return methods.Empty()
+
+    async def _compute_slice(self, job: RoundJob, shard_index: int, votes: Codes) -> list[bytes]:
+        """Return the shard's state and, if it has a parent, its delta frame."""
+        number = job.closed.round.number
+        release = self._releases.get(number) or await self._preparations.run(
+            number, lambda: self._prepare_release(job)
+        )
+        images = job.geometry.get_image_range(shard_index)
         row_size = job.geometry.finding_count * STATE_DTYPE.itemsize
         parent_bytes = bytes(len(images) * row_size)
         if release.parent_state is not None:
@@ -90,7 +108,7 @@ class Worker:
             )
         parent = np.frombuffer(parent_bytes, STATE_DTYPE).reshape(len(images), -1)
 
-        def compute_payload(votes: Codes) -> list[bytes]:
+        def compute_payload() -> list[bytes]:
             state = aggregation.combine_shard(
                 job.closed.inputs,
                 release.statistics,
@@ -104,19 +122,11 @@ class Worker:
                 payload.append(compress_delta(*map(aggregation.get_teacher_codes, (state, parent))))
             return payload
 
-        async with job.read_tile(task.index) as tile:
-            payload = await run_on_cpu(compute_payload, tile)
-        request = methods.StateSlice(task, len(parent_bytes))
-        nodes = self._peers.list_operational_nodes()
-        sends = FanOut(
-            {i: self._peers.call(i, methods.STORE_STATE_SLICE, request, payload) for i in nodes}
-        )
-        if not await sends.wait_until(lambda: len(sends.results) >= self._peers.copy_count):
-            raise ApiError(ErrorCode.NOT_DURABLE, "too few nodes accepted a teacher slice")
-        return methods.Empty()
+        return await run_on_cpu(compute_payload)
 
     async def _get_job(self, round_number: int) -> RoundJob:
-        if round_number not in self._jobs:
+        """A closure never changes, so the mirror suffices once it has one."""
+        if self._store.snapshot.get(records.CLOSURES, round_number) is None:
             await self._store.read_snapshot()
         if round_number not in self._jobs:
             self._jobs[round_number] = self._load_job(round_number)
@@ -127,8 +137,12 @@ class Worker:
         return RoundJob(closed, self._planner, self._reader)
 
     async def _prepare_release(self, job: RoundJob) -> _Release:
-        number = job.closed.round.number
-        snapshot = await self._store.read_snapshot()
+        number, store = job.closed.round.number, self._store
+        await store.wait_until(
+            lambda: store.snapshot.get(records.STATISTICS, number) is not None,
+            STATISTICS_TIMEOUT_SECONDS,
+        )
+        snapshot = await store.read_snapshot()
         # The parent of the oldest closed round cannot change, so all nodes use the same one.
         if [round_.number for round_ in list_backlog(snapshot)][:1] != [number]:
             raise ApiError(ErrorCode.CONFLICT, f"round {number} is not the next to publish")

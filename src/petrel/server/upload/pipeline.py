@@ -9,7 +9,8 @@ from typing import IO
 from blake3 import blake3
 
 from petrel.metadata.epochs import Acknowledgements
-from petrel.server.concurrency import run_on_cpu, spawn_task
+from petrel.server.batch_executor import BatchExecutor
+from petrel.server.concurrency import CPU_THREAD_COUNT, run_on_cpu, run_on_loop, spawn_task
 from petrel.server.peer.peers import Peers
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader
@@ -24,6 +25,8 @@ BUFFER_BUDGET_BYTES = 96 * 2**20
 TRANSFER_BUDGET_BYTES = 32 * 2**20
 MAX_FRAGMENT_BYTES = 2**17
 
+Executor = BatchExecutor[EncodedStripe | None]
+
 
 class PipelineResources:
     """What the pipelines of one node share."""
@@ -32,6 +35,13 @@ class PipelineResources:
         self.peers = peers
         self.temporary_directory = temporary_directory
         self.outboxes = [Outbox(peers, index) for index in range(peers.node_count)]
+        self.thread_executor = Executor(run_on_cpu, max(1, CPU_THREAD_COUNT - 2))
+        # TLS and the kernel's network stack fill two cores. A thread then adds only hand-overs of
+        # the GIL (journal/performance.md).
+        self.memory_executor = (
+            self.thread_executor if CPU_THREAD_COUNT > 2 else Executor(run_on_loop, 1)
+        )
+        """For steps that never wait for the disk."""
         self.free_buffer_bytes = BUFFER_BUDGET_BYTES
         stripe_bytes = peers.node_count * MAX_FRAGMENT_BYTES
         self.transfer_slots = asyncio.Semaphore(max(4, TRANSFER_BUDGET_BYTES // stripe_bytes))
@@ -56,7 +66,9 @@ class Pipeline:
         # A float16 body has two bytes per code.
         stripe_bytes = 2 * self.layout.data_count * self.layout.padded_slice_size
         is_in_memory = stripe_bytes <= resources.free_buffer_bytes
-        self._encoder = StripeEncoder(plan, upload, vote_hasher, self._open_buffer(is_in_memory))
+        uses_disk = not is_in_memory and self.layout.data_count > 1
+        self._encoder = StripeEncoder(plan, upload, vote_hasher, self._open_buffer(uses_disk))
+        self._executor = resources.thread_executor if uses_disk else resources.memory_executor
         self._batch_shard_count = self.layout.data_count if is_in_memory else 1
         self._reserved_bytes = stripe_bytes if is_in_memory else 0
         resources.free_buffer_bytes -= self._reserved_bytes
@@ -78,8 +90,8 @@ class Pipeline:
         self._resources.free_buffer_bytes += self._reserved_bytes
         self._reserved_bytes = 0
 
-    def _open_buffer(self, is_in_memory: bool) -> IO[bytes]:
-        if is_in_memory or self.layout.data_count == 1:
+    def _open_buffer(self, uses_disk: bool) -> IO[bytes]:
+        if not uses_disk:
             return io.BytesIO()
         with translate_disk_errors():
             return tempfile.TemporaryFile(dir=self._resources.temporary_directory)
@@ -93,7 +105,7 @@ class Pipeline:
             await slots.acquire()
             encoded = None
             try:
-                encoded = await run_on_cpu(self._encode_buffered_shards)
+                encoded = await self._executor.submit_step(self._encode_buffered_shards)
             finally:
                 if encoded is None:
                     slots.release()
