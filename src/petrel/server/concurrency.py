@@ -40,7 +40,9 @@ def run_on_disk(function: Callable[[*Arguments], Result], *args: *Arguments) -> 
     return asyncio.get_running_loop().run_in_executor(_disk_pool, function, *args)
 
 
-def run_with_fsync(function: Callable[[*Arguments], Result], *args: *Arguments) -> Awaitable[Result]:
+def run_with_fsync(
+    function: Callable[[*Arguments], Result], *args: *Arguments
+) -> Awaitable[Result]:
     return asyncio.get_running_loop().run_in_executor(_sync_pool, function, *args)
 
 

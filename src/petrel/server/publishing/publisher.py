@@ -28,8 +28,8 @@ from petrel.server.publishing.closed_round import (
     get_sealing_purpose,
     load_closed_round,
 )
-from petrel.server.publishing.round_job import get_tile_count
 from petrel.server.publishing.task_board import distribute_tasks
+from petrel.server.publishing.tile_pool import get_tile_count
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
 

@@ -26,6 +26,7 @@ from petrel.server.publishing.closed_round import (
 )
 from petrel.server.publishing.round_job import RoundJob
 from petrel.server.publishing.teacher_builder import STATE_DTYPE
+from petrel.server.publishing.tile_pool import TilePool
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
@@ -50,6 +51,7 @@ class Worker:
         store: MetadataStore,
         planner: RoundPlanner,
         reader: FragmentReader,
+        tiles: TilePool,
         blobs: ReplicatedBlobs,
         keyring: Keyring,
     ) -> None:
@@ -57,6 +59,7 @@ class Worker:
         self._store = store
         self._planner = planner
         self._reader = reader
+        self._tiles = tiles
         self._blobs = blobs
         self._keyring = keyring
         self._jobs: dict[int, RoundJob] = {}
@@ -129,12 +132,9 @@ class Worker:
         if self._store.snapshot.get(records.CLOSURES, round_number) is None:
             await self._store.read_snapshot()
         if round_number not in self._jobs:
-            self._jobs[round_number] = self._load_job(round_number)
+            closed = load_closed_round(self._store.snapshot, round_number, self._keyring)
+            self._jobs[round_number] = RoundJob(closed, self._planner, self._reader, self._tiles)
         return self._jobs[round_number]
-
-    def _load_job(self, round_number: int) -> RoundJob:
-        closed = load_closed_round(self._store.snapshot, round_number, self._keyring)
-        return RoundJob(closed, self._planner, self._reader)
 
     async def _prepare_release(self, job: RoundJob) -> _Release:
         number, store = job.closed.round.number, self._store
