@@ -32,6 +32,7 @@ class Connection(asyncio.BufferedProtocol):
     """Senders bound the bytes that they have in flight; the connection itself does not."""
 
     def __init__(self, dispatch: Dispatcher) -> None:
+        self.total_received_bytes = 0
         self._dispatch = dispatch
         self._transport: asyncio.Transport | None = None
         self._request_ids = itertools.count()
@@ -80,6 +81,7 @@ class Connection(asyncio.BufferedProtocol):
         return self._buffer[self._received_size :]
 
     def buffer_updated(self, nbytes: int) -> None:
+        self.total_received_bytes += nbytes
         self._received_size += nbytes
         if self._received_size < len(self._buffer):
             return

@@ -102,6 +102,7 @@ class SealOutcome(Struct, frozen=True):
 FragmentList = list[tuple[FileName, Extent]]
 
 GET_STATUS = Method(2, Empty, NodeStatus, 2)
+PROBE_BULK_CONNECTION = Method(GET_STATUS.id, Empty, NodeStatus, 10, is_bulk=True)
 ASK_MEMBER = Method(3, bytes, bytes, 2)
 WRITE_FRAGMENTS = Method(4, FragmentList, Empty, 30, is_bulk=True)
 SYNC_FRAGMENTS = Method(5, SyncRequest, int, 60)

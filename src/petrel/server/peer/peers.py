@@ -15,16 +15,31 @@ import structlog
 
 from petrel.metadata.addresses import NodeAddress, PeerCertificates, get_fault_tolerance
 from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.server.concurrency import spawn_task
 from petrel.server.peer.connection import Connection, Payload
-from petrel.server.peer.methods import GET_STATUS, Empty, Method, NodeStatus, Reply, Request
+from petrel.server.peer.methods import (
+    GET_STATUS,
+    PROBE_BULK_CONNECTION,
+    Empty,
+    Method,
+    NodeStatus,
+    Reply,
+    Request,
+)
 
 STATUS_INTERVAL_SECONDS = 0.25
+BULK_PROBE_INTERVAL_SECONDS = 2.0
 CONNECT_TIMEOUT_SECONDS = 3.0
+LATE_REPLY_SECONDS = 0.02
 SUSPENSION_SECONDS = 10.0
 
 Handler = Callable[[Request, memoryview], Awaitable[tuple[Reply, Payload]]]
 
 logger = structlog.get_logger()
+
+
+class PeerTimeoutError(UnavailableError):
+    """A call got no reply within its method's timeout."""
 
 
 class Peers:
@@ -127,7 +142,7 @@ class Peers:
                 encoded = msgspec.msgpack.encode(request)
                 message, data = await connection.send_request(method.id, encoded, payload)
         except TimeoutError:
-            raise UnavailableError(f"node {node_index} did not answer in time") from None
+            raise PeerTimeoutError(f"node {node_index} did not answer in time") from None
         return msgspec.msgpack.decode(message, type=method.reply_type), data
 
     async def _dispatch_request(
@@ -143,8 +158,10 @@ class Peers:
         while True:
             with suppress(ApiError, OSError), ExitStack() as cleanup:
                 connections = await self._connect(node_index, cleanup)
+                if connections:
+                    cleanup.callback(spawn_task(self._monitor_bulk_connection(node_index)).cancel)
                 while all(connection.is_open for connection in connections):
-                    status = await self.call(node_index, GET_STATUS, Empty())
+                    status = await self._request_status(node_index, GET_STATUS)
                     if status.node_index != node_index:
                         logger.error("wrong peer", expected=node_index, actual=status.node_index)
                         break
@@ -153,6 +170,33 @@ class Peers:
             if self.statuses.pop(node_index, None):
                 logger.warning("peer unreachable", peer=node_index)
             await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+
+    async def _monitor_bulk_connection(self, node_index: int) -> None:
+        """Close the bulk connection if it stalls while the other one still answers."""
+        connection = self._connections[node_index, True]
+        with suppress(ApiError):
+            while True:
+                await asyncio.sleep(BULK_PROBE_INTERVAL_SECONDS)
+                await self._request_status(node_index, PROBE_BULK_CONNECTION)
+        if connection.is_open:
+            logger.warning("bulk connection stalled", peer=node_index)
+            connection.close()
+
+    async def _request_status(
+        self, node_index: int, method: Method[Empty, NodeStatus]
+    ) -> NodeStatus:
+        """Raise ApiError once the method's connection has been silent for a whole timeout."""
+        connection = self._connections.get((node_index, method.is_bulk))
+        while connection is not None:
+            received_bytes = connection.total_received_bytes
+            try:
+                return await self.call(node_index, method, Empty())
+            except PeerTimeoutError:
+                # If this node stalled, its timers fire before it reads the replies that wait.
+                await asyncio.sleep(LATE_REPLY_SECONDS)
+                if connection.total_received_bytes == received_bytes:
+                    raise
+        return await self.call(node_index, method, Empty())
 
     async def _connect(self, node_index: int, cleanup: ExitStack) -> list[Connection]:
         if node_index == self.node_index:

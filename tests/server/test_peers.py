@@ -1,0 +1,92 @@
+"""A node's view of its peers: stalled connections, and the choice of the coordinator."""
+
+import asyncio
+import dataclasses
+
+import pytest
+
+from petrel.metadata.addresses import PeerCertificates
+from petrel.protocol.errors import ApiError
+from petrel.server.peer import methods, peers
+from petrel.server.peer.methods import Empty, NodeStatus
+from petrel.server.peer.peers import Peers
+from petrel.server.provisioning.certificates import Authority
+from petrel.server.provisioning.node_addresses import plan_addresses
+from petrel.simulation.local_cluster import reserve_ports
+
+TIMEOUT_SECONDS = 120
+BULK_METHOD = methods.Method(99, Empty, Empty, 1, is_bulk=True)
+
+
+@pytest.fixture
+def certificates(tmp_path):
+    authority = Authority.create("test")
+    key = authority.issue_certificate("node", ["localhost"], 1, is_client=True)
+    paths = [tmp_path / name for name in ("ca.crt", "peer.crt", "peer.key")]
+    contents = (authority.certified_key.certificate, key.certificate, key.private_key)
+    for path, content in zip(paths, contents, strict=True):
+        path.write_bytes(content)
+    return PeerCertificates(*paths)
+
+
+def create_status(node_index, **members):
+    healthy = {"is_operational": True, "reason": "", "epoch": 1, "usable_bytes": 1}
+    return NodeStatus(node_index, stored_version=0, repair_backlog=0, **healthy | members)
+
+
+async def test_bulk_connection_that_stalls_alone_is_replaced(certificates, monkeypatch):
+    short_probe = dataclasses.replace(methods.PROBE_BULK_CONNECTION, timeout_seconds=1)
+    monkeypatch.setattr(peers, "PROBE_BULK_CONNECTION", short_probe)
+    base_port, reservation = reserve_ports(2)
+    addresses = plan_addresses(["localhost"] * 2, base_port)
+    nodes = [Peers(index, addresses, certificates) for index in range(2)]
+    for node in nodes:
+        status = create_status(node.node_index)
+        node.register_call(methods.GET_STATUS, lambda _, s=status: asyncio.sleep(0, s))
+        node.register_call(BULK_METHOD, lambda _: asyncio.sleep(0, Empty()))
+
+    async def wait_for_bulk_reply():
+        while True:
+            try:
+                return await nodes[0].call(1, BULK_METHOD, Empty())
+            except ApiError:
+                await asyncio.sleep(0.05)
+
+    with reservation:
+        async with asyncio.timeout(TIMEOUT_SECONDS), asyncio.TaskGroup() as group:
+            tasks = [group.create_task(node.run("127.0.0.1")) for node in nodes]
+            await wait_for_bulk_reply()
+            stalled_connection = nodes[0]._connections[1, True]
+            stalled_connection._transport.pause_reading()
+            await wait_for_bulk_reply()
+            assert not stalled_connection.is_open
+            for task in tasks:
+                task.cancel()
+
+
+UNREADY, SLOW, FULL = {"reason": "fetching"}, {"has_slow_disk": True}, {"usable_bytes": 0}
+
+
+@pytest.mark.parametrize(
+    ("conditions", "expected_index"),
+    [
+        ([{}, {}, {}], 0),
+        ([None, {"is_operational": False}, {}], 2),
+        ([UNREADY, {}, {}], 1),
+        ([SLOW, FULL, {}], 2),
+        ([UNREADY, SLOW, FULL], 2),
+        ([UNREADY, SLOW | FULL, None], 1),
+        ([None, UNREADY, UNREADY], 1),
+        ([None, None, {"is_operational": False}], None),
+    ],
+)
+def test_coordinator_is_the_healthiest_node_with_the_lowest_index(
+    certificates, conditions, expected_index
+):
+    view = Peers(2, plan_addresses(["localhost"] * 3, 7000), certificates)
+    view.statuses = {
+        index: create_status(index, **members)
+        for index, members in enumerate(conditions)
+        if members is not None
+    }
+    assert view.get_coordinator() == expected_index
