@@ -20,8 +20,6 @@ RETAINED_LINE_COUNT = 200
 TERMINATION_TIMEOUT_SECONDS = 1.0
 EXIT_CAUSE_PATTERN = re.compile(r'"error":"(.+?)"|^(?:panic|fatal error): (.+)')
 BACKEND_QUOTA_BYTES = 8 * 2**30
-# Without madvdontneed, Go 1.12 to 1.15 leave freed pages resident until the kernel needs them.
-GO_ENVIRONMENT = {"GOMAXPROCS": "2", "GOTRACEBACK": "none", "GODEBUG": "madvdontneed=1"}
 # Runs between fork and exec, where preexec_fn could deadlock a process that has threads.
 # prctl(PR_SET_PDEATHSIG, SIGKILL) survives exec; the parent may have died before the call.
 LAUNCHER_SCRIPT = """
@@ -98,7 +96,9 @@ class EtcdProcess:
         self._reader = asyncio.create_task(self._read_output())
 
     @classmethod
-    async def start(cls, binary: Path, arguments: list[str], lock_descriptor: int) -> "EtcdProcess":
+    async def start(
+        cls, binary: Path, arguments: list[str], lock_descriptor: int, node_count: int
+    ) -> "EtcdProcess":
         """etcd inherits `lock_descriptor`, so the lock is held for as long as it lives."""
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-I", "-S", "-c", LAUNCHER_SCRIPT, str(os.getpid())),
@@ -107,7 +107,7 @@ class EtcdProcess:
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
             # Inherited ETCD_* and proxy variables would change etcd's configuration.
-            env={**GO_ENVIRONMENT, **_get_platform_environment()},
+            env={**_get_go_environment(node_count), **_get_platform_environment()},
             pass_fds=[lock_descriptor],
             limit=2**22,
         )
@@ -169,6 +169,17 @@ class EtcdProcess:
             if line_count <= MAX_LOGGED_LINE_COUNT:
                 logger.warning("etcd_output", line=text)
         await self._process.wait()
+
+
+def _get_go_environment(node_count: int) -> dict[str, str]:
+    return {
+        "GOMAXPROCS": "2",
+        "GOTRACEBACK": "none",
+        # Go 1.12 to 1.15 otherwise leave freed pages resident until the kernel needs them.
+        "GODEBUG": "madvdontneed=1",
+        # Garbage grows to this percentage of the live heap, which is mostly queues for each peer.
+        "GOGC": str(max(20, min(100, 450 // node_count))),
+    }
 
 
 def _get_platform_environment() -> dict[str, str]:

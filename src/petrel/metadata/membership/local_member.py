@@ -138,6 +138,8 @@ class LocalMember:
         arguments = await asyncio.to_thread(
             self._options.format_arguments, self.directory.path, peer_urls or [], is_new_cluster
         )
-        self.process = await EtcdProcess.start(self._binary, arguments, self._lock_descriptor)
+        self.process = await EtcdProcess.start(
+            self._binary, arguments, self._lock_descriptor, len(self._options.nodes)
+        )
         self.gate = self.gate.record_start()
         logger.info("etcd_started", process_id=self.process.process_id)
