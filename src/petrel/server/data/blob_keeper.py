@@ -54,6 +54,8 @@ class BlobKeeper:
         self._archive = archive
         self._epoch = epoch
         self._referenced: dict[BlobName, None] = {}
+        self._damaged: set[BlobName] = set()
+        """Blobs that a scrub could neither verify nor replace."""
         self._reconciled_state: object = None
 
     async def fetch_latest_teacher(self) -> None:
@@ -74,7 +76,7 @@ class BlobKeeper:
             self._epoch.value,
             time.monotonic() // RECONCILE_INTERVAL_SECONDS,
         )
-        if state == self._reconciled_state:
+        if state == self._reconciled_state and not self._damaged:
             return
         snapshot = await self._store.read_snapshot()
         pointers = list_pointers(snapshot)
@@ -85,11 +87,14 @@ class BlobKeeper:
         for name in present.difference(self._referenced):
             if name.round_number <= last_archived_round:
                 await run_on_disk(self._blobs.store.delete_blob, name)
-        missing = [name for name in self._referenced if name not in present]
+        self._damaged.intersection_update(self._referenced)
+        intact = present - self._damaged
+        missing = [name for name in self._referenced if name not in intact]
         self.repair_backlog = len(missing)
         for name in missing:
             with suppress(ApiError):
                 await self._blobs.scrub_blob(name)
+                self._damaged.discard(name)
                 self.repair_backlog -= 1
         if self.repair_backlog == 0:
             self._reconciled_state = state
@@ -98,8 +103,10 @@ class BlobKeeper:
         """Verify every referenced blob once, newest first, at a limited rate."""
         for name in self._referenced:
             if name in self._referenced:
-                with suppress(ApiError):
+                try:
                     await self._blobs.scrub_blob(name)
+                except ApiError:
+                    self._damaged.add(name)
             size = self._blobs.store.get_verified_size(name) or 0
             await asyncio.sleep(max(MIN_SCRUB_PAUSE_SECONDS, size / SCRUB_BYTES_PER_SECOND))
 
