@@ -2,11 +2,16 @@
 
 import logging
 import sys
+import time
+from collections import Counter
+from collections.abc import Callable
 
 import structlog
 from aiohttp.http import HttpProcessingError
 from aiohttp.web import RequestPayloadError
 from structlog.typing import Processor
+
+MAX_LIBRARY_RECORDS_PER_MINUTE = 10
 
 
 def configure_logging(node_index: int) -> None:
@@ -24,9 +29,35 @@ def configure_logging(node_index: int) -> None:
     handler = logging.StreamHandler()
     formatter = structlog.stdlib.ProcessorFormatter(renderer, foreign_pre_chain=processors)
     handler.setFormatter(formatter)
+    handler.addFilter(RepetitionFilter())
     handler.addFilter(_redact_malformed_request)
     logging.basicConfig(handlers=[handler], level=logging.WARNING)
     logging.captureWarnings(True)
+
+
+class RepetitionFilter(logging.Filter):
+    """Limits libraries' records by logger and exception type: any client can provoke some."""
+
+    def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
+        super().__init__()
+        self._get_time = get_time
+        self._minute = 0.0
+        self._counts = Counter[object]()
+        self._dropped_counts = Counter[object]()
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        if (minute := self._get_time() // 60) != self._minute:
+            self._minute = minute
+            self._counts.clear()
+        kind = (record.name, record.exc_info[0] if record.exc_info else None)
+        self._counts[kind] += 1
+        if self._counts[kind] > MAX_LIBRARY_RECORDS_PER_MINUTE:
+            self._dropped_counts[kind] += 1
+            return False
+        if dropped_count := self._dropped_counts.pop(kind, 0):
+            record.msg = f"{record.getMessage()} (after {dropped_count} similar, dropped records)"
+            record.args = None
+        return True
 
 
 def _redact_malformed_request(record: logging.LogRecord) -> bool:

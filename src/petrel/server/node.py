@@ -1,6 +1,7 @@
 """One node's process: its listening ports and its background loops."""
 
 import asyncio
+import faulthandler
 import resource
 import signal
 import ssl
@@ -17,6 +18,7 @@ from threadpoolctl import threadpool_limits
 from petrel.metadata import records
 from petrel.metadata.compaction import compact_history
 from petrel.metadata.rounds import list_backlog
+from petrel.protocol.errors import PetrelError
 from petrel.server.allocator import configure_allocator, release_free_memory
 from petrel.server.api.application import create_application
 from petrel.server.concurrency import repeat_step, run_on_cpu
@@ -33,6 +35,7 @@ LISTEN_BACKLOG = 2048
 # Below the size of one TLS read, so that a waiting upload buffers one chunk instead of three.
 READ_BUFFER_BYTES = 2**16
 KEEPALIVE_TIMEOUT_SECONDS = 75
+SHUTDOWN_TIMEOUT_SECONDS = 15
 
 logger = structlog.get_logger()
 
@@ -45,6 +48,7 @@ def run_node(node_directory: Path, data_directory: Path) -> None:
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     threadpool_limits(1)
+    faulthandler.enable()
     try:
         uvloop.run(_serve(directory, data_directory))
     except OSError as error:
@@ -69,8 +73,13 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         shutdown_timeout=0.5,
     )
     is_stopping = asyncio.Event()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
+
+    def request_stop(received_signal: signal.Signals) -> None:
+        logger.info("node stopping", signal=received_signal.name)
+        is_stopping.set()
+
+    for stop_signal in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(stop_signal, request_stop, stop_signal)
     tasks: list[asyncio.Task[Any]] = []
     try:
         await runner.setup()
@@ -85,8 +94,14 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         tasks = [asyncio.create_task(loop) for loop in [is_stopping.wait(), *_list_loops(context)]]
         finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         for task in finished:
-            task.result()
+            if error := task.exception():
+                traceback = None if isinstance(error, PetrelError) else error
+                logger.error("background loop failed", reason=str(error), exc_info=traceback)
+                raise error
     finally:
+        # A node that no longer serves must exit, so that its service manager restarts it. The
+        # watchdog is a C thread, so it also covers a blocked event loop and a hung disk thread.
+        faulthandler.dump_traceback_later(SHUTDOWN_TIMEOUT_SECONDS, exit=True)
         await runner.cleanup()
         for task in tasks:
             task.cancel()
