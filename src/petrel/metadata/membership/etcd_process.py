@@ -18,7 +18,9 @@ from petrel.metadata.addresses import NodeAddress, PeerCertificates
 MAX_LOGGED_LINE_COUNT = 20
 RETAINED_LINE_COUNT = 200
 TERMINATION_TIMEOUT_SECONDS = 1.0
-EXIT_CAUSE_PATTERN = re.compile(r'"error":"(.+?)"|^(?:panic|fatal error): (.+)')
+EXIT_CAUSE_PATTERN = re.compile(
+    r'"error":"(.+?)"|^(?:panic|fatal error): (.+)|(invalid downgrade.+?)"'
+)
 BACKEND_QUOTA_BYTES = 8 * 2**30
 # Runs between fork and exec, where preexec_fn could deadlock a process that has threads.
 # prctl(PR_SET_PDEATHSIG, SIGKILL) survives exec; the parent may have died before the call.
@@ -131,7 +133,7 @@ class EtcdProcess:
         """Return the most specific message of the last lines, else the exit status."""
         for line in reversed(self._output_lines if self.has_failed else []):
             if match := EXIT_CAUSE_PATTERN.search(line):
-                return match.group(1) or match.group(2)
+                return next(filter(None, match.groups()))
         return f"exit status {self._process.returncode}"
 
     def get_output(self) -> str:

@@ -38,6 +38,7 @@ ENVIRONMENT_ERRORS = (
     "out of memory",
     "permission denied",
     "flag provided but not defined",
+    "invalid downgrade",
 )
 
 logger = structlog.get_logger()
