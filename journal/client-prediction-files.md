@@ -15,6 +15,7 @@ The readers accept another spelling only when one reading is possible, and other
 - **Lenient IDs match by position.** Ignoring leading zeros lets pandas' row counter 0, 1, 2 match IDs 0000, 0001, 0002. A row counter now has to match exactly.
 - **A column of 0 and 1 was taken for the IDs** in an ECG annotation file with a renamed finding, whose IDs are row numbers. The file was still refused, but for the wrong reason. An ID column now needs mostly distinct values.
 - **A file cut inside its last number parses cleanly.** Missing rows reveal it, unless `--allow-partial` is set, so a partial file must end with a line ending. A cut inside the last number of a complete table remains undetectable.
+- **Two more inputs matched by position**, found by a later review. A pandas Series has no `columns`, so on a proxy set with one finding it was read as an array and its index of IDs was ignored. R's `write.csv` counts rows from 1, which the check for a row counter missed.
 - Random edits of valid files found two crashes, inside `zipfile` and the Parquet reader. Both are refusals now, and the property test stays.
 
 Eleven public prediction files (chest X-ray, melanoma, ECG) load to the same codes as pandas gives. On 14 files of ECG models, `validate` against their median raised no false alarm and found a swap of two columns in each.
@@ -35,4 +36,13 @@ Medians on a shared, loaded 32-core machine, old and new alternating unless note
 
 Bytecode was the largest gap between what a command did and what it cost. The guess was pyarrow's import; the cause was that pyarrow imports pandas whenever it is installed, that uv does not compile bytecode, and that the environment forbade writing it, so every run recompiled pandas. Compiling adds about 30 core-seconds to a first `make install`.
 
-The CSV parser stays on one thread (1.0 s at full size), because Arrow's parallel one does not report the line of a malformed row.
+Three later changes were measured on four cores of an idle machine, in five alternating runs at full size, without imports. Each row isolates one change, except the last.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| Parse in parallel, and again on one thread only if a row is malformed, because only that parser reports the line | Shuffled CSV | 1.77 s (slowest 1.79) | 1.27 s (1.33) |
+| Compare the IDs with the template's order before hashing them | Arrow table in order | 0.43 s (0.46) | 0.16 s (0.23) |
+| Build the template with one `bytes.replace` if no ID needs quotes | Template | 1.03 s (1.05) | 0.06 s (0.07) |
+| The first two together | CSV in order | 1.50 s (1.68) | 0.79 s (1.03) |
+
+pyarrow's import of pandas still costs a command about 0.5 s where pandas is installed. Setting `sys.modules["pandas"] = None` made pyarrow 27 raise `AttributeError`, so the import stays.

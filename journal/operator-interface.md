@@ -38,6 +38,16 @@ keep private. Names become text nodes only, under a content security policy with
 annotations. The site routes stream bodies and are described in a table, and a test compares the
 document with the router.
 
+**Only a terminal is asked for confirmation.** `round abandon`, `site revoke` and `teacher prune`
+cannot be undone. Requiring `--yes` would have broken every script, and asking nobody leaves a typo
+between `round show` and the loss of a round. They ask if standard input and output are both a
+terminal and `--json` is absent. A script that passes its own terminal on is asked too.
+
+**Formula names are refused, not escaped.** An apostrophe before `=` would change an image ID that
+must match when the file is read back. The first rule covered only a name's first character. But a
+spreadsheet that splits at semicolons reads a formula in `a;=1+1`, so new names are checked after
+each semicolon as well. Names that are already stored stay usable.
+
 ## What failed
 
 - Schemathesis found no 500, but its probe with a NUL byte showed that aiohttp logs the offending
@@ -47,3 +57,7 @@ document with the router.
 - The first site list was sorted by name. `correlated_group`, which honest sites get, then hid the
   few broken pipelines. Those rows now come last.
 - A site with constant scores counts as `weak` on a short roster, and the list first hid `weak`.
+- `petrel upload` exited with 1, "not saved", after it had saved the upload, if its log was on a full
+  disk. A job that then uploads again would count in the next round too.
+- The container file passed review but could not build: one step took a path from standard output,
+  which also had a log line on the first installation of etcd. Running the steps by hand found it.
