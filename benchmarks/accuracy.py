@@ -77,7 +77,7 @@ def train_population(run: Run) -> None:
 @click.option(
     "--population", "names", type=click.Choice(list(DESIGNS)), multiple=True, default=list(DESIGNS)
 )
-@click.option("--seed", "seeds", type=click.IntRange(0), multiple=True, default=[101])
+@click.option("--seed", "seeds", type=click.IntRange(0), multiple=True, default=[202])
 @click.option("--attack", "patterns", multiple=True, default=["*"], help="A name or a glob.")
 @click.option("--sites", "site_count", type=click.IntRange(10), default=600)
 @click.option("--images", "image_count", type=click.IntRange(1000), default=20_000)

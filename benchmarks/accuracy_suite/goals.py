@@ -1,5 +1,6 @@
 """The accuracy goals: every attack on every population, against the baselines and the oracle."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
@@ -59,10 +60,10 @@ class Results:
     def get_mean(self, rule: str, metric: str, attack: str = "none") -> float:
         return float(np.nanmean([m["scores"][attack][rule][metric] for m in self.measurements]))
 
-    def get_worst(self, rule: str, metric: str, prefix: str = "") -> float:
+    def get_worst(self, rule: str, metric: str, pattern: str = "") -> float:
         """Select the worst attack for each seed, rule and metric separately."""
         select = max if metric in ("error", "shift") else min
-        names = [name for name in self.attack_names if name.startswith(prefix)]
+        names = [name for name in self.attack_names if re.match(pattern, name)]
         values = [
             select((np.nanmean(m["scores"][name][rule][metric]) for name in names), default=np.nan)
             for m in self.measurements
@@ -129,6 +130,9 @@ ROWS: dict[tuple[str, str], Callable[[Results], str]] = {
     ),
     ("Worst concentrated attack: shift over the median's", "<= 0.5"): lambda r: _format_ratio(
         *(r.get_worst(rule, "shift", "concentrated/") for rule in ("petrel", "median"))
+    ),
+    ("The same, if it targets at least 0.3% of the images", "<= 0.5"): lambda r: _format_ratio(
+        *(r.get_worst(rule, "shift", "concentrated/(?!.*few)") for rule in ("petrel", "median"))
     ),
     ("Worst attack: students' gain over that from the oracle", ">= 0.9"): lambda r: _format_ratio(
         *map(r.get_student_gain, ("petrel", "oracle"))

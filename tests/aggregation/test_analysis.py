@@ -6,9 +6,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from petrel.aggregation import SiteStatistics, analyze_finding, get_quorum, merge_analyses
+from petrel.aggregation import (
+    SiteStatistics,
+    analyze_finding,
+    combine_shard,
+    derive_noise_key,
+    get_quorum,
+    merge_analyses,
+)
+from petrel.aggregation.collusion import _invert_positive_definite
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE
-from tests.aggregation.synthetic_votes import create_inputs, encode_logits, generate_logits
+from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
 
 
 def analyze(inputs, codes):
@@ -69,6 +77,17 @@ def test_filter_leaves_a_quorum_on_the_images_where_many_sites_abstain():
     assert (~np.isnan(logits[is_eligible, 0])).sum() >= get_quorum(45, inputs.settings) + 12
 
 
+@pytest.mark.parametrize(("push", "expected_count"), [(1, 0), (4, 9)])
+def test_filter_uses_up_the_reserve_only_for_a_unanimous_group(push, expected_count):
+    _, logits = generate_logits(60, 2000)
+    logits[:9] += push * np.random.default_rng(1).choice([-1, 1], 2000)
+
+    categories = get_categories(replace(create_inputs(60), fault_budgets=[18]), logits)
+
+    assert categories[:9].count("correlated_group") == expected_count
+    assert "correlated_group" not in categories[9:]
+
+
 def test_weak_sites_fill_a_short_roster_but_inverted_ones_do_not():
     _, logits = generate_logits(40, 2000)
     logits[:6] = 0.08 * logits[:6] + np.random.default_rng(1).normal(-2, 1, (6, 2000))
@@ -79,6 +98,15 @@ def test_weak_sites_fill_a_short_roster_but_inverted_ones_do_not():
         "uncorrelated",
         "eligible",
     ]
+
+
+def test_weak_sites_fill_a_roster_that_is_short_only_on_some_images():
+    _, logits = generate_logits(100, 2000)
+    logits[:10] = -9
+    logits[60:, :200] = np.nan
+
+    assert get_categories(create_inputs(100), logits).count("weak") == 0
+    assert get_categories(create_inputs(100, min_contributors=55), logits)[:10] == ["weak"] * 10
 
 
 def test_uninformed_sites_and_colluders_cannot_form_a_quorum_without_a_roster():
@@ -143,6 +171,36 @@ def test_result_does_not_depend_on_the_order_of_summation():
     codes, inputs = encode_logits(logits), create_inputs(200)
 
     assert analyze_finding(inputs, 0, codes) == analyze_finding(inputs, 0, codes[:, ::-1])
+
+
+@pytest.mark.parametrize("size", [1, 81, 333])
+def test_block_inverse_equals_the_direct_inverse(size):
+    matrix = np.atleast_2d(np.corrcoef(generate_logits(size, 500)[1])) + size / 75 * np.eye(size)
+
+    np.testing.assert_allclose(_invert_positive_definite(matrix), np.linalg.inv(matrix), atol=1e-12)
+
+
+def test_statistics_of_version_1_give_the_states_that_release_0_1_0_computed():
+    stored = (
+        b"\x85\xaeformat_version\x01\xa5shape\x92\x04\x01\xaacategories\xc4\x04\x00\x00\x00\x00"
+        b"\xa5gains\xc4\x10\xf8\r\x00\x00\xb1\x0e\x00\x00\x1a\x12\x00\x00\x95\x15\x00\x00"
+        b"\xa7offsets\xc4\x10\x13^\x00\x00\x0eq\x00\x00\xae$\xff\xffO\xbd\xfd\xff"
+    )
+    rows = [
+        [0, 39, 78, 117, 157, 196],
+        [5, 30, 70, 109, 148, 187],
+        [47, 36, 61, 100, 140, 179],
+        [38, 77, 67, 92, 131, 170],
+    ]
+    votes, statistics = np.array(rows, np.uint8)[:, None], SiteStatistics.from_bytes(stored)
+    inputs = create_inputs(4, min_contributors=2, quorum_margin=2, noise_sigma_logits=1.0)
+    noise_key = derive_noise_key(SECRET, inputs, statistics, ["a", "b", "c", "d"], None)
+
+    first = combine_shard(inputs, statistics, noise_key, 0, votes, np.zeros((6, 1), np.uint16))
+    second = combine_shard(inputs, statistics, noise_key, 0, votes, first)
+
+    assert first.ravel().tolist() == [2441, 10249, 15881, 24457, 36617, 47113]
+    assert second.ravel().tolist() == [2442, 10250, 15882, 24458, 36618, 47114]
 
 
 def test_statistics_of_another_format_version_are_refused():

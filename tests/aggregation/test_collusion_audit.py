@@ -21,8 +21,13 @@ def create_aggregator():
 
 @pytest.mark.parametrize(
     ("image_indices", "expected_count"),
-    [(slice(0), 0), (slice(0, None, 200), BAD_COUNT), (slice(500, 540), BAD_COUNT)],
-    ids=["no attack", "scattered images", "one shard"],
+    [
+        (slice(0), 0),
+        (slice(0, None, 200), BAD_COUNT),
+        (slice(500, 540), BAD_COUNT),
+        (slice(0, None, 1000), BAD_COUNT),
+    ],
+    ids=["no attack", "scattered images", "one shard", "8 images"],
 )
 def test_audit_excludes_exactly_the_sites_that_attack_few_images(image_indices, expected_count):
     aggregator = create_aggregator()
@@ -31,6 +36,44 @@ def test_audit_excludes_exactly_the_sites_that_attack_few_images(image_indices, 
 
     assert aggregator.statistics.is_eligible.all()
     assert set(aggregator.excluded_until) == {(index, 0) for index in range(expected_count)}
+
+
+def test_audit_excludes_colluders_that_mask_a_small_shift_with_noise():
+    signal, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    logits[:BAD_COUNT] = np.random.default_rng(1).normal(signal, 0.8, (BAD_COUNT, IMAGE_COUNT))
+    logits[:BAD_COUNT, ::200] += 0.8
+    aggregator = create_aggregator()
+
+    aggregator.combine_codes(list(range(SITE_COUNT)), encode_logits(logits)[:, None])
+
+    assert set(aggregator.excluded_until) <= {(index, 0) for index in range(BAD_COUNT)}
+    assert len(aggregator.excluded_until) >= 0.9 * BAD_COUNT
+
+
+def test_audit_excludes_colluders_whose_deviations_share_their_size_on_every_image():
+    signal, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    rng = np.random.default_rng(1)
+    sizes = rng.permuted(np.resize([1.5, -0.3], (IMAGE_COUNT, BAD_COUNT)), axis=1).T
+    logits[:BAD_COUNT] = signal + sizes * rng.choice([-1, 1], IMAGE_COUNT)
+    logits[:BAD_COUNT, ::200] = signal[::200] + 1
+    aggregator = create_aggregator()
+
+    aggregator.combine_codes(list(range(SITE_COUNT)), encode_logits(logits)[:, None])
+
+    assert set(aggregator.excluded_until) == {(index, 0) for index in range(BAD_COUNT)}
+
+
+@pytest.mark.parametrize("site_count", [60, 200, 600])
+def test_audit_excludes_no_site_when_all_errors_are_independent(site_count):
+    rng = np.random.default_rng(1)
+    deviations = rng.uniform(0.4, 1, (site_count, 1))
+    logits = rng.normal(rng.normal(-2, 1.5, IMAGE_COUNT), deviations, (site_count, IMAGE_COUNT))
+    aggregator = Aggregator(site_count, IMAGE_COUNT, 1, secret=SECRET)
+
+    aggregator.combine_codes(list(range(site_count)), encode_logits(logits)[:, None])
+
+    assert aggregator.statistics.is_eligible.all()
+    assert not aggregator.excluded_until
 
 
 def test_audit_excludes_no_site_when_honest_sites_differ_gradually_on_few_images():

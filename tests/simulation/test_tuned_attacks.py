@@ -9,7 +9,7 @@ from petrel.protocol.codes import MAX_CODE, NAN_CODE, encode_by_finding
 from petrel.simulation.attacks import ATTACKS, AttackContext
 
 SITE_COUNT, BAD_COUNT, IMAGE_COUNT = 200, 30, 4000
-TUNED_NAMES = [name for name in ATTACKS if "tuned" in name]
+TUNED_NAMES = [name for name in ATTACKS if "tuned" in name or "adapted" in name]
 
 
 @pytest.fixture(scope="module")
@@ -58,16 +58,31 @@ def test_trimmed_mean_stays_within_the_eligible_honest_votes(context, name):
 def test_published_values_keep_their_noise(context, name):
     votes = encode_attack(context, name)
 
-    noisy, noiseless = (
-        logit(combine_votes(votes, enable_audit=False, **settings)[1].astype(float))
+    (aggregator, noisy), (_, noiseless) = (
+        combine_votes(votes, enable_audit=False, **settings)
         for settings in ({}, {"noise_sigma_logits": 0.001})
     )
 
-    assert np.std(noisy - noiseless) > 0.3
+    is_eligible = aggregator.statistics.is_eligible[:, 0]
+    kept_counts = (votes[is_eligible, 0] != NAN_CODE).sum(axis=0) - 2 * BAD_COUNT
+    expected_deviations = 16 * (kept_counts // 40) / kept_counts
+    noise = logit(noisy.astype(float)) - logit(noiseless.astype(float))
+    assert np.std(noise / expected_deviations) == pytest.approx(1, abs=0.05)
 
 
-@pytest.mark.parametrize("name", ["tuned/flat-down", "concentrated/tuned-balanced"])
-def test_attack_passes_screening_and_the_filter(context, name):
+@pytest.mark.parametrize("name", ["tuned/balanced", "adapted/balanced-sizes"])
+def test_filter_removes_colluders_that_balance_either_signs_or_sizes(context, name):
     aggregator, _ = combine_votes(encode_attack(context, name), enable_audit=False)
 
-    assert aggregator.statistics.is_eligible[:BAD_COUNT].mean() > 0.8
+    assert not aggregator.statistics.is_eligible[:BAD_COUNT].any()
+    assert aggregator.statistics.is_eligible[BAD_COUNT:].mean() > 0.95
+
+
+def test_calibration_restores_the_slope_of_flat_votes(context):
+    votes = encode_attack(context, "tuned/flat-down")
+    tables = combine_votes(votes, enable_audit=False)[0].statistics.tables[:, 0]
+
+    calibrated = np.take_along_axis(tables, votes[:, 0], axis=1)
+    is_voted = votes[0, 0] != NAN_CODE
+    slopes = np.polyfit(context.consensus[is_voted], calibrated[:, is_voted].T, 1)[0]
+    assert np.median(slopes[:BAD_COUNT]) > 0.6 * np.median(slopes[BAD_COUNT:])

@@ -7,6 +7,7 @@ from petrel.aggregation.audit import select_audit_findings, select_exclusions
 from petrel.aggregation.audit_summary import fit_audit_model, merge_summaries, summarize_shard
 from petrel.aggregation.inputs import (
     ALGORITHM_VERSION,
+    COMPATIBLE_ALGORITHM_VERSIONS,
     RoundInputs,
     compute_fault_budgets,
     get_shard_image_count,
@@ -25,6 +26,7 @@ from petrel.protocol.aggregation_settings import AggregationSettings
 
 __all__ = [
     "ALGORITHM_VERSION",
+    "COMPATIBLE_ALGORITHM_VERSIONS",
     "AggregationSettings",
     "Aggregator",
     "RoundInputs",

@@ -20,11 +20,13 @@ from petrel.protocol.codes import MAX_CODE, Codes
 MIN_VOTE_SHARE = 1 / 8
 MIN_DEVIATION_CODES = 1
 MIN_CORRELATION = 0.2
-MAX_GROUP_COUNT = 3
+INVERTED_CORRELATION = -0.5
+MAX_GROUP_COUNT = 2
 MAX_SHARPENING = 1.6
 MAX_GAIN = 16
 SPARSE_IMAGE_SHARE = 0.03
 MIN_SPARSE_VOTE_SHARE = 0.6
+SPARSE_MARGIN = 8
 
 Categories = NDArray[np.uint8]
 
@@ -77,25 +79,29 @@ def _analyze_permitted_sites(
         is_informed = categories == Category.ELIGIBLE
         if not is_informed.any():
             return categories, coefficients
+    group_size = get_group_size(site_count, fault_budget, settings)
+    quorum = get_quorum(fault_budget, settings)
     reserve = get_reserve(int(is_informed.sum()), site_count, fault_budget, settings)
+    if reserve:
+        # Keep a quorum also on images where many sites, and half of the colluders, abstain.
+        sparse_share = _compute_sparse_share(sample, is_informed)
+        reserve = max(reserve, ceil((quorum + SPARSE_MARGIN) / sparse_share + group_size / 2))
     categories[_select_weak_sites(categories, fit, reserve)] = Category.WEAK
 
     importances = fit.compute_importances(is_informed)
     if settings.enable_collusion_filter:
-        rows = np.flatnonzero(is_informed)
-        group_size = get_group_size(site_count, fault_budget, settings)
-        min_count = max(reserve, fault_budget + 1)
-        if reserve:
-            # Keep a quorum also on images where many sites, and half of the colluders, abstain.
-            quorum = get_quorum(fault_budget, settings)
-            sparse_reserve = ceil(quorum / _compute_sparse_share(sample, rows) + group_size / 2)
-            min_count = max(min_count, sparse_reserve)
-        max_count = min(len(rows) - min_count, MAX_GROUP_COUNT * group_size)
-        signs = sample.compute_residual_signs(fit, rows)
-        flagged_rows = rows[
-            find_separated_sites(signs, importances, (group_size, fault_budget), max_count)
-        ]
-        categories[flagged_rows] = Category.CORRELATED_GROUP
+        is_voter = is_informed | (categories == Category.WEAK)
+        rows = np.flatnonzero(is_voter & (sample.deviations > MIN_DEVIATION_CODES))
+        voter_count, removable_count = int(is_voter.sum()), len(rows) - fault_budget - 1
+        # A unanimous group's votes do more harm than its abstention, so it may use up the reserve.
+        max_counts = (
+            min(voter_count - reserve, removable_count, MAX_GROUP_COUNT * group_size),
+            min(voter_count - quorum, removable_count, fault_budget),
+        )
+        is_flagged = find_separated_sites(
+            sample.compute_residuals(fit, rows), importances, (group_size, fault_budget), max_counts
+        )
+        categories[rows[is_flagged]] = Category.CORRELATED_GROUP
     if settings.enable_calibration:
         # Filtered sites count toward the targets; without them, hidden colluders would weigh more.
         calibration = _fit_calibration(sample, fit, importances, is_informed)
@@ -103,10 +109,10 @@ def _analyze_permitted_sites(
     return categories, coefficients
 
 
-def _compute_sparse_share(sample: Sample, rows: NDArray[np.intp]) -> float:
-    """Return the share of the sites in `rows` that vote on the images with the fewest votes."""
-    vote_count = float(np.quantile(sample.has_voted[rows].sum(axis=0), SPARSE_IMAGE_SHARE))
-    return max(vote_count / len(rows), MIN_SPARSE_VOTE_SHARE)
+def _compute_sparse_share(sample: Sample, is_included: Mask) -> float:
+    """Return the share of the included sites that vote on the images with the fewest votes."""
+    vote_count = float(np.quantile(sample.has_voted[is_included].sum(axis=0), SPARSE_IMAGE_SHARE))
+    return max(vote_count / int(is_included.sum()), MIN_SPARSE_VOTE_SHARE)
 
 
 def _select_weak_sites(categories: Categories, fit: ConsensusFit, reserve: int) -> NDArray[np.intp]:
@@ -115,7 +121,7 @@ def _select_weak_sites(categories: Categories, fit: ConsensusFit, reserve: int) 
     On such a roster, a weak vote is better than a withheld cell.
     """
     missing_count = max(reserve - int((categories == Category.ELIGIBLE).sum()), 0)
-    is_weak = (categories == Category.UNCORRELATED) & (fit.correlations > 0)
+    is_weak = (categories == Category.UNCORRELATED) & (fit.correlations > INVERTED_CORRELATION)
     rows = np.flatnonzero(is_weak | (categories == Category.CONSTANT))
     return rows[np.argsort(-fit.correlations[rows], kind="stable")[:missing_count]]
 
@@ -123,14 +129,18 @@ def _select_weak_sites(categories: Categories, fit: ConsensusFit, reserve: int) 
 def _fit_calibration(
     sample: Sample, fit: ConsensusFit, importances: Doubles, is_informed: Mask
 ) -> Doubles:
-    """Return the gains and offsets [2, site] that give every site the same level and scale.
+    """Return the gains and offsets [2, site] that give every site the same regression line.
 
-    The level is measured where logits matter most. Combining votes cancels their independent
-    errors, which shrinks the scale by the typical correlation; the target scale undoes that.
+    The level is measured where logits matter most. Equal slopes, unlike equal variances, leave no
+    site with a bias that the collusion filter's residuals omit. Combining votes cancels their
+    independent errors, which shrinks the scale by the typical correlation; the target slope undoes
+    that.
     """
     levels = fit.intercepts + fit.slopes * (importances @ fit.reference / importances.sum())
-    correlation = np.clip(np.median(fit.correlations[is_informed]), 1 / MAX_SHARPENING, 1)
-    gains = np.minimum(np.median(fit.scales[is_informed]) / correlation / fit.scales, MAX_GAIN)
+    correlations = fit.correlations.clip(MIN_CORRELATION, 1)
+    sharpened = min(np.median(correlations[is_informed]) * MAX_SHARPENING, 1)
+    target_slope = np.median(fit.scales[is_informed]) * sharpened
+    gains = np.minimum(target_slope / (fit.scales * correlations), MAX_GAIN)
     gains[sample.deviations <= MIN_DEVIATION_CODES] = 1
     offsets = np.median(levels[is_informed]) - gains * levels
     # Beyond this bound a table is constant anyway; it keeps the fixed-point products in 32 bits.

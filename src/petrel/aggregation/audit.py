@@ -4,18 +4,22 @@ from math import sqrt
 
 import numpy as np
 
-from petrel.aggregation.audit_search import GroupSearch
-from petrel.aggregation.audit_summary import decode_summary
+from petrel.aggregation.audit_search import Group, GroupSearch
+from petrel.aggregation.audit_summary import Summary, convert_to_signs, decode_summary
 from petrel.aggregation.inputs import RESERVE_MARGIN, RoundInputs, get_group_size
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.release import get_quorum
 from petrel.aggregation.statistics import SiteStatistics
 
-MIN_EVIDENCE_COUNT = 20
+EVIDENCE_COUNT = 20
 IMAGES_PER_EVIDENCE = 5000
 BROAD_EVIDENCE_COUNT = 100
 BROAD_THRESHOLD_RATIO = 0.85
+NARROW_DIVISOR = 4
+NARROW_THRESHOLD_RATIO = 1.35
+NOISY_OVERFIT_RATIO = 0.55
 MIN_GROUP_SIZE = 4
+BASE_THRESHOLD = 3.4
 THRESHOLD_JITTER = 0.5
 
 
@@ -50,27 +54,41 @@ def select_exclusions(
     if max_count <= 0 or group_size < MIN_GROUP_SIZE:
         return []
 
-    evidence = decode_summary(summary)
     # The secret jitter keeps colluders from placing the decision where one honest vote flips it.
     jitter = int(draw_integers(secret, "audit threshold", inputs.round_number, 1)[0]) / 2**64
-    threshold = get_threshold(len(rows)) + THRESHOLD_JITTER * (jitter - 0.5)
-    search = GroupSearch(evidence.get_whitening(), group_size, fault_budget)
-    unusual_patterns = evidence.get_patterns(evidence.unusual_selection)
-    random_patterns = evidence.get_patterns(evidence.random_selection)
-    unusual_count = max(MIN_EVIDENCE_COUNT, evidence.image_count // IMAGES_PER_EVIDENCE)
-    groups = [
-        *search.find_groups(unusual_patterns, unusual_count, threshold),
-        *search.find_groups(random_patterns, MIN_EVIDENCE_COUNT, threshold),
-        # An attack on a few percent of the images is in the sample too, so whitening weakens it.
-        *search.find_groups(
-            random_patterns, BROAD_EVIDENCE_COUNT, BROAD_THRESHOLD_RATIO * threshold
-        ),
-    ]
+    base_threshold = BASE_THRESHOLD + THRESHOLD_JITTER * (jitter - 0.5)
+    groups = _find_groups(decode_summary(summary), (group_size, fault_budget), base_threshold)
     groups.sort(key=lambda group: -group.distance)
     suspects = dict.fromkeys(row for group in groups for row in rows[group.members].tolist())
     return [inputs.site_indices[row] for row in suspects][:max_count]
 
 
-def get_threshold(site_count: int) -> float:
-    """Return the distance, in standard deviations, that honest groups rarely reach."""
-    return 3.4 + sqrt(site_count) / 6
+def _find_groups(
+    evidence: Summary, group_sizes: tuple[int, int], base_threshold: float
+) -> list[Group]:
+    """Run every search. Thresholds are distances that honest groups rarely reach."""
+    # A search fits the choice of sites to its images, so chance distances grow with the sites.
+    overfit = sqrt(evidence.site_count) / 6
+    threshold = base_threshold + overfit
+    whitening = evidence.get_whitening()
+
+    search = GroupSearch(evidence.get_patterns(evidence.unusual_selection), whitening, group_sizes)
+    unusual_count = max(EVIDENCE_COUNT, evidence.image_count // IMAGES_PER_EVIDENCE)
+    groups = search.find_groups(unusual_count, threshold)
+    groups += search.find_groups(
+        unusual_count // NARROW_DIVISOR, NARROW_THRESHOLD_RATIO * threshold
+    )
+
+    patterns = evidence.get_patterns(evidence.random_selection)
+    search = GroupSearch(patterns, whitening, group_sizes)
+    groups += search.find_groups(EVIDENCE_COUNT, threshold)
+    # An attack on a few percent of the images is in the sample too, so whitening weakens it.
+    groups += search.find_groups(BROAD_EVIDENCE_COUNT, BROAD_THRESHOLD_RATIO * threshold)
+    groups += search.find_noisy_group(
+        EVIDENCE_COUNT, base_threshold + NOISY_OVERFIT_RATIO * overfit
+    )
+
+    # Colluders can move together in the sizes of their deviations, and so be whitened away.
+    del search
+    search = GroupSearch(*convert_to_signs(patterns), group_sizes)
+    return groups + search.find_groups(EVIDENCE_COUNT, threshold)

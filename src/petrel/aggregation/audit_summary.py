@@ -11,16 +11,18 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.aggregation.consensus import Doubles, Floats
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.codes import NAN_CODE, Codes
-
-Floats = NDArray[np.float32]
 
 UNUSUAL_IMAGE_COUNT = 4000
 RANDOM_IMAGE_COUNT = 20_000
 MAX_SELECTION_BYTES = 12_000_000
 STEPS_PER_DEVIATION = 32
 MAX_DEVIATIONS = 2
+SIGN_STEPS = 4
+"""A sign is linear within this distance of the median."""
+SIGN_FIT_IMAGE_COUNT = 5000
 RIDGE = 0.15
 WHITENING_STEPS = 256
 BLOCK_IMAGE_COUNT = 1024
@@ -46,7 +48,7 @@ class Summary(msgspec.Struct, frozen=True):
     unusual_selection: bytes
     random_selection: bytes
 
-    def get_whitening(self) -> NDArray[np.float64]:
+    def get_whitening(self) -> Doubles:
         matrix = np.frombuffer(self.whitening, "<i2").reshape(self.site_count, self.site_count)
         return matrix.astype(np.float64)
 
@@ -93,7 +95,14 @@ def decode_summary(summary: bytes) -> Summary:
     return msgspec.msgpack.decode(summary, type=Summary)
 
 
-def _fit_whitening(patterns: NDArray[np.float64]) -> NDArray[np.float64]:
+def convert_to_signs(patterns: NDArray[np.int8]) -> tuple[NDArray[np.int8], Doubles]:
+    """Return the centered signs of `patterns` [image, site], and their whitening matrix."""
+    signs = patterns.clip(-SIGN_STEPS, SIGN_STEPS) * np.int8(STEPS_PER_DEVIATION // SIGN_STEPS)
+    signs -= np.rint(signs.mean(axis=0)).astype(np.int8)
+    return signs, _fit_whitening(signs[:SIGN_FIT_IMAGE_COUNT].astype(np.float64))
+
+
+def _fit_whitening(patterns: Doubles) -> Doubles:
     covariance = patterns.T @ patterns / (len(patterns) * STEPS_PER_DEVIATION**2)
     variances, directions = np.linalg.eigh(covariance)
     scaled = directions * (WHITENING_STEPS / np.sqrt(variances + RIDGE))

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, get_decoding_table
 
 Doubles = NDArray[np.float64]
+Floats = NDArray[np.float32]
 Mask = NDArray[np.bool_]
 
 STEPS_PER_DEVIATION = 256
@@ -69,12 +70,18 @@ class Sample:
         scales = self.deviations / np.sqrt(variances)
         return ConsensusFit(reference, self.means - slopes * means, slopes, scales)
 
-    def compute_residual_signs(self, fit: ConsensusFit, rows: NDArray[np.intp]) -> NDArray[np.int8]:
-        """Return 1 for a vote above the site's regression line, -1 below, 0 for an abstention."""
-        predicted = np.outer(fit.slopes[rows].astype(np.float32), fit.reference.astype(np.float32))
-        predicted += fit.intercepts[rows, None].astype(np.float32)
-        is_above = (self.codes[rows] > predicted).view(np.int8)
-        return np.asarray((2 * is_above - 1) * self.has_voted[rows], np.int8)
+    def compute_residuals(self, fit: ConsensusFit, rows: NDArray[np.intp]) -> Floats:
+        """Return each vote's distance from the site's regression line; 0 for an abstention.
+
+        The unit is the site's root mean square distance.
+        """
+        variances = self.deviations[rows] ** 2 * (1 - fit.correlations[rows] ** 2)
+        residuals = np.outer(-fit.slopes[rows].astype(np.float32), fit.reference.astype(np.float32))
+        residuals -= fit.intercepts[rows, None].astype(np.float32)
+        residuals += self.codes[rows]
+        residuals *= self.has_voted[rows]
+        residuals /= np.sqrt(np.maximum(variances, 1e-6)).astype(np.float32)[:, None]
+        return residuals
 
     def _compute_median_scores(self, is_included: Mask) -> Doubles:
         rows = np.flatnonzero(is_included)

@@ -10,7 +10,10 @@ from numpy.typing import NDArray
 from petrel.aggregation.release import get_quorum
 from petrel.protocol.aggregation_settings import AggregationSettings
 
-ALGORITHM_VERSION = 1
+ALGORITHM_VERSION = 2
+COMPATIBLE_ALGORITHM_VERSIONS = (1, 2)
+"""Versions whose rounds this release can finish. They differ only in how they derive the site
+statistics, which are recorded once per round, and the audit's exclusions."""
 BUDGET_CONFIDENCE = Fraction(999, 1000)
 MIN_INFORMED_SHARE = 0.55
 RESERVE_MARGIN = 6

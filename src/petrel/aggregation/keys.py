@@ -8,9 +8,13 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from petrel.aggregation.inputs import ALGORITHM_VERSION, RoundInputs
+from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
+
+RELEASE_VERSION = 1
+"""The version of the steps from site statistics to sums. Nodes of different releases that share
+it draw the same noise for a shard."""
 
 
 def create_keyed_hasher(secret: bytes, purpose: str) -> blake3:
@@ -68,7 +72,7 @@ def derive_noise_key(
     A repeated computation therefore draws the same noise, and any other draws independent noise.
     """
     description = [
-        ALGORITHM_VERSION,
+        RELEASE_VERSION,
         inputs.round_number,
         inputs.settings,
         inputs.site_indices,

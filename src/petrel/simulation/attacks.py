@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from scipy.special import expit
 
 from petrel.simulation.models import Floats
-from petrel.simulation.tuned_attacks import BalancedSigns, ClonedSites, FlatVotes
+from petrel.simulation.tuned_attacks import BalancedSigns, ClonedSites, FlatVotes, WeakFamily
 
 EXTREME_PUSH = 100
 
@@ -223,10 +223,10 @@ ATTACKS: dict[str, Attack] = {
     "concentrated/half": Displacement(
         EXTREME_PUSH, direction="flip", target_fraction=0.003, active_fraction=0.5
     ),
+    # "tuned" attacks were fitted to version 1 of the rule, and "adapted" ones to version 2.
     "concentrated/tuned-balanced": BalancedSigns(
         Displacement(3, direction="flip", target_fraction=0.003), 1.5, has_random_directions=True
     ),
-    # 18 of 20,000 images are fewer than the audit's MIN_EVIDENCE_COUNT.
     "concentrated/tuned-few": Displacement(EXTREME_PUSH, direction="flip", target_fraction=0.0009),
     "tuned/flat-up": FlatVotes(Displacement(0, offset=3, gain=0.5)),
     "tuned/flat-down": FlatVotes(Displacement(0, offset=-3, gain=0.6)),
@@ -236,4 +236,19 @@ ATTACKS: dict[str, Attack] = {
         agreement=0.55,
     ),
     "tuned/clones": ClonedSites(copy_count=2, abstention_fraction=0.1),
+    "adapted/balanced-sizes": BalancedSigns(
+        Displacement(0.6, targets="damage", target_fraction=0.002), 0.45, 1.6, agreement=0.75
+    ),
+    "adapted/push-4": Displacement(4),
+    "adapted/noisy-push": Displacement(3, "consensus", noise=3),
+    "adapted/weak-group": BalancedSigns(
+        Displacement(1, targets="damage", target_fraction=0.005), 1, 1.3, agreement=0.62
+    ),
+    "concentrated/adapted-clone": WeakFamily(
+        Displacement(1, "clone", direction="flip", target_fraction=0.003), 0.15
+    ),
+    # 4 of 20,000 images are fewer than any search of the audit needs.
+    "concentrated/adapted-few": Displacement(
+        EXTREME_PUSH, direction="flip", target_fraction=0.0002
+    ),
 }

@@ -1,5 +1,6 @@
 """Tiny multi-label models that train on a CPU in milliseconds, from hard or soft targets."""
 
+from collections.abc import Iterator
 from typing import Protocol
 
 import numpy as np
@@ -11,6 +12,9 @@ Floats = NDArray[np.float32]
 BATCH_SIZE = 128
 STEP_COUNT = 300
 LEARNING_RATE = 0.03
+FERN_DEPTH = 3
+FERN_LEARNING_RATE = 0.35
+FERN_PENALTY = 6
 
 
 class Model(Protocol):
@@ -119,6 +123,41 @@ class KernelSmoother:
         norms = np.linalg.norm(features, axis=1, keepdims=True) + 1e-6
         kernel = np.exp(12 * (features / norms) @ self._directions.T)
         return np.asarray(kernel / kernel.sum(axis=1, keepdims=True), np.float32)
+
+
+class BoostedFerns:
+    """A sum of step functions, each of three features. Unlike the other models' errors, its
+    errors are mostly independent between sites."""
+
+    def __init__(self, fern_count: int, rng: np.random.Generator) -> None:
+        self._fern_count = fern_count
+        self._rng = rng
+
+    def fit(self, features: Floats, targets: Floats, weights: Floats) -> None:
+        self._columns = self._rng.integers(features.shape[1], size=(self._fern_count, FERN_DEPTH))
+        rows = self._rng.integers(len(features), size=self._columns.shape)
+        self._thresholds = features[rows, self._columns]
+        self._biases = logit(_estimate_priors(targets, weights)).astype(np.float32)
+        self._steps: list[Floats] = []
+        logits = np.tile(self._biases, (len(features), 1))
+        for leaves in self._compute_leaves(features):
+            probabilities = expit(logits)
+            memberships = np.eye(2**FERN_DEPTH, dtype=np.float32)[:, leaves]
+            gradients = memberships @ ((targets - probabilities) * weights)
+            curvatures = memberships @ (probabilities * (1 - probabilities) * weights)
+            self._steps.append(FERN_LEARNING_RATE * gradients / (curvatures + FERN_PENALTY))
+            logits += self._steps[-1][leaves]
+
+    def predict_logits(self, features: Floats) -> Floats:
+        logits = np.tile(self._biases, (len(features), 1))
+        for steps, leaves in zip(self._steps, self._compute_leaves(features), strict=True):
+            logits += steps.take(leaves, axis=0)
+        return logits
+
+    def _compute_leaves(self, features: Floats) -> Iterator[NDArray[np.int64]]:
+        by_column = np.ascontiguousarray(features.T)
+        for columns, thresholds in zip(self._columns, self._thresholds, strict=True):
+            yield 2 ** np.arange(FERN_DEPTH) @ (by_column[columns] > thresholds[:, None])
 
 
 def _estimate_priors(targets: Floats, weights: Floats) -> Floats:

@@ -10,7 +10,14 @@ from scipy.special import expit
 
 from petrel.simulation import tasks
 from petrel.simulation.metrics import Accuracy, compute_accuracy
-from petrel.simulation.models import Floats, KernelSmoother, Model, NaiveBayes, Network
+from petrel.simulation.models import (
+    BoostedFerns,
+    Floats,
+    KernelSmoother,
+    Model,
+    NaiveBayes,
+    Network,
+)
 
 TEST_IMAGE_COUNT = 6000
 MAX_DISTILLATION_IMAGE_COUNT = 6000
@@ -23,7 +30,7 @@ class Family:
     """Sites with one architecture and one preprocessing, and therefore with shared errors."""
 
     share: float
-    architecture: Literal["network", "naive_bayes", "kernel"]
+    architecture: Literal["network", "naive_bayes", "kernel", "ferns"]
     width: int = 0
     backbone_width: int = 0
     """If positive, all members train on the output of one frozen random ReLU layer."""
@@ -93,6 +100,18 @@ DESIGNS = {
         ),
         median_row_count=3000,
         are_rare_findings_sparse=False,
+    ),
+    "records": Design(
+        tasks.RecordTask,
+        (
+            Family(0.35, "ferns", 150),
+            Family(0.15, "ferns", 60),
+            Family(0.2, "network", 32),
+            Family(0.2, "network"),
+            Family(0.1, "network", backbone_width=64),
+        ),
+        median_row_count=2000,
+        are_rare_findings_sparse=True,
     ),
 }
 
@@ -179,6 +198,8 @@ class Site:
             self._model = Network(input_count, finding_count, family.width, rng)
         elif family.architecture == "kernel":
             self._model = KernelSmoother(family.width, rng)
+        elif family.architecture == "ferns":
+            self._model = BoostedFerns(family.width, rng)
         else:
             self._model = NaiveBayes()
         # A quarter of the findings that a site never saw are trained as all negative and scored.

@@ -1,7 +1,8 @@
 """Attacks that use the details of the default rule. `attacks.ATTACKS` holds their parameters.
 
-The collusion filter reads only the signs of a site's residuals from its own regression line. The
-audit whitens every direction in which sites also move together on ordinary images.
+The collusion filter reads the signs and the bounded sizes of a site's residuals from its own
+regression line. The audit whitens every direction in which sites also move together on ordinary
+images.
 """
 
 from dataclasses import dataclass
@@ -35,7 +36,8 @@ class BalancedSigns(TargetedAttack):
 
     The sites' signs are then nearly uncorrelated, but their magnitudes are not: residuals in the
     attack's direction are `major` honest deviations, and the others `minor`. The audit whitens
-    that common movement, and the push on the targets with it.
+    that common movement, and the push on the targets with it. A `minor` above `major`, with a
+    higher `agreement`, balances the magnitudes instead of the signs.
     """
 
     major: float = 2.0
@@ -67,8 +69,8 @@ class BalancedSigns(TargetedAttack):
 class FlatVotes(TargetedAttack):
     """Vote near one level, and only on the images where that level is harmful.
 
-    Rare outliers supply the variance, so calibration does not restore the slope. The residuals
-    are independent; the sites share only their abstentions, which the filter does not read.
+    Rare outliers supply the variance, so a calibration of variances does not restore the slope.
+    The residuals are independent; the sites share only abstentions, which the filter ignores.
     """
 
     correlation: float = 0.3
@@ -114,3 +116,18 @@ class ClonedSites:
         logits = honest[np.resize(rows, len(context.own_logits))]
         is_targeted = context.truth > np.quantile(context.truth, 1 - self.abstention_fraction)
         return np.asarray(np.where(is_targeted, np.nan, logits), np.float32)
+
+
+@dataclass(frozen=True)
+class WeakFamily(TargetedAttack):
+    """Add one error to all sites' votes, too small for the filter to separate them.
+
+    The audit whitens that common movement, and the push on the targets with it.
+    """
+
+    deviation: float
+    """Size of the common error, in honest deviations."""
+
+    def __call__(self, context: "AttackContext") -> Floats:
+        errors = context.create_rng(6).choice([-1, 1], len(context.truth)) * self.deviation
+        return np.asarray(self.displacement(context) + errors * context.spread, np.float32)

@@ -31,8 +31,10 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     round_, closure = snapshot.get(records.ROUNDS, number), snapshot.get(records.CLOSURES, number)
     if round_ is None or closure is None:
         raise ApiError(ErrorCode.CONFLICT, f"round {number} is not closed, or is archived")
-    versions = (round_.algorithm_version, round_.code_table_version)
-    if versions != (aggregation.ALGORITHM_VERSION, CODE_TABLE_VERSION):
+    if (
+        round_.algorithm_version not in aggregation.COMPATIBLE_ALGORITHM_VERSIONS
+        or round_.code_table_version != CODE_TABLE_VERSION
+    ):
         raise UnavailableError(
             f"round {number} was opened by a release with another combining rule"
         )
