@@ -18,7 +18,7 @@ The readers accept another spelling only when one reading is possible, and other
 - **Two more inputs matched by position**, found by a later review. A pandas Series has no `columns`, so on a proxy set with one finding it was read as an array and its index of IDs was ignored. R's `write.csv` counts rows from 1, which the check for a row counter missed.
 - Random edits of valid files found two crashes, inside `zipfile` and the Parquet reader. Both are refusals now, and the property test stays.
 
-Eleven public prediction files (chest X-ray, melanoma, ECG) load to the same codes as pandas gives. On 14 files of ECG models, `validate` against their median raised no false alarm and found a swap of two columns in each.
+Eleven public prediction files (chest X-ray, melanoma, ECG) load to the same codes as pandas gives. On 14 files of ECG models, `validate` against their median raised no false alarm and found a swap of two columns in each. A melanoma model that uses only patient metadata showed a gap: `validate` said `agrees` at a correlation of 0.13, while screening dropped its votes. That is now a warning.
 
 ## Speed
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from petrel.client.validation import compare_with_teacher, describe_results
+from petrel.client.validation import FindingComparison, compare_with_teacher, describe_results
 from petrel.protocol.codes import encode_by_finding
 
 FINDINGS = ["a", "b", "c", "d"]
@@ -50,3 +50,10 @@ def test_inverted_scores_are_found():
 def test_abstention_and_constant_finding_are_not_problems():
     verdicts, problems = compare(lambda logits: logits * [1, 1, np.nan, 0])
     assert (verdicts, problems) == (["agrees", "agrees", "not_compared", "uncorrelated"], [])
+
+
+def test_correlation_that_screening_would_drop_is_a_warning():
+    results = [FindingComparison("a", "agrees", 0.13), FindingComparison("b", "agrees", 0.5)]
+    problems, [warning] = describe_results(results)
+    assert not problems
+    assert warning.startswith("'a' has correlation 0.13")

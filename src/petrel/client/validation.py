@@ -13,6 +13,8 @@ from petrel.protocol.codes import NAN_CODE, Codes
 SAMPLE_IMAGE_COUNT = 50_000
 MIN_IMAGE_COUNT = 50
 MIN_CORRELATION = 0.05
+WEAK_CORRELATION = 0.2
+"""The screening step of the combining rule drops a site's votes below about this value."""
 STANDARD_ERROR_COUNT = 4
 """A correlation, or a difference of two, counts only beyond this many standard errors."""
 
@@ -128,5 +130,10 @@ def describe_results(results: list[FindingComparison]) -> tuple[list[str], list[
             warnings.append(
                 f"{result.finding!r} does not correlate with the teacher: abstain on a finding "
                 "that the model never saw."
+            )
+        elif result.correlation is not None and result.correlation < WEAK_CORRELATION:
+            warnings.append(
+                f"{result.finding!r} has correlation {result.correlation}; below about "
+                f"{WEAK_CORRELATION}, the cluster may not count its votes."
             )
     return problems, warnings

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, RoundState
-from petrel.protocol.names import FORMULA_START
+from petrel.protocol.names import has_formula
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 
 MAX_SITES_PER_REQUEST = 50
@@ -41,7 +41,7 @@ def check_name(name: str) -> None:
 def check_new_name(name: str) -> None:
     """Also raise ApiError if a spreadsheet could read a formula in `name`."""
     check_name(name)
-    if FORMULA_START.search(name):
+    if has_formula(name):
         raise ApiError(
             ErrorCode.INVALID_REQUEST,
             f"the name {name!r} is invalid; a spreadsheet would read the =, +, - or @ after its "

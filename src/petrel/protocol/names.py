@@ -5,9 +5,15 @@ import unicodedata
 from collections.abc import Sequence
 
 UNNAMED_COLUMN = re.compile(r"|unnamed:_\d+|index_level_\d+")
-FORMULA_START = re.compile(r'(?:^|;)[\s"]*[=+@-]')
-"""Where a spreadsheet would read a formula. In many locales it splits a CSV line at semicolons,
-also inside a quoted cell that follows a comma."""
+FORMULA_START = re.compile(r';[\s"]*[=+@-]')
+
+
+def has_formula(name: str) -> bool:
+    """Whether a spreadsheet could read a formula at the start of `name` or after a semicolon.
+
+    In many locales it splits a CSV line at semicolons, also in a quoted cell that follows a comma.
+    """
+    return FORMULA_START.search(f";{name}") is not None
 
 
 def normalize_name(name: str) -> str:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from petrel.protocol.csv_rows import TableError, read_csv_rows
-from petrel.protocol.names import FORMULA_START
+from petrel.protocol.names import has_formula
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, join_image_ids
 
 MAX_IMAGE_COUNT = 10_000_000
@@ -73,6 +73,4 @@ def _parse_findings(path: Path, header: list[str]) -> list[str]:
 
 
 def _is_valid_name(name: str) -> bool:
-    return (
-        0 < len(name) <= MAX_NAME_LENGTH and name.isprintable() and not FORMULA_START.search(name)
-    )
+    return 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable() and not has_formula(name)
