@@ -16,6 +16,7 @@ OperationKind = Literal[
     "read_manifest",
     "download",
     "read_round",
+    "read_audit_log",
     "abandon_round",
     "other",
 ]

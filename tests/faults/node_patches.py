@@ -85,6 +85,20 @@ def coordinate_on_every_node():
     replace_attribute(Peers, "get_coordinator", lambda peers: peers.node_index)
 
 
+def stall_third_publication():
+    """Not a defect: round 3 stays closed, with its site statistics recorded."""
+    from petrel.server.publishing.publisher import Publisher
+
+    original = Publisher._build_teacher
+
+    async def build_teacher(publisher, closed):
+        if closed.round.number == 3:
+            await asyncio.Future()
+        return await original(publisher, closed)
+
+    replace_attribute(Publisher, "_build_teacher", build_teacher)
+
+
 def lose_transaction_replies():
     """Not a defect: a third of the transactions report a timeout, and commit before or after it."""
     original = EtcdClient.call

@@ -1,6 +1,7 @@
 """Record and check the workload against a cluster on other machines.
 
 It uses only the HTTPS API. Whoever runs it injects the faults, and heals them before the end.
+The checker also tests isolated nodes and counts rounds under a fault if it gets a fault log.
 """
 
 import asyncio
@@ -9,9 +10,11 @@ import time
 from pathlib import Path
 
 import click
+import msgspec
 
 from tests.faults.clients.workload import Workload
 from tests.faults.deployment import enrol_sites, initialize_cluster
+from tests.faults.history import Fault
 from tests.faults.recorded_run import RecordedRun, print_event
 
 EXISTING_PATH = click.Path(exists=True, path_type=Path)
@@ -42,8 +45,21 @@ def initialize_remote_cluster(directory, hosts, base_port, redundancy):
     "--recovery-timeout-seconds", type=click.FloatRange(1), default=300, show_default=True
 )
 @click.option("--seed", type=int, default=1, show_default=True)
+@click.option(
+    "--fault-log",
+    "fault_log_path",
+    type=EXISTING_PATH,
+    help="One history.Fault per line, as JSON, timed by this machine's monotonic clock. "
+    "It is read at the end of the duration.",
+)
 def run_remote_workload(
-    admin_path, node_path, output_directory, duration_seconds, recovery_timeout_seconds, seed
+    admin_path,
+    node_path,
+    output_directory,
+    duration_seconds,
+    recovery_timeout_seconds,
+    seed,
+    fault_log_path,
 ):
     """Run the workload on a ready cluster without sites; exit with 1 on a violation."""
     output_directory.mkdir(parents=True)
@@ -56,6 +72,9 @@ def run_remote_workload(
             await asyncio.sleep(min(remaining_seconds, STATUS_INTERVAL_SECONDS))
             progress = run.progress
             print_event(f"open_round={progress.open_round} published={progress.published_round}")
+        if fault_log_path:
+            for fault in msgspec.json.Decoder(Fault).decode_lines(fault_log_path.read_bytes()):
+                run.history.append(fault)
         await run.require_recovery(recovery_timeout_seconds)
 
     async def execute():

@@ -102,10 +102,11 @@ class HistoryBuilder:
         self.history.append(FinalRound(number))
 
     def add_publication(self, version, codes, labels_file):
+        coverage = (codes != NAN_CODE).mean(axis=0).tolist()
         manifest = Manifest(
             *("cluster", version, version, version - 1 or None, DEPLOYMENT.proxy_set_id),
             *(IMAGE_COUNT, [], hashlib.sha256(labels_file).hexdigest()),
-            *(hashlib.sha256(codes.tobytes()).hexdigest(), None, []),
+            *(hashlib.sha256(codes.tobytes()).hexdigest(), None, coverage),
             *(PrivacyParameters("", {}, 0.0, 0.0), TIMESTAMP),
         )
         self.manifests[version] = sign_document(manifest, SIGNING_KEY)
@@ -117,6 +118,14 @@ class HistoryBuilder:
         manifest = msgspec.structs.replace(self.manifests[base_version], **changes)
         document = sign_document(manifest, SIGNING_KEY)
         self.add_operation(kind, 200, document, version=requested_version)
+
+    def add_audit_log(self, versions, **changes):
+        entries = []
+        for manifest in map(self.manifests.get, versions):
+            details = {name: getattr(manifest, name) for name in ("round", "version", "sha256")}
+            entries.append({"action": "teacher.publish", "details": details | changes})
+        document = {"entries": entries, "next_page": None}
+        self.add_operation("read_audit_log", 200, document, path="audit?page=0")
 
     def get_violation_names(self):
         return {violation.name for violation in check_history(self.history, DEPLOYMENT)}
@@ -151,6 +160,9 @@ def test_correct_history_has_no_violation(builder):
     builder.add_receipt_read("site-1", 3)
     builder.add_operation("read_latest", 200, builder.manifests[1], started_at=0)
     builder.add_operation("read_latest", 503, error_code="unavailable")
+    builder.add_operation("read_round", 200, {"round": 3})
+    builder.add_operation("read_round", 200, {"round": 2}, started_at=0)
+    builder.add_audit_log([1, 2])
     assert builder.get_violation_names() == set()
 
 
@@ -209,6 +221,16 @@ def add_forged_receipt(builder):
     builder.add_upload("site-0", 3, 201, document=msgspec.structs.replace(receipt, signature="00"))
 
 
+def add_stale_round(builder):
+    for number in (3, 2):
+        builder.add_operation("read_round", 200, {"round": number})
+
+
+def add_wrong_coverage(builder):
+    labels_file = builder.history.files[builder.manifests[2].sha256]
+    builder.add_publication(3, np.zeros(SHAPE, np.uint8), labels_file)
+
+
 FIRST_RECEIPT = create_receipt(create_upload("site-0", 1), 1)
 DEFECTS = [
     ("lost_receipt", lambda b: b.add_denial("site-0", 2, round_state="open")),
@@ -239,6 +261,12 @@ DEFECTS = [
     ("stale_latest", lambda b: b.add_operation("read_latest", 200, b.manifests[1])),
     ("missing_version", lambda b: b.add_operation("read_latest", 404, error_code="no_teacher")),
     ("missing_version", lambda b: b.add_operation("download", 404, version=2)),
+    ("stale_round", add_stale_round),
+    ("wrong_coverage", add_wrong_coverage),
+    ("wrong_audit_log", lambda b: b.add_audit_log([1])),
+    ("wrong_audit_log", lambda b: b.add_audit_log([1, 2, 2])),
+    ("wrong_audit_log", lambda b: b.add_audit_log([2, 1])),
+    ("wrong_audit_log", lambda b: b.add_audit_log([1, 2], sha256="other")),
     ("answer_without_quorum", add_answer_from_isolated_node),
     ("abandoned_round_published", lambda b: b.add_operation("abandon_round", 200, round=2)),
     ("invalid_signature", add_forged_receipt),

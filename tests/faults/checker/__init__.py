@@ -1,6 +1,6 @@
 """Tests a recorded history against the promises P1 to P8. Performs no I/O."""
 
-from tests.faults.checker import counting, partitions, receipts, responses, versions
+from tests.faults.checker import audit_log, counting, partitions, receipts, responses, versions
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.deployment import Deployment
 from tests.faults.history import History
@@ -17,6 +17,9 @@ CHECKS = [
     versions.check_manifests,
     versions.check_downloads,
     versions.check_read_order,
+    versions.check_round_order,
+    versions.check_coverage,
+    audit_log.check_publication_records,
     counting.check_vote_counts,
     counting.check_noise,
     counting.check_recomputed_teachers,

@@ -3,6 +3,7 @@
 import bisect
 import hashlib
 import itertools
+import json
 
 import numpy as np
 
@@ -99,3 +100,26 @@ def check_read_order(evidence: Evidence):
         if is_denied and (operation.version or 1) <= get_seen_version(operation):
             detail = f"{operation} after version {get_seen_version(operation)}"
             yield Violation("P4", "missing_version", detail)
+
+
+def check_round_order(evidence: Evidence):
+    """The current round is at least the one that any client was told before the read started."""
+    reads = [op for op in evidence.history.get_operations("read_round") if op.is_successful]
+    reads.sort(key=lambda operation: operation.finished_at)
+    times = [operation.finished_at for operation in reads]
+    numbers = [json.loads(operation.response)["round"] for operation in reads]
+    seen_numbers = [0, *itertools.accumulate(numbers, max)]
+    for operation, number in zip(reads, numbers, strict=True):
+        seen_number = seen_numbers[bisect.bisect_left(times, operation.started_at)]
+        if number < seen_number:
+            yield Violation("P4", "stale_round", f"{operation} after round {seen_number}")
+
+
+def check_coverage(evidence: Evidence):
+    """A manifest's `coverage` is the fraction of each finding's labels that are published."""
+    for version, manifest in evidence.manifests.items():
+        if (labels := evidence.get_labels(version)) is not None:
+            expected = (~np.isnan(labels)).mean(axis=0).tolist()
+            if manifest.coverage != expected:
+                detail = f"version {version}: {manifest.coverage}; expected {expected}"
+                yield Violation("P3", "wrong_coverage", detail)

@@ -1,6 +1,7 @@
 """The end of a run: wait for the healed cluster, then read back everything that it decided."""
 
 import asyncio
+import json
 from functools import partial
 
 from tests.faults.clients.progress import PROGRESS_TIMEOUT_SECONDS, StallError, wait_until_resolved
@@ -19,7 +20,7 @@ async def wait_until_ready(sender: Sender, node_indices=None, timeout=PROGRESS_T
 
 
 async def read_final_state(sender: Sender, node_indices, timeout=PROGRESS_TIMEOUT_SECONDS):
-    """Read every receipt from one node, and every version from each of `node_indices`."""
+    """Read every receipt and the audit log from one node, and every version from all of them."""
     recorder, progress = sender.recorder, sender.progress
     reads = [
         partial(recorder.read_receipt, site, sender.random.choice(node_indices), round_number)
@@ -34,9 +35,15 @@ async def read_final_state(sender: Sender, node_indices, timeout=PROGRESS_TIMEOU
             for file_name in ("labels.npy", "delta" if version > 1 else "codes"):
                 reads.append(partial(recorder.download_file, site, node_index, version, file_name))
 
+    reads.append(partial(recorder.read_audit_page, node_indices[-1], 0))
+
     async def get_problem(read):
         operation = await read()
         is_answered = operation.status is not None and operation.status < 429
+        if operation.kind == "read_audit_log" and operation.is_successful:
+            next_page = json.loads(operation.response)["next_page"]
+            if next_page is not None:
+                reads.append(partial(recorder.read_audit_page, operation.node_index, next_page))
         return None if is_answered else f"a final read has no answer: {operation}"
 
     async def run_reads():

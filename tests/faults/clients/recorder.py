@@ -24,7 +24,6 @@ class Recorder:
         self.history = history
         self.progress = Progress()
         self.ssl_context = ssl.create_default_context(cadata=deployment.ca_certificate)
-        self._tokens = {OPERATOR: deployment.admin_token, **deployment.site_tokens}
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.ssl_context, limit=0),
             timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
@@ -37,7 +36,8 @@ class Recorder:
     async def send_request(self, operation: Operation, headers=None, data=None) -> Operation:
         """Send and record `operation`. A cancelled request is recorded with an unknown outcome."""
         url = self.deployment.endpoints[operation.node_index] + operation.path
-        headers = {"Authorization": f"Bearer {self._tokens[operation.site]}", **(headers or {})}
+        tokens = {OPERATOR: self.deployment.admin_token, **self.deployment.site_tokens}
+        headers = {"Authorization": f"Bearer {tokens[operation.site]}", **(headers or {})}
         operation.started_at = time.monotonic()
         try:
             async with self._session.request(
@@ -117,6 +117,10 @@ class Recorder:
 
     async def read_as_operator(self, node_index, path):
         return await self._get("other", OPERATOR, node_index, path)
+
+    async def read_audit_page(self, node_index, page_index):
+        path = f"/v1/admin/audit?page={page_index}"
+        return await self._get("read_audit_log", OPERATOR, node_index, path)
 
     async def close_round(self, node_index, round_number):
         path = f"/v1/admin/rounds/{round_number}/close"

@@ -29,7 +29,10 @@ def compile_clock_library() -> Path:
 
 
 class Node:
-    """`patch_name` selects a function of `node_patches.py` to apply inside the process."""
+    """`patch_name` selects a function of `node_patches.py` to apply inside the process.
+
+    A change of `patch_name` or `environment` takes effect at the next start.
+    """
 
     def __init__(self, node_path: Path, log_path: Path, clock_library_path: Path, patch_name=None):
         config = NodeDirectory(node_path).config
@@ -40,17 +43,13 @@ class Node:
         self.process: subprocess.Popen | None = None
         self._clock_path = RUNTIME_DIRECTORY / f"clock-{self.index}"
         self._clock_path.write_bytes(bytes(8))
-        self._environment = os.environ | {
+        self.patch_name = patch_name
+        self.environment = os.environ | {
             "PYTHONFAULTHANDLER": "1",
             "LD_PRELOAD": str(clock_library_path),
             "CLOCK_OFFSET_PATH": str(self._clock_path),
         }
-        self._command = [
-            *build_namespace_prefix(self.index),
-            *(sys.executable, "-m"),
-            *(("tests.faults.node_patches", patch_name) if patch_name else ("petrel",)),
-            *("node", "run", node_path, "--data-directory", self.disk.data_directory),
-        ]
+        self._arguments = ["node", "run", node_path, "--data-directory", self.disk.data_directory]
 
     @property
     def is_running(self) -> bool:
@@ -58,11 +57,13 @@ class Node:
 
     def start(self):
         assert not self.is_running, f"node {self.index} is already running"
+        module = ["tests.faults.node_patches", self.patch_name] if self.patch_name else ["petrel"]
+        command = [*build_namespace_prefix(self.index), sys.executable, "-m", *module]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(
-                self._command,
+                [*command, *self._arguments],
                 cwd=REPOSITORY_DIRECTORY,
-                env=self._environment,
+                env=self.environment,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

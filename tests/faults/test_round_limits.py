@@ -1,0 +1,72 @@
+"""The rules that limit a round after an outage of the cluster or of its publications."""
+
+import asyncio
+import json
+import time
+
+import pytest
+
+from tests.faults.checker.counting import compute_quorum
+from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.workload import Workload
+from tests.faults.local_run import run_scenario
+from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round, upload_from_sites
+from tests.faults.testbed.node import kill_nodes
+
+pytestmark = pytest.mark.isolated
+
+WINDOW_SECONDS = 5
+
+
+def test_full_backlog_refuses_uploads_and_is_published_in_order(tmp_path):
+    async def fill_backlog(run):
+        Workload(run.sender).start_readers()
+        for round_number in (1, 2):
+            await complete_round(run, round_number)
+        for round_number in (3, 4, 5):
+            await upload_from_sites(run, round_number, run.deployment.site_names)
+        await run.progress.wait_until(lambda: run.progress.open_round == 6, "round 6")
+        for node in run.nodes:
+            operation = await run.sender.send_hedged(
+                lambda _, index=node.index: run.recorder.put_upload(
+                    index, 6, run.sender.create_upload("site-0")
+                ),
+                lambda operation: operation.has_receipt or operation.error_code == "backlog_full",
+            )
+            assert operation.status == 503, str(operation)
+        kill_nodes(run.nodes)
+        for node in run.nodes:
+            node.patch_name = None
+            node.start()
+        await complete_round(run, 6)
+        assert run.progress.latest_version == 6
+
+    settings = MANUAL_ROUND_SETTINGS | {"round.max_backlog": 3}
+    report = run_scenario(fill_backlog, tmp_path, 3, settings, patch_name="stall_third_publication")
+    assert not report.violations, str(report)
+    assert report.counts["receipts"] == 60
+
+
+def test_first_sites_after_an_outage_do_not_own_the_round(tmp_path):
+    """A round that reaches `min_uploads` after its deadline stays open for another window."""
+
+    async def upload_after_deadline(run):
+        Workload(run.sender).start_readers()
+        site_names, quorum = run.deployment.site_names, compute_quorum(run.deployment)
+        await upload_from_sites(run, 1, site_names[: quorum - 1])
+        kill_nodes(run.nodes)
+        await asyncio.sleep(WINDOW_SECONDS)
+        for node in run.nodes:
+            node.start()
+        await wait_until_ready(run.sender)
+        started_at = time.monotonic()
+        await upload_from_sites(run, 1, [site_names[quorum - 1]])
+        await run.require_publication(1)
+        for operation in run.history.get_operations("read_round"):
+            if operation.is_successful and json.loads(operation.response)["round"] > 1:
+                assert operation.finished_at > started_at + WINDOW_SECONDS
+        assert time.monotonic() > started_at + WINDOW_SECONDS
+
+    settings = {"round.window_seconds": WINDOW_SECONDS}
+    report = run_scenario(upload_after_deadline, tmp_path, 3, settings)
+    assert not report.violations, str(report)
