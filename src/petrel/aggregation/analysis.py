@@ -111,7 +111,7 @@ def _analyze_permitted_sites(
 
 def _compute_sparse_share(sample: Sample, is_included: Mask) -> float:
     """Return the share of the included sites that vote on the images with the fewest votes."""
-    vote_count = float(np.quantile(sample.has_voted[is_included].sum(axis=0), SPARSE_IMAGE_SHARE))
+    vote_count = float(np.quantile(sample.count_image_votes(is_included), SPARSE_IMAGE_SHARE))
     return max(vote_count / int(is_included.sum()), MIN_SPARSE_VOTE_SHARE)
 
 

@@ -46,7 +46,7 @@ def find_separated_sites(
     similarities = _whiten_cosines(cosines)
     while max(max_counts) - is_flagged.sum() >= min_count:
         rows = np.flatnonzero(~is_flagged)
-        members = rows[_find_group(similarities[rows][:, rows], *group_sizes)]
+        members = rows[_find_group(similarities[rows].take(rows, axis=1), *group_sizes)]
         if not len(members):
             break
         is_unanimous = np.median(cosines[members][:, members]) >= UNANIMOUS_COSINE

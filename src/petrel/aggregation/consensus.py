@@ -5,6 +5,7 @@ every CPU computes the same result.
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -53,7 +54,7 @@ class Sample:
     def __init__(self, codes: Codes) -> None:
         self.codes = codes
         self.has_voted: Mask = codes != NAN_CODE
-        self.vote_counts = self.has_voted.sum(axis=1)
+        self.vote_counts = self.has_voted.sum(axis=1, dtype=np.uint16)
         self._voted = self.has_voted.astype(np.float64)
         self._values = (codes * self.has_voted).astype(np.float64)
         self._divisors = np.maximum(self.vote_counts, 1)
@@ -83,16 +84,25 @@ class Sample:
         residuals /= np.sqrt(np.maximum(variances, 1e-6)).astype(np.float32)[:, None]
         return residuals
 
-    def _compute_median_scores(self, is_included: Mask) -> Doubles:
-        rows = np.flatnonzero(is_included)
-        tables = (np.arange(256) - self.means[rows, None]) / self.deviations[rows, None]
+    def count_image_votes(self, is_included: Mask) -> NDArray[np.intp]:
+        """Return the number of included sites that vote on each image."""
+        return np.asarray(self.has_voted[is_included].sum(axis=0, dtype=np.uint16), np.intp)
+
+    @cached_property
+    def _scores(self) -> NDArray[np.int16]:
+        """[image, site]: standard scores; MISSING_SCORE for an abstention."""
+        tables = (np.arange(256) - self.means[:, None]) / self.deviations[:, None]
         tables = np.rint(tables.clip(-100, 100) * STEPS_PER_DEVIATION).astype(np.int16)
         tables[:, NAN_CODE] = MISSING_SCORE
-        scores = np.array(
-            [table.take(codes) for table, codes in zip(tables, self.codes[rows], strict=True)]
-        )
-        ordered = np.ascontiguousarray(scores.T)
+        scores = np.empty(self.codes.shape, np.int16)
+        for output, table, codes in zip(scores, tables, self.codes, strict=True):
+            table.take(codes, out=output, mode="wrap")
+        return np.ascontiguousarray(scores.T)
+
+    def _compute_median_scores(self, is_included: Mask) -> Doubles:
+        floors = np.where(is_included, -MISSING_SCORE, MISSING_SCORE).astype(np.int16)
+        ordered = np.maximum(self._scores, floors)
         ordered.sort(axis=1)
-        counts = self.has_voted[rows].sum(axis=0)
+        counts = self.count_image_votes(is_included)
         middle = np.take_along_axis(ordered, np.stack([(counts - 1) // 2, counts // 2], 1), axis=1)
         return np.asarray(middle.sum(axis=1, dtype=np.float64) * (counts > 0))
