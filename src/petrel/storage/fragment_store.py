@@ -83,9 +83,15 @@ class FragmentStore:
         return []
 
     def list_files(self) -> set[FileName]:
+        names = set()
         with translate_disk_errors():
-            paths = self._directory.glob("*/*")
-            return {FileName(int(p.parent.name), p.name) for p in paths if p.parent.name.isdigit()}
+            for directory in self._directory.glob("*"):
+                if directory.name.isdigit():
+                    # `delete_files` may have removed the directory since.
+                    with suppress(FileNotFoundError, NotADirectoryError):
+                        number = int(directory.name)
+                        names |= {FileName(number, name) for name in os.listdir(directory)}
+        return names
 
     def delete_files(self, names: Iterable[FileName], open_round: int) -> None:
         """Delete `names`, and the empty directories of the rounds before `open_round`."""

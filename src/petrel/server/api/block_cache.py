@@ -1,5 +1,6 @@
 """Verified blocks of teacher files, shared by the sites that download them at the same time."""
 
+import asyncio
 import time
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any
@@ -35,6 +36,7 @@ class BlockCache:
         if key not in self._blocks:
             self._blocks[key] = (time.monotonic() + LIFETIME_SECONDS, block)
             self._size += len(block)
+            asyncio.get_running_loop().call_later(LIFETIME_SECONDS + 1, self._evict_blocks)
         return block[start:]
 
     def _evict_blocks(self) -> None:

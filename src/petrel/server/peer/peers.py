@@ -27,7 +27,9 @@ from petrel.server.peer.methods import (
     Request,
 )
 
-STATUS_INTERVAL_SECONDS = 0.25
+MIN_STATUS_INTERVAL_SECONDS = 0.25
+# Lengthens the interval on large clusters, where the requests would take a tenth of a core.
+MAX_STATUS_REQUESTS_PER_SECOND = 40
 BULK_PROBE_INTERVAL_SECONDS = 2.0
 CONNECT_TIMEOUT_SECONDS = 3.0
 LATE_REPLY_SECONDS = 0.02
@@ -155,6 +157,9 @@ class Peers:
 
     async def _monitor_node(self, node_index: int) -> None:
         """Keep the node's status current. A missed status fails every pending call to it."""
+        interval_seconds = max(
+            MIN_STATUS_INTERVAL_SECONDS, self.node_count / MAX_STATUS_REQUESTS_PER_SECOND
+        )
         while True:
             with suppress(ApiError, OSError), ExitStack() as cleanup:
                 connections = await self._connect(node_index, cleanup)
@@ -166,10 +171,10 @@ class Peers:
                         logger.error("wrong peer", expected=node_index, actual=status.node_index)
                         break
                     self.statuses[node_index] = status
-                    await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+                    await asyncio.sleep(interval_seconds)
             if self.statuses.pop(node_index, None):
                 logger.warning("peer unreachable", peer=node_index)
-            await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+            await asyncio.sleep(interval_seconds)
 
     async def _monitor_bulk_connection(self, node_index: int) -> None:
         """Close the bulk connection if it stalls while the other one still answers."""

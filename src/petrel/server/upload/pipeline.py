@@ -3,6 +3,7 @@
 import asyncio
 import io
 import tempfile
+from collections import deque
 from pathlib import Path
 from typing import IO
 
@@ -24,6 +25,8 @@ BUFFER_BUDGET_BYTES = 96 * 2**20
 # For complete stripes, which wait only for other nodes. So slow senders cannot block fast ones.
 TRANSFER_BUDGET_BYTES = 32 * 2**20
 MAX_FRAGMENT_BYTES = 2**17
+# Stripes of one upload in transfer. With one, each stripe would cost a round trip to the holders.
+MAX_TRANSFER_COUNT = 4
 
 Executor = BatchExecutor[EncodedStripe | None]
 
@@ -62,7 +65,7 @@ class Pipeline:
         self._resources = resources
         self._reader = reader
         self._writer = StripeWriter(resources.peers, resources.outboxes, upload)
-        self._transfer: asyncio.Task[None] | None = None
+        self._transfers: deque[asyncio.Task[None]] = deque()
         # A float16 body has two bytes per code.
         stripe_bytes = 2 * self.layout.data_count * self.layout.padded_slice_size
         is_in_memory = stripe_bytes <= resources.free_buffer_bytes
@@ -81,9 +84,8 @@ class Pipeline:
         """Return the digest of the votes once the upload is durable."""
         self._reader.finish_body()
         await self._transfer_buffered_shards()
-        if self._transfer is not None:
-            await self._transfer
         await self._writer.write_stripe(self._encoder.encode_sample())
+        await self._wait_for_transfers(0)
         return self._encoder.vote_hasher.hexdigest(), await self._writer.sync_holders()
 
     def close(self) -> None:
@@ -97,11 +99,10 @@ class Pipeline:
             return tempfile.TemporaryFile(dir=self._resources.temporary_directory)
 
     async def _transfer_buffered_shards(self) -> None:
-        """Keep one stripe in transfer while the next one is received."""
+        """Keep a few stripes in transfer while the next one is received."""
         slots = self._resources.transfer_slots
         while self._reader.has_shards(self._batch_shard_count):
-            if self._transfer is not None:
-                await self._transfer
+            await self._wait_for_transfers(MAX_TRANSFER_COUNT - 1)
             await slots.acquire()
             encoded = None
             try:
@@ -110,8 +111,13 @@ class Pipeline:
                 if encoded is None:
                     slots.release()
                 else:
-                    self._transfer = spawn_task(self._writer.write_stripe(encoded))
-                    self._transfer.add_done_callback(lambda _: slots.release())
+                    self._transfers.append(spawn_task(self._writer.write_stripe(encoded)))
+                    self._transfers[-1].add_done_callback(lambda _: slots.release())
+
+    async def _wait_for_transfers(self, max_pending_count: int) -> None:
+        transfers = self._transfers
+        while transfers and (len(transfers) > max_pending_count or transfers[0].done()):
+            await transfers.popleft()
 
     def _encode_buffered_shards(self) -> EncodedStripe | None:
         encoded = None
