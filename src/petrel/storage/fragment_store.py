@@ -90,7 +90,8 @@ class FragmentStore:
                     # `delete_files` may have removed the directory since.
                     with suppress(FileNotFoundError, NotADirectoryError):
                         number = int(directory.name)
-                        names |= {FileName(number, name) for name in os.listdir(directory)}
+                        attempt_ids = os.listdir(directory)  # noqa: PTH208 (paths cost more)
+                        names |= {FileName(number, attempt_id) for attempt_id in attempt_ids}
         return names
 
     def delete_files(self, names: Iterable[FileName], open_round: int) -> None:

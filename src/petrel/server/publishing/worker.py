@@ -31,9 +31,6 @@ from petrel.server.round_plans import RoundPlanner
 from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
 
-# If the statistics take longer, the pass fails after recording them, and the next one uses them.
-STATISTICS_TIMEOUT_SECONDS = 5
-
 
 @dataclass(frozen=True)
 class _Release:
@@ -138,10 +135,12 @@ class Worker:
 
     async def _prepare_release(self, job: RoundJob) -> _Release:
         number, store = job.closed.round.number, self._store
-        await store.wait_until(
-            lambda: store.snapshot.get(records.STATISTICS, number) is not None,
-            STATISTICS_TIMEOUT_SECONDS,
-        )
+
+        def needs_no_analysis() -> bool:
+            is_pending = any(round_.number == number for round_ in list_backlog(store.snapshot))
+            return not is_pending or store.snapshot.get(records.STATISTICS, number) is not None
+
+        await store.wait_until(needs_no_analysis, methods.ANALYZE_FINDING.timeout_seconds)
         snapshot = await store.read_snapshot()
         # The parent of the oldest closed round cannot change, so all nodes use the same one.
         if [round_.number for round_ in list_backlog(snapshot)][:1] != [number]:
