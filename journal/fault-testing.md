@@ -78,14 +78,32 @@ The 18 runs of `test_fault_matrix.py`, as part of the whole suite:
 | 16, on about 14 free cores | up to 320 | 543 | 214 | 128 | Two runs exceeded the 120 s progress timeout; no wrong answer |
 | 16, on about 17 free cores | up to 320 | 616 | 234 | 138 | No violation, on the same server code, so it clears neither timeout |
 
-Neither timeout has a proven cause:
+**The publication timeout was a stalled connection.** With two of five nodes down, the other three
+published one round in 120 s. The first guess was CPU starvation, and the logs refute it. The
+coordinator's steps failed after 30 or 60 s, which is one or two timeouts of a blob write. It also
+saved no upload in that time, while the other two nodes saved 14 and 12. Both need a bulk connection
+to every live node, and status requests, which use the other connection, mostly succeeded. Nothing
+monitored bulk connections; now a probe closes one that is silent for 10 s.
+`tests/server/test_peers.py` reproduces such a stall. Why this one stalled is not known: it followed
+a one-way partition, under a TLS transport that has since been removed.
 
-- With two of five nodes down, the other three published one round in 120 s. They logged each other
-  as unreachable, because a status request has 2 s. CPU starvation is the likely cause.
-- A paused node disappeared without a log line. The first guess, a crash of the TLS transport on
-  resuming, was wrong: its connections were reset 0.1 to 0.3 s before SIGCONT, when it ran no code.
-  That suggests a SIGKILL from outside the test. More than 60 further pauses did not repeat it. The
-  suite now prints exit statuses after a timeout.
+**The death of a paused node is still unexplained.** It left no log line, and its connections were
+reset at least 0.08 s before the test's SIGCONT. A resumed node logs its lost peers at once, so a
+failed loop with a hanging cleanup does not fit, and the kernel had counted no out-of-memory kill.
+That leaves a signal from outside the test. More than 60 further pauses did not repeat it. A node
+now logs a stop signal, a failed loop and a fatal signal, and the suite prints exit statuses.
+
+**A timeout could swallow a cancellation.** A measurement with 27 members hung as it stopped them.
+If aiohttp's total timeout and a cancellation are due in the same loop iteration, as after a pause,
+the task gets only the timeout. The leader probe then ran on, and its supervisor waited for it for
+ever, so it would not have restarted etcd either. etcd requests now use `asyncio.timeout`.
+
+On five separate machines, with coded groups and commit d287055, 236 rounds with 2,262 receipts and
+30,479 requests showed no violation. The schedule had three partitions, one of them one-way, a
+pause, a power loss on two nodes, an erased disk and three power losses on all nodes. The completion
+of each scheduled step was not confirmed.
+
+## Memory over many rounds
 
 Means per 100 rounds on one of three nodes, with stalled and abandoned uploads and unread downloads:
 

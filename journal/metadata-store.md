@@ -54,10 +54,39 @@ With the mirror, a linearizable read is one request for the current revision, sh
 
 Two details took care. The mirror covers all keys, not only Petrel's tables; otherwise a write elsewhere would raise etcd's revision to one that the mirror never reaches. And etcd cannot compare "no key of this range was deleted", so a table read conflicts with creations and updates only. A decision that depends on a record's presence reads that key.
 
+## etcd's CPU and memory
+
+Idle members used 7% of a core each, twice the prototype's figure. Four loops per node made a linearizable read every second and the quorum check two, and each read makes the leader contact every member. Measured alone on 9 members, a read cost about 4 ms of CPU over all members and a write about 12 ms. At the start of a burst, each concurrent transaction also opened its own TLS connection.
+
+- The loops now consult the mirror, and read linearizably only before a deletion or after a change. The repair scan relies on one read after each increment of the storage epoch.
+- The quorum check reads only if no read has succeeded for 5 s, a read or the watch has failed, or the member has no leader.
+- A node has two transaction requests in flight. Those that wait are nested in one request, unless one reads or writes a key that an earlier one writes: etcd evaluates all nested conditions before any write.
+
+Nine nodes on 8 cores of a loaded machine, three alternating runs; the round has 600 uploads of 20,000 images, and the figure is that of the second round. The idle row is the gain of the first two changes. The other rows are the gain of all three, and the memory row also that of `GODEBUG=madvdontneed=1`.
+
+| | Before | After |
+|---|---|---|
+| Idle, percent of a core per member | 8.2, 5.8, 9.2 | 4.0, 4.1, 4.6 |
+| etcd's CPU per round, core-seconds | 21.6, 21.8, 21.6 | 14.1, 14.6, 14.2 |
+| Burst, s | 10.5, 10.6, 10.1 | 8.8, 8.6, 8.3 |
+| Peak resident memory of a member, MiB | 163, 174, 161 | 117, 125, 116 |
+
+Supervised members without a node idle at 3.3%, so little is left to gain.
+
+| Tried | Result |
+|---|---|
+| Heartbeats every 250 ms instead of 100 ms, with a 1.5 s election timeout | Idle 3.1% instead of 3.3%. Rejected: failover takes half a second longer |
+| That, a backend commit each second and half as many leader probes | 2.6% to 2.9%. Rejected likewise |
+| `GOMAXPROCS=1` | 2.6% in one run. Rejected: Go 1.13 cannot preempt a loop, so a key hash could delay heartbeats |
+| A first attempt of each transaction without a linearizable read | Not built. It saves at most 5 core-seconds per round (calculated), and a node without a quorum would answer "unknown" instead of "not saved" |
+| `GOGC` of 450 / N, between 20 and 100 | Kept. Of 27 members, the largest held 183 MiB after 600 concurrent writes, and 108 MiB with `GOGC=20`, at the same CPU per write. With the default, a leader had reached 416 MiB in an overloaded cluster |
+
+## The size of the exclusions
+
+Exclusions were a list of (site, finding, last round) in one value, copied into each closure. Up to 2.56 million entries were possible, and above etcd's request limit no round could close. A blob would remove the limit, but would add a replicated file to every close. One audit's result is now a bit mask of at most 1,250 bytes, and the value keeps the newest 384 KiB: 300 audits of 10,000 sites, where the default lifetime is 168.
+
 ## Departures from the first design
 
 **No election.** The design elected a coordinator through etcd. Since safety may not depend on there being only one, an election would add just a lease, which must expire before anyone takes over. The coordinator is instead the lowest healthy index in each node's view of its peers. Differing views cost duplicate work. The first version ignored readiness, so a node that reached etcd but too few peers could hold the role while the others deferred to it; ready nodes now rank first.
 
 **Receipts are archived later.** The design synced the receipt archive before each publication. Receipts are already on a majority in etcd, so that would lengthen teacher wait and protect nothing. They move to a blob in a separate transaction, once the round is audited and a later round is published. etcd holds the receipts of about two rounds instead of one.
-
-**A dead owner's shards are decoded at the close.** The design had a successor rebuild them at once. In the product, ownership is fixed and a node rebuilds only its own fragments while the round is open; the survivors share the dead owner's shards at the close. That needs no record of successors and no second layout per upload. With coded stripes it puts k fragment reads per affected slice into teacher wait, even if the node died early in the round; see [redundancy](redundancy.md).
