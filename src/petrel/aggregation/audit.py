@@ -79,6 +79,7 @@ def _find_groups(
         unusual_count // NARROW_DIVISOR, NARROW_THRESHOLD_RATIO * threshold
     )
 
+    del search  # A search holds up to 48 MB.
     patterns = evidence.get_patterns(evidence.random_selection)
     search = GroupSearch(patterns, whitening, group_sizes)
     groups += search.find_groups(EVIDENCE_COUNT, threshold)
@@ -88,7 +89,7 @@ def _find_groups(
         EVIDENCE_COUNT, base_threshold + NOISY_OVERFIT_RATIO * overfit
     )
 
+    del search, whitening
     # Colluders can move together in the sizes of their deviations, and so be whitened away.
-    del search
     search = GroupSearch(*convert_to_signs(patterns), group_sizes)
     return groups + search.find_groups(EVIDENCE_COUNT, threshold)

@@ -11,11 +11,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.aggregation.audit_summary import BLOCK_IMAGE_COUNT
 from petrel.aggregation.consensus import Doubles, Floats, Mask
 
 MAX_GROUP_COUNT = 3
 CANDIDATE_COUNTS = (768, 64, 64, 16, 16)
 """The best candidates that enter each step of the search."""
+BLOCK_CANDIDATE_COUNT = 128
 VECTOR_NORM = 1024
 MIN_SEPARATION = 6
 """Distance of a group at the threshold from the other sites, in their standard deviations.
@@ -23,10 +25,12 @@ MIN_SEPARATION = 6
 Honest sites also disagree on unusual images, but their loadings form a continuum.
 """
 
+Indices = NDArray[np.intp]
+
 
 class Group(NamedTuple):
     distance: float
-    members: NDArray[np.intp]
+    members: Indices
 
 
 class GroupSearch:
@@ -37,22 +41,26 @@ class GroupSearch:
     ) -> None:
         self._whitening = whitening
         self._group_size, self._max_group_size = group_sizes
-        self._vectors = _normalize(patterns.astype(np.float32) @ whitening.astype(np.float32))
+        self._vectors = np.empty(patterns.shape, np.float32)
+        matrix = whitening.astype(np.float32)
+        for start in range(0, len(patterns), BLOCK_IMAGE_COUNT):
+            block = slice(start, start + BLOCK_IMAGE_COUNT)
+            self._vectors[block] = _normalize(patterns[block].astype(np.float32) @ matrix)
 
     def find_groups(self, evidence_count: int, threshold: float) -> list[Group]:
         """Return groups with `evidence_count` images beyond `threshold`."""
-        vectors = self._vectors
+        images = np.arange(len(self._vectors))
         groups: list[Group] = []
         for _ in range(MAX_GROUP_COUNT):
-            if len(vectors) <= 2 * evidence_count:
+            if len(images) <= 2 * evidence_count:
                 break
-            candidates = vectors[: CANDIDATE_COUNTS[0]]
-            distances, loadings = self._find_direction(vectors, candidates, evidence_count)
+            candidates = self._vectors[images[: CANDIDATE_COUNTS[0]]]
+            distances, loadings = self._find_direction(images, candidates, evidence_count)
             distance = float(np.sort(distances)[-evidence_count])
             if distance <= threshold:
                 break
             groups += self._select_separated_group(distance, loadings, threshold)
-            vectors = vectors[distances < threshold / 2]
+            images = images[distances < threshold / 2]
         return groups
 
     def find_noisy_group(self, evidence_count: int, threshold: float) -> list[Group]:
@@ -65,7 +73,8 @@ class GroupSearch:
             return []
         ranks = np.argsort(np.argsort(self._whitening.diagonal(), kind="stable"))
         candidate = self._compute_directions(ranks[None] < self._group_size)
-        distances, loadings = self._find_direction(self._vectors, candidate, evidence_count)
+        images = np.arange(len(self._vectors))
+        distances, loadings = self._find_direction(images, candidate, evidence_count)
         distance = float(np.sort(distances)[-evidence_count])
         if distance <= threshold:
             return []
@@ -83,33 +92,52 @@ class GroupSearch:
         return [Group(distance, ranked[: self._mark_members(loadings[None]).sum()])]
 
     def _find_direction(
-        self, vectors: Floats, directions: Floats, evidence_count: int
+        self, images: Indices, directions: Floats, evidence_count: int
     ) -> tuple[Floats, Doubles]:
-        """Return each image's distance along the best group, and each site's loading on it.
+        """Return the distance of each of `images` along the best group, and each site's loading.
 
         `directions` are the candidates. A step takes the images that lie farthest out along a
         candidate, and then the sites that deviate most on those images.
         """
-        loadings = directions.astype(np.float64)
-        for step, candidate_count in enumerate((*CANDIDATE_COUNTS[1:], 1)):
-            projections = directions @ vectors.T
-            distances = np.abs(projections)
-            largest = np.partition(distances, -2 * evidence_count, axis=1)[:, -2 * evidence_count :]
-            ordered = np.sort(largest, axis=1)
-            best = np.argsort(-ordered[:, -evidence_count], kind="stable")[:candidate_count]
-            if step == len(CANDIDATE_COUNTS) - 1:
-                break
+        for candidate_count in CANDIDATE_COUNTS[1:]:
+            best = self._rank_candidates(images, directions, evidence_count)[:candidate_count]
             loadings = np.array(
                 [
-                    _sum_outliers(vectors, projections[row], ordered[row, -2 * evidence_count])
-                    for row in best
+                    self._sum_outliers(images, projections, 2 * evidence_count)
+                    for projections in self._project_images(images, directions[best])
                 ]
             )
             loadings -= loadings.mean(axis=1, keepdims=True)
             # The sign is arbitrary; orient each candidate so that its minority is positive.
             loadings *= np.sign((loadings * loadings * loadings).sum(axis=1, keepdims=True))
             directions = self._compute_directions(self._mark_members(loadings))
-        return distances[best[0]] * (sqrt(vectors.shape[1]) / VECTOR_NORM**2), loadings[best[0]]
+        best = self._rank_candidates(images, directions, evidence_count)[:1]
+        [distances] = np.abs(self._project_images(images, directions[best]))
+        return distances * (sqrt(directions.shape[1]) / VECTOR_NORM**2), loadings[best[0]]
+
+    def _project_images(self, images: Indices, directions: Floats) -> Floats:
+        """Return [direction, image]."""
+        projections = directions @ self._vectors.T
+        return projections if len(images) == len(self._vectors) else projections[:, images]
+
+    def _rank_candidates(self, images: Indices, directions: Floats, evidence_count: int) -> Indices:
+        """Order the candidates by the distance that `evidence_count` images reach along them."""
+        scores = np.empty(len(directions), np.float32)
+        for start in range(0, len(directions), BLOCK_CANDIDATE_COUNT):
+            block = slice(start, start + BLOCK_CANDIDATE_COUNT)
+            distances = self._project_images(images, directions[block])
+            np.abs(distances, out=distances).partition(-evidence_count, axis=1)
+            scores[block] = distances[:, -evidence_count]
+        return np.argsort(-scores, kind="stable")
+
+    def _sum_outliers(self, images: Indices, projections: Floats, outlier_count: int) -> Doubles:
+        distances = np.abs(projections)
+        indices = np.flatnonzero(
+            distances >= np.partition(distances, -outlier_count)[-outlier_count]
+        )
+        weights = projections[indices].astype(np.float64)
+        vectors = self._vectors[images[indices]]
+        return np.asarray(np.rint(weights * np.abs(weights) / VECTOR_NORM**2) @ vectors)
 
     def _compute_directions(self, is_member: Mask) -> Floats:
         contrasts = is_member * is_member.shape[1] - is_member.sum(axis=1, keepdims=True)
@@ -123,12 +151,6 @@ class GroupSearch:
         return np.asarray(
             loadings > np.maximum(midpoints, ordered[:, -self._max_group_size - 1])[:, None]
         )
-
-
-def _sum_outliers(vectors: Floats, projections: Floats, min_distance: float) -> Doubles:
-    indices = np.flatnonzero(np.abs(projections) >= min_distance)
-    weights = projections[indices].astype(np.float64)
-    return np.asarray(np.rint(weights * np.abs(weights) / VECTOR_NORM**2) @ vectors[indices])
 
 
 def _normalize(vectors: Floats | Doubles) -> Floats:

@@ -99,11 +99,15 @@ def convert_to_signs(patterns: NDArray[np.int8]) -> tuple[NDArray[np.int8], Doub
     """Return the centered signs of `patterns` [image, site], and their whitening matrix."""
     signs = patterns.clip(-SIGN_STEPS, SIGN_STEPS) * np.int8(STEPS_PER_DEVIATION // SIGN_STEPS)
     signs -= np.rint(signs.mean(axis=0)).astype(np.int8)
-    return signs, _fit_whitening(signs[:SIGN_FIT_IMAGE_COUNT].astype(np.float64))
+    return signs, _fit_whitening(signs[:SIGN_FIT_IMAGE_COUNT])
 
 
-def _fit_whitening(patterns: Doubles) -> Doubles:
-    covariance = patterns.T @ patterns / (len(patterns) * STEPS_PER_DEVIATION**2)
+def _fit_whitening(patterns: Doubles | NDArray[np.int8]) -> Doubles:
+    covariance = np.zeros((patterns.shape[1], patterns.shape[1]))
+    for start in range(0, len(patterns), BLOCK_IMAGE_COUNT):
+        block = patterns[start : start + BLOCK_IMAGE_COUNT].astype(np.float64)
+        covariance += block.T @ block
+    covariance /= len(patterns) * STEPS_PER_DEVIATION**2
     variances, directions = np.linalg.eigh(covariance)
     scaled = directions * (WHITENING_STEPS / np.sqrt(variances + RIDGE))
     return np.asarray(np.rint(scaled @ directions.T))
