@@ -1,6 +1,6 @@
 # The combining rule
 
-[docs/combining.md](../docs/combining.md) describes the rule and has its current figures. This entry records how it was chosen.
+[docs/combining.md](../docs/combining.md) describes the rule and has its current figures. This entry records how version 1 was chosen; [version 2](combining-version-2.md) has its own.
 
 ## The problem
 
@@ -127,4 +127,4 @@ Ranking separated groups by their agreement instead of their separation helped w
 
 ## What remains
 
-A group that is no more separated than an honest model family cannot be told from one without labels. The rule bounds that group's effect and does not remove it. The same limit costs accuracy with no attack: on `backbones`, the population held out last, the filter removes useful honest families and loses 0.010 AUROC. The [attacks tuned against the finished rule](tuned-attacks.md) move targeted cells further than they move the median. We have not changed the rule in response to either result.
+A group that is no more separated than an honest model family cannot be told from one without labels. The rule bounds that group's effect and does not remove it. The same limit costs accuracy with no attack: on `backbones`, the population held out last, the filter removes useful honest families and loses 0.010 AUROC. The [attacks tuned against the finished rule](tuned-attacks.md) move targeted cells further than they move the median. Both results led to [version 2](combining-version-2.md).

@@ -1,4 +1,4 @@
-# Attacks tuned against the final rule
+# Attacks tuned against version 1 of the rule
 
 ## Problem
 
@@ -90,7 +90,9 @@ with default noise. They left 1,073,973 cells published.
 
 `tests/simulation/test_tuned_attacks.py` checks both invariants on synthetic votes.
 
-## Possible defences, not tested
+## Defences
+
+We proposed three. [Version 2](combining-version-2.md) reports what became of them.
 
 - Let the filter also compare abstention patterns and bounded residual magnitudes.
 - Compute the filter's residuals from the consensus after calibration, not from each site's own line.
