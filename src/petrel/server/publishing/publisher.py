@@ -56,6 +56,7 @@ class Publisher:
         self._blobs = blobs
         self._keyring = keyring
         self._signing_key = signing_key
+        self._last_round_number = 0
 
     async def publish_round(self, snapshot: Snapshot, number: int) -> None:
         """Publish the oldest closed round of `snapshot`. After an ApiError it can be repeated."""
@@ -63,14 +64,17 @@ class Publisher:
         closed = load_closed_round(snapshot, number, self._keyring)
         parent = snapshot.get(records.LATEST_TEACHER)
         # Owners read their first tiles while the statistics are computed, and then wait for them.
-        build = spawn_task(self._build_teacher(closed))
+        # Their tasks outlive a failed pass, so repeated passes must not add to them.
+        is_first_pass, self._last_round_number = self._last_round_number != number, number
+        early_build = spawn_task(self._build_teacher(closed)) if is_first_pass else None
         try:
             if snapshot.get(records.STATISTICS, number) is None:
                 await self._record_statistics(closed)
             statistics_seconds = time.monotonic() - started_at
-            digests, acknowledgements = await build
+            digests, acknowledgements = await (early_build or self._build_teacher(closed))
         finally:
-            build.cancel()
+            if early_build is not None:
+                early_build.cancel()
         manifest = self._create_manifest(closed, parent.manifest if parent else None, digests)
         teacher = LatestTeacher(sign_document(manifest, self._signing_key), digests.state_sha256)
         await self._store.run_transaction(
