@@ -21,6 +21,7 @@ from petrel.server.data.epoch import StorageEpoch
 from petrel.server.data.fragment_keeper import FragmentKeeper
 from petrel.server.data.fragment_reader import FragmentReader
 from petrel.server.data.fragment_service import FragmentService
+from petrel.server.data.page_cache_warmer import PageCacheWarmer
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.data.slice_prefetcher import SlicePrefetcher
 from petrel.server.peer import methods
@@ -87,6 +88,7 @@ class NodeContext:
         self.prefetcher = SlicePrefetcher(
             peers, store, planner, reader, data.temporary_path, lambda: bool(self.gateway.sessions)
         )
+        self.warmer = PageCacheWarmer(index, peers.node_count, store, planner, data.fragments)
         self.resumption = Resumption(peers, self.gateway, keyring)
         tiles = TilePool()
         self.worker = Worker(peers, store, planner, reader, tiles, blobs, keyring)

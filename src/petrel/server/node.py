@@ -6,6 +6,7 @@ import resource
 import signal
 import ssl
 from collections.abc import Awaitable, Callable, Coroutine
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -125,6 +126,9 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         context.audit_worker.release_finished_rounds()
         context.assembly.release_finished_rounds()
 
+    async def warm_page_cache() -> None:
+        await context.warmer.read_idle_slices(datetime.now(UTC))
+
     async def release_memory_if_idle() -> None:
         if not context.gateway.sessions and not list_backlog(store.snapshot):
             await run_on_cpu(release_free_memory)
@@ -149,6 +153,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(context.fragment_keeper.repair_files, 1),
         repeat_once_joined(context.fragment_keeper.delete_unneeded_files, 1),
         repeat_once_joined(context.prefetcher.prefetch_slices, 0.5),
+        repeat_once_joined(warm_page_cache, 2),
         repeat_once_joined(context.blob_keeper.fetch_latest_teacher, 0.25),
         repeat_once_joined(context.blob_keeper.reconcile_blobs, 1),
         repeat_once_joined(context.blob_keeper.scrub_blobs, 10),
