@@ -5,6 +5,7 @@ The product has no test hooks. A patch is applied before the modules that use it
 
 import asyncio
 import dataclasses
+import itertools
 import os
 import random
 import sys
@@ -15,8 +16,12 @@ from petrel.cli.main import main
 from petrel.metadata import attempts
 from petrel.metadata.etcd_client import EtcdClient, EtcdError
 from petrel.metadata.store import MetadataStore
+from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing import closed_round
+from petrel.storage.blob_store import BlobStore
+
+FAILED_WRITE_COUNT = 50
 
 
 def replace_attribute(owner, name, replacement):
@@ -97,6 +102,24 @@ def stall_third_publication():
         return await original(publisher, closed)
 
     replace_attribute(Publisher, "_build_teacher", build_teacher)
+
+
+def fail_statistics_writes():
+    """Not a defect: the first writes of site statistics fail. Each combined shard prints a line."""
+    original_write, original_combine = BlobStore.write_blob, aggregation.combine_shard
+    write_counter = itertools.count()
+
+    def write_blob(store, kind, *arguments):
+        if kind == "statistics" and next(write_counter) < FAILED_WRITE_COUNT:
+            raise ApiError(ErrorCode.INSUFFICIENT_STORAGE, "the disk is full")
+        return original_write(store, kind, *arguments)
+
+    def combine_shard(*arguments):
+        print("shard combined", flush=True)
+        return original_combine(*arguments)
+
+    replace_attribute(BlobStore, "write_blob", write_blob)
+    replace_attribute(aggregation, "combine_shard", combine_shard)
 
 
 def lose_transaction_replies():

@@ -93,3 +93,21 @@ def test_promises_hold_with_patch(tmp_path, patch_name):
     settings = {"storage.redundancy": "coded"}
     report = run_scenario(run_rounds, tmp_path, 5, settings, patch_name=patch_name)
     assert not report.violations, str(report)
+
+
+def test_failed_passes_leave_no_queue_of_shard_tasks(tmp_path):
+    async def publish_after_failed_passes(run):
+        Workload(run.sender).start_readers()
+        await complete_round(run, 1)
+        counts = [node.log_path.read_text().count("shard combined") for node in run.nodes]
+        # The first and the last pass may each give one node all 17 shards.
+        assert sum(counts) >= 17 and max(counts) <= 2 * 17, counts
+
+    report = run_scenario(
+        publish_after_failed_passes,
+        tmp_path,
+        3,
+        MANUAL_ROUND_SETTINGS,
+        patch_name="fail_statistics_writes",
+    )
+    assert not report.violations, str(report)
