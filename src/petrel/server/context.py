@@ -31,7 +31,6 @@ from petrel.server.publishing.auditor import Auditor
 from petrel.server.publishing.coordinator import Coordinator
 from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
-from petrel.server.publishing.tile_pool import TilePool
 from petrel.server.publishing.worker import Worker
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload.gateway import Gateway
@@ -90,9 +89,8 @@ class NodeContext:
         )
         self.warmer = PageCacheWarmer(index, peers.node_count, store, planner, data.fragments)
         self.resumption = Resumption(peers, self.gateway, keyring)
-        tiles = TilePool()
-        self.worker = Worker(peers, store, planner, reader, tiles, blobs, keyring)
-        self.audit_worker = AuditWorker(peers, store, planner, reader, tiles, blobs, keyring)
+        self.worker = Worker(peers, store, planner, reader, blobs, keyring)
+        self.audit_worker = AuditWorker(peers, store, planner, reader, blobs, keyring)
         self.assembly = TeacherAssembly(peers, store, planner, blobs, epoch, data.temporary_path)
         publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key)
         auditor = Auditor(peers, store, planner, blobs, keyring)

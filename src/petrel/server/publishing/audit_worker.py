@@ -19,7 +19,6 @@ from petrel.server.publishing.closed_round import (
     read_statistics,
 )
 from petrel.server.publishing.round_job import RoundJob
-from petrel.server.publishing.tile_pool import TilePool
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
 
@@ -33,7 +32,6 @@ class AuditWorker:
         store: MetadataStore,
         planner: RoundPlanner,
         reader: FragmentReader,
-        tiles: TilePool,
         blobs: ReplicatedBlobs,
         keyring: Keyring,
     ) -> None:
@@ -41,7 +39,6 @@ class AuditWorker:
         self._store = store
         self._planner = planner
         self._reader = reader
-        self._tiles = tiles
         self._blobs = blobs
         self._keyring = keyring
         self._summaries: dict[RoundTask, list[bytes]] = {}
@@ -60,7 +57,7 @@ class AuditWorker:
         number, secret = task.round_number, self._keyring.cluster_secret
         snapshot = await self._store.read_snapshot()
         closed = load_closed_round(snapshot, number, self._keyring)
-        job = RoundJob(closed, self._planner, self._reader, self._tiles)
+        job = RoundJob(closed, self._planner, self._reader)
         statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
         findings = aggregation.select_audit_findings(secret, number, job.geometry.finding_count)
         summaries: dict[int, list[bytes]] = {finding: [] for finding in findings}

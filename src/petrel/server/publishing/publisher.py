@@ -17,7 +17,7 @@ from petrel.metadata.transaction import Snapshot
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest
 from petrel.protocol.signatures import sign_document
-from petrel.server.concurrency import FanOut, run_on_cpu, spawn_task
+from petrel.server.concurrency import FanOut, run_on_cpu
 from petrel.server.config import NodeConfig
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.peer import methods
@@ -28,8 +28,8 @@ from petrel.server.publishing.closed_round import (
     get_sealing_purpose,
     load_closed_round,
 )
+from petrel.server.publishing.round_job import get_tile_count
 from petrel.server.publishing.task_board import distribute_tasks
-from petrel.server.publishing.tile_pool import get_tile_count
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
 
@@ -56,25 +56,16 @@ class Publisher:
         self._blobs = blobs
         self._keyring = keyring
         self._signing_key = signing_key
-        self._last_round_number = 0
 
     async def publish_round(self, snapshot: Snapshot, number: int) -> None:
         """Publish the oldest closed round of `snapshot`. After an ApiError it can be repeated."""
         started_at = time.monotonic()
         closed = load_closed_round(snapshot, number, self._keyring)
         parent = snapshot.get(records.LATEST_TEACHER)
-        # Owners read their first tiles while the statistics are computed, and then wait for them.
-        # Their tasks outlive a failed pass, so repeated passes must not add to them.
-        is_first_pass, self._last_round_number = self._last_round_number != number, number
-        early_build = spawn_task(self._build_teacher(closed)) if is_first_pass else None
-        try:
-            if snapshot.get(records.STATISTICS, number) is None:
-                await self._record_statistics(closed)
-            statistics_seconds = time.monotonic() - started_at
-            digests, acknowledgements = await (early_build or self._build_teacher(closed))
-        finally:
-            if early_build is not None:
-                early_build.cancel()
+        if snapshot.get(records.STATISTICS, number) is None:
+            await self._record_statistics(closed)
+        statistics_seconds = time.monotonic() - started_at
+        digests, acknowledgements = await self._build_teacher(closed)
         manifest = self._create_manifest(closed, parent.manifest if parent else None, digests)
         teacher = LatestTeacher(sign_document(manifest, self._signing_key), digests.state_sha256)
         await self._store.run_transaction(

@@ -7,17 +7,21 @@ from contextlib import asynccontextmanager
 import numpy as np
 
 from petrel.protocol.codes import Codes
-from petrel.server.concurrency import SingleFlight
+from petrel.server.concurrency import CPU_THREAD_COUNT, SingleFlight
 from petrel.server.data.fragment_reader import FragmentReader
 from petrel.server.publishing.closed_round import ClosedRound
-from petrel.server.publishing.tile_pool import TilePool, get_tile_count
 from petrel.server.round_plans import RoundPlanner
+
+TILE_BUDGET_BYTES = 192 * 2**20
+
+
+def get_tile_count(tile_size: int) -> int:
+    """Return how many shards a node combines at once."""
+    return max(1, min(CPU_THREAD_COUNT, TILE_BUDGET_BYTES // tile_size))
 
 
 class RoundJob:
-    def __init__(
-        self, closed: ClosedRound, planner: RoundPlanner, reader: FragmentReader, tiles: TilePool
-    ) -> None:
+    def __init__(self, closed: ClosedRound, planner: RoundPlanner, reader: FragmentReader) -> None:
         self.closed = closed
         self.geometry = planner.get_plan(closed.round).geometry
         self._reader = reader
@@ -26,7 +30,7 @@ class RoundJob:
         self._sample_read = SingleFlight[None, Codes]()
         self._tile_size = len(self._uploads) * self.geometry.max_slice_size
         self._tile_slots = asyncio.Semaphore(get_tile_count(self._tile_size))
-        self._tiles = tiles
+        self._free_buffers: list[Codes] = []
 
     async def get_sample(self) -> Codes:
         """Return the sampled votes [site, finding, image]."""
@@ -36,14 +40,19 @@ class RoundJob:
 
     @asynccontextmanager
     async def read_tile(self, shard_index: int) -> AsyncIterator[Codes]:
-        """Lend the shard's votes [site, finding, image], of every saved upload."""
+        """Lend the shard's votes [site, finding, image], of every saved upload.
+
+        A buffer is reused only after success; otherwise a thread may still be writing to it.
+        """
         image_count = len(self.geometry.get_image_range(shard_index))
         shape = (len(self._uploads), self.geometry.finding_count, image_count)
         async with self._tile_slots:
-            with self._tiles.lend_buffer(self._tile_size) as buffer:
-                rows = buffer[: np.prod(shape)].reshape(shape[0], -1)
-                await self._reader.read_slices(self._uploads, shard_index, rows)
-                yield rows.reshape(shape)
+            is_reused = bool(self._free_buffers)
+            buffer = self._free_buffers.pop() if is_reused else np.empty(self._tile_size, np.uint8)
+            tile = buffer[: np.prod(shape)].reshape(shape)
+            await self._reader.read_slices(self._uploads, shard_index, tile.reshape(shape[0], -1))
+            yield tile
+            self._free_buffers.append(buffer)
 
     async def _read_sample(self) -> Codes:
         rows = np.empty((len(self._uploads), self.geometry.sample_size), np.uint8)

@@ -26,7 +26,6 @@ from petrel.server.publishing.closed_round import (
 )
 from petrel.server.publishing.round_job import RoundJob
 from petrel.server.publishing.teacher_builder import STATE_DTYPE
-from petrel.server.publishing.tile_pool import TilePool
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
@@ -48,7 +47,6 @@ class Worker:
         store: MetadataStore,
         planner: RoundPlanner,
         reader: FragmentReader,
-        tiles: TilePool,
         blobs: ReplicatedBlobs,
         keyring: Keyring,
     ) -> None:
@@ -56,7 +54,6 @@ class Worker:
         self._store = store
         self._planner = planner
         self._reader = reader
-        self._tiles = tiles
         self._blobs = blobs
         self._keyring = keyring
         self._jobs: dict[int, RoundJob] = {}
@@ -81,7 +78,6 @@ class Worker:
     async def _combine_shard(self, task: RoundTask) -> methods.Empty:
         """Compute a shard's state, and send it to every node; return once f + 1 have it."""
         job = await self._get_job(task.round_number)
-        await job.get_sample()  # The statistics need it, so it precedes the tiles.
         async with job.read_tile(task.index) as tile:
             payload = await self._compute_slice(job, task.index, tile)
         request = methods.StateSlice(task, len(payload[0]))
@@ -130,18 +126,12 @@ class Worker:
             await self._store.read_snapshot()
         if round_number not in self._jobs:
             closed = load_closed_round(self._store.snapshot, round_number, self._keyring)
-            self._jobs[round_number] = RoundJob(closed, self._planner, self._reader, self._tiles)
+            self._jobs[round_number] = RoundJob(closed, self._planner, self._reader)
         return self._jobs[round_number]
 
     async def _prepare_release(self, job: RoundJob) -> _Release:
-        number, store = job.closed.round.number, self._store
-
-        def needs_no_analysis() -> bool:
-            is_pending = any(round_.number == number for round_ in list_backlog(store.snapshot))
-            return not is_pending or store.snapshot.get(records.STATISTICS, number) is not None
-
-        await store.wait_until(needs_no_analysis, methods.ANALYZE_FINDING.timeout_seconds)
-        snapshot = await store.read_snapshot()
+        number = job.closed.round.number
+        snapshot = await self._store.read_snapshot()
         # The parent of the oldest closed round cannot change, so all nodes use the same one.
         if [round_.number for round_ in list_backlog(snapshot)][:1] != [number]:
             raise ApiError(ErrorCode.CONFLICT, f"round {number} is not the next to publish")
