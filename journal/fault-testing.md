@@ -115,7 +115,25 @@ Means per 100 rounds on one of three nodes, with stalled and abandoned uploads a
 | etcd's database, MB | 1.6 | 4.3 | 5.1 | 5.2 | 5.5 |
 
 The round rate rose during this run. Memory grew by 4 to 6 MB between rounds 101-300 and 301-500
-in two other runs, so 500 rounds do not rule out a leak of about 25 kB a round.
+in two other runs. Two runs of 2,000 rounds with that workload, neither with a violation, then
+sampled object counts and the C allocator's statistics every 20 s. Means on node 0:
+
+| Rounds | 1-400 | 401-800 | 801-1,200 | 1,201-1,600 | 1,601-2,000 |
+|---|---|---|---|---|---|
+| Process memory, MB | 111 | 121 | 125 | 130 | 135 |
+| C heap in use, resident or not, MB | 234 | 236 | 237 | 235 | 236 |
+| C heap free, MB | 9 | 14 | 16 | 20 | 23 |
+| Process memory with the periodic release, MB | 119 | 124 | 125 | 130 | 131 |
+
+Most of the growth is fragmentation: free space between long-lived blocks. Nodes returned it to the
+kernel only without an upload in progress, and this workload always has a stalled one. They now
+also do so every 30 s, after a full garbage collection, unless a round awaits publication. Between
+the second and the last column, the three nodes grew by 12 to 15 MB before and by 7 to 9 MB after.
+That is one run each, at different round rates, and **the growth had not stopped**: about 6 kB a
+round remains, or 50 MB a year with hourly rounds if it stays linear.
+
+The only Python objects that accumulated are blob names, which the repair scan and the scrubber
+list for the whole history: three per round in each list.
 
 `make faults` took 11 to 13 minutes on that loaded machine, and was not timed on an idle one. Pinned
 to two of its cores, one matrix run took 99, 138 and 265 s on 3, 5 and 9 nodes. That extrapolates to

@@ -30,16 +30,47 @@ node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 """
 
 
-def test_failed_loop_is_logged_and_ends_the_process_even_if_cleanup_hangs(tmp_path):
-    cluster = LocalCluster(tmp_path, 1)
-    command = [sys.executable, "-c", NODE_WITH_DEFECTIVE_LOOPS, cluster.get_node_directory(0)]
+def run_patched_node(directory, script):
+    cluster = LocalCluster(directory, 1)
+    command = [sys.executable, "-c", script, cluster.get_node_directory(0)]
     try:
-        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        return subprocess.run(command, capture_output=True, text=True, timeout=120)
     finally:
         cluster.stop()
+
+
+def test_failed_loop_is_logged_and_ends_the_process_even_if_cleanup_hangs(tmp_path):
+    result = run_patched_node(tmp_path, NODE_WITH_DEFECTIVE_LOOPS)
     assert result.returncode == 1
     [event] = [json.loads(line) for line in result.stderr.splitlines() if "loop failed" in line]
     assert "in raise_error" in event["exception"]
+
+
+NODE_WITH_STALLED_UPLOAD = """
+import gc, os, signal, sys, types
+from pathlib import Path
+from petrel.server import node
+
+list_loops = node._list_loops
+
+def add_stalled_upload(context):
+    context.gateway.sessions["stalled"] = types.SimpleNamespace(is_busy=True)
+    return list_loops(context)
+
+def report_release():
+    print(gc.get_stats()[2]["collections"] > initial_collection_count, flush=True)
+    os.kill(os.getpid(), signal.SIGTERM)
+    node.release_free_memory = lambda: None
+
+gc.disable()
+initial_collection_count = gc.get_stats()[2]["collections"]
+node._list_loops, node.release_free_memory = add_stalled_upload, report_release
+node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
+"""
+
+
+def test_node_that_is_never_idle_collects_cycles_and_releases_free_memory(tmp_path):
+    assert run_patched_node(tmp_path, NODE_WITH_STALLED_UPLOAD).stdout == "True\n"
 
 
 def send_and_close(connection, data):
