@@ -10,8 +10,8 @@ Each change was turned off alone in a copy of commit `ecef456`. The gains are me
 | Block cache, plain downloads | Teacher wait p99 5.0 to 3.9 s, CPU 188 to 174 s | Yes |
 | Allocator and collector settings | Peak memory 528 to 476 MiB in round 1, 789 to 703 MiB in round 2; no CPU gain | Yes, for memory |
 | One local reader at a time | None measured | No |
-| Reading tiles during the statistics | None measured | No |
-| Keeping tile buffers between rounds | None measured | No |
+| Reading tiles during the statistics | None measured; removed | No |
+| Keeping tile buffers between rounds | None measured; removed | No |
 
 ## Method
 
