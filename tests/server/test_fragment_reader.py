@@ -9,7 +9,7 @@ from petrel.protocol.errors import UnavailableError
 from petrel.server.data.fragment_reader import FragmentReader
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.encryption import Keyring
-from petrel.storage.fragment_store import FileName
+from petrel.storage.fragment_store import FileName, FragmentStore
 from petrel.storage.geometry import Geometry
 from petrel.storage.layout import get_layout
 from petrel.storage.slice_cache import SliceCache
@@ -25,7 +25,8 @@ CIPHERTEXT = UPLOAD.cipher.encrypt_slice(SHARD_INDEX, CODES.data)
 
 
 async def read_cached_slice(directory, ciphertext):
-    reader = FragmentReader(SimpleNamespace(node_index=0, statuses={}), service=None)
+    service = SimpleNamespace(store=FragmentStore(directory))
+    reader = FragmentReader(SimpleNamespace(node_index=0, statuses={}), service)
     reader.caches[7] = SliceCache(directory)
     reader.caches[7].add_slice(("other", SHARD_INDEX), bytes(len(ciphertext)))
     reader.caches[7].add_slice(("attempt", SHARD_INDEX), ciphertext)

@@ -6,8 +6,9 @@ and the offset, so a misplaced record fails like a corrupt one. All methods bloc
 
 import errno
 import os
+import resource
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -58,6 +59,22 @@ class FragmentStore:
         except OSError:
             return None
 
+    def read_fragments(
+        self, fragments: list[tuple[FileName, Extent]]
+    ) -> Iterator[memoryview | None]:
+        """Yield what `read_fragment` returns for each.
+
+        Once one comes from the disk, the kernel is asked for all later ones, so that the disk
+        reads them concurrently. Asking in advance would slow the reads of cached fragments.
+        """
+        initial_block_count, is_reading_ahead = _get_read_block_count(), False
+        for index, fragment in enumerate(fragments):
+            if not is_reading_ahead and _get_read_block_count() > initial_block_count:
+                is_reading_ahead = True
+                for later_fragment in fragments[index:]:
+                    self._start_reading(*later_fragment)
+            yield self.read_fragment(*fragment)
+
     def sync_file(self, name: FileName, extents: list[Extent]) -> list[Extent]:
         """Return the extents that are missing or corrupt; if none is, they are now durable.
 
@@ -104,6 +121,11 @@ class FragmentStore:
                     with suppress(OSError):
                         directory.rmdir()
 
+    def _start_reading(self, name: FileName, extent: Extent) -> None:
+        with suppress(OSError), open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
+            size = RECORD_HEADER_SIZE + extent.size
+            os.posix_fadvise(descriptor, extent.offset, size, os.POSIX_FADV_WILLNEED)
+
     def _write_record(self, name: FileName, offset: int, fragment: bytes | memoryview) -> None:
         path = self._get_path(name)
         try:
@@ -124,6 +146,11 @@ class FragmentStore:
 
     def _get_path(self, name: FileName) -> str:
         return f"{self._directory}/{name.round_number}/{name.attempt_id}"
+
+
+def _get_read_block_count() -> int:
+    """Return how many blocks this thread has read from disks."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
 
 
 def _build_header(name: FileName, offset: int, fragment: bytes | memoryview) -> bytes:

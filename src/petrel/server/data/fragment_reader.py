@@ -98,14 +98,18 @@ class FragmentReader:
         self, uploads: list[StoredUpload], slice_index: int, rows: NDArray[np.uint8]
     ) -> list[int]:
         """Return the indices of the uploads whose slice is not on this node."""
-        remote_indices = []
+        stripes = {}
         for index, upload in enumerate(uploads):
             stripe, position = upload.layout.locate_slice(slice_index)
-            fragment = None
             if stripe.has_fragment(self._peers.node_index, position):
-                fragment = self._service.store.read_fragment(upload.name, stripe.extent)
-            if fragment is not None:
-                ciphertext = fragment[stripe.code.header_size :]
+                stripes[index] = stripe
+        fragments = self._service.store.read_fragments(
+            [(uploads[index].name, stripe.extent) for index, stripe in stripes.items()]
+        )
+        remote_indices = []
+        for index, upload in enumerate(uploads):
+            if index in stripes and (fragment := next(fragments)) is not None:
+                ciphertext = fragment[stripes[index].code.header_size :]
                 upload.cipher.decrypt_slice(slice_index, ciphertext, rows[index].data)
             elif not self._read_cached_slice(upload, slice_index, rows[index].data):
                 remote_indices.append(index)

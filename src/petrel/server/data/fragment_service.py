@@ -57,7 +57,7 @@ class FragmentService:
     async def _handle_read(
         self, fragments: methods.FragmentList, _: memoryview
     ) -> tuple[list[bool], Payload]:
-        results = await run_on_disk(lambda: [self.store.read_fragment(*f) for f in fragments])
+        results = await run_on_disk(lambda: list(self.store.read_fragments(fragments)))
         for (name, _extent), result in zip(fragments, results, strict=True):
             if result is None:
                 self.report_damage(name)
