@@ -83,6 +83,27 @@ With the filter and the noise off, the lead on seeds 0 and 1 is still -3.2 / -1.
 | Equal weight for each true model family | +0.1 / -5.8 / -2.3 / -0.5 / +1.1 | No gain, even with known families |
 | 20% less noise, as from slower smoothing | +0.3 on average | The teacher would follow changes more slowly |
 
+## The held-out evaluation
+
+Both versions on seed 202, in the full benchmark. Version 1 ran only five attacks (three tuned ones, `masked/halves` and `defect/round-8`), so its worst cases are lower bounds, and its ratios have slightly smaller denominators.
+
+| | Version 1, 5 attacks | Version 2, 52 attacks |
+|---|---|---|
+| Lead | -1.4 / -4.5 / 0.3 / -6.8 / -4.5 | -1.8 / -4.9 / -0.2 / -7.3 / -4.0 |
+| Worst gap | 10 / 18 / 13 / 15 / 18 | 18 / 13 / 11 / 23 / 13 |
+| Excess | .51 / .54 / .56 / .49 / .48 | .43 / .33 / .50 / .45 / .25 |
+| Concentrated shift over the median's | 1.17 / 1.09 / 1.30 / 1.40 / 1.05 | .94 / .81 / .90 / .71 / 1.06 |
+| Honest votes removed with no attack | 17% / 33% / 19% / 33% / 12% | 9% / 26% / 17% / 24% / 11% |
+
+Accuracy with no attack did not improve. **The worst gap got worse on `tabular` and `waveforms`,** mainly because a unanimous group may use up the reserve: its removal withholds the cells on which honest sites abstain, and those are often the positives. That exception is a trade-off, which tuning had shown as a gain almost everywhere. The worst gap of four attacks, with `records` last:
+
+| Exception for unanimous groups | Worst gap |
+|---|---|
+| On | 18 / 10 / 10 / 23 / 11 / 6 |
+| Off | 15 / 12 / 10 / 16 / 9 / 15 |
+
+With 40 sites, the worst gap is 63 / 82 / 28 / 99 / 32, against 61 / 65 / 8 / 86 / 31 for version 1. We did not change the frozen rule. The next thing to try is to let a removed group vote on the cells that would otherwise be withheld: we rejected that before the exception existed, on attacks that did not include extreme votes.
+
 ## What remains
 
 - **Abstention sets a floor that no filter can lower.** A roster of 60 has a quorum of 40, and about 36 of its 51 honest members vote on the most unusual images. Removing exactly the bad sites leaves a gap of 7 / 5 / 1 / 17 / 8. Publishing those cells would break the guarantee.

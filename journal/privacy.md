@@ -81,6 +81,6 @@ revisions of the filter and the calibration, with the final noise and smoothing.
 The proof needs every decision about a site to depend only on the secret pool. The collusion audit cannot
 meet that, since its purpose is to see the images that the sample misses. Its threshold has a keyed
 jitter, but which sites it names also depends on the values, so the guarantee is stated as conditional on
-its result. One extreme value changed that result in up to 19% of the trials on attacked images (15% for an
-earlier revision of the audit). A reader
+its result. One extreme value changed that result in up to 33% of the trials on attacked images (15% and 19%
+for two earlier revisions of the audit, on another seed). A reader
 would see such a change only as a departure of some unnamed sites, but it is a real gap in the proof.
