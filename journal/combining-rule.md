@@ -21,7 +21,7 @@ Tuning used `tabular`, `cohorts` and `digits` with seeds 0 and 1. `waveforms` an
 
 ## Ablations
 
-Each step alone, and the rule without it. Means over the three tuning populations, seed 1, 20 rounds, 6 attacks (`benchmarks/accuracy.py ablations`). The run predates the calibration target, the audit's third search and the changes after the first held-out evaluation.
+Each step of version 1 alone, and the rule without it; [version 2](combining-version-2.md#ablations) has current figures. Means over the three tuning populations, seed 1, 20 rounds, 6 attacks (`benchmarks/accuracy.py ablations`). The run predates the calibration target, the audit's third search and the changes after the first held-out evaluation.
 
 | Variant | Gap, no attack | Error, no attack | Worst gap | Worst error | Concentrated shift |
 |---|---|---|---|---|---|

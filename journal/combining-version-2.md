@@ -104,6 +104,28 @@ Accuracy with no attack did not improve. **The worst gap got worse on `tabular` 
 
 With 40 sites, the worst gap is 63 / 82 / 28 / 99 / 32, against 61 / 65 / 8 / 86 / 31 for version 1. We did not change the frozen rule. The next thing to try is to let a removed group vote on the cells that would otherwise be withheld: we rejected that before the exception existed, on attacks that did not include extreme votes.
 
+## Ablations
+
+Each step alone, and the frozen rule without it: `benchmarks/accuracy.py ablations` on `tabular`, `digits` and `records`, seed 202, 20 rounds. The attacks are `broken/shuffled`, `extreme/rank`, `masked/rank`, `withhold/positives` and `concentrated/1.5`. Gaps are in AUROC here, and shifts in logits.
+
+| Variant | Gap, no attack | Error, no attack | Worst gap | Worst error | Concentrated shift |
+| --- | --- | --- | --- | --- | --- |
+| trim only | -0.0002 | 0.395 | 0.0744 | 0.623 | 0.39 |
+| trim and screening | 0.0000 | 0.392 | 0.0319 | 0.470 | 0.38 |
+| trim and collusion filter | -0.0011 | 0.393 | 0.0115 | 0.456 | 0.38 |
+| trim and calibration | -0.0005 | 0.354 | 0.0436 | 0.563 | 0.41 |
+| trim and audit | -0.0003 | 0.394 | 0.0650 | 0.630 | 0.07 |
+| **all four** | -0.0009 | 0.350 | 0.0087 | 0.393 | 0.08 |
+| without screening | -0.0007 | 0.353 | 0.0088 | 0.418 | 0.09 |
+| without collusion filter | -0.0003 | 0.354 | 0.0150 | 0.420 | 0.08 |
+| without calibration | -0.0007 | 0.390 | 0.0146 | 0.432 | 0.07 |
+| without audit | -0.0005 | 0.350 | 0.0091 | 0.389 | 0.41 |
+| `quorum_margin` 20 | 0.0110 | 0.396 | 0.0298 | 0.456 | 0.10 |
+| `smoothing_factor` 0.25 | 0.0001 | 0.354 | 0.0100 | 0.399 | 0.04 |
+| without noise | -0.0014 | 0.347 | 0.0073 | 0.386 | 0.08 |
+
+The filter gains most against attacks, calibration most in error, and only the audit reduces the shift. Screening no longer lowers the worst gap once the filter is on, but it lowers the worst error. The smoothed noise costs about 0.001.
+
 ## What remains
 
 - **Abstention sets a floor that no filter can lower.** A roster of 60 has a quorum of 40, and about 36 of its 51 honest members vote on the most unusual images. Removing exactly the bad sites leaves a gap of 7 / 5 / 1 / 17 / 8. Publishing those cells would break the guarantee.
