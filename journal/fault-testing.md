@@ -54,6 +54,8 @@ One site could trigger the first two at will.
   bytes became "no file of a finished round remains, and at most 50 rounds have files under load".
   The bound on etcd's file went from 1 to 4 MiB, beside a new one of 100 keys. Neither had failed.
 - The etcd member's full-disk test looked for a status only after its writes, and once missed it.
+  It now watches during them. A separate review found it as strict: the same writes must succeed,
+  the same status must appear while the disk is full, and every receipt must survive.
 - Long soaks spend most of their rounds between faults, because the suite waits for every stored
   version to be repaired before it damages another disk.
 
@@ -102,6 +104,46 @@ On five separate machines, with coded groups and commit d287055, 236 rounds with
 30,479 requests showed no violation. The schedule had three partitions, one of them one-way, a
 pause, a power loss on two nodes, an erased disk and three power losses on all nodes. The completion
 of each scheduled step was not confirmed.
+
+## The check after the speed work
+
+Every server change between 0.1.0 (4a77f7b) and c5b4ff2 was reviewed against P1 to P8, by a model
+that wrote none of them. No change could lose a receipt or give a wrong answer, as far as the review
+and these runs show. It found two defects of availability, both in starting shard tasks before the
+site statistics were recorded. Both were fixed, and the early start was later removed for lack of gain.
+
+| Defect | Reproduction on five nodes |
+|---|---|
+| Workers that waited 5 s for the statistics were dropped for the whole pass | With statistics of 5.4 s and one worker 1 s late, that worker combined all 17 shards |
+| Each failed pass left its shard tasks queued on the workers, ahead of the next pass | After 60 s of failing statistics writes, each worker combined about 490 shards instead of 4, and publication took 12.7 s. `test_patched_nodes.py` now bounds the count |
+
+The suite's small uploads never fill the buffer budget, and few of its transactions coincide. One
+earlier soak therefore ran patched nodes on two cores, where stripes are encoded on the event loop:
+80,000 cells per upload, a 25 kB buffer budget, one delayed etcd request at a time, and a third of
+the transactions' replies lost. Its 120 rounds, with 21 faults and over 500 batches, had no violation.
+
+A list of the documents' promises showed eight without a check. These now have one: an upgrade
+from 0.1.0, the backlog limit, the second window of a late round, mutual TLS, token rotation during
+a partition, the audit log's publications, a manifest's coverage, and encryption of the slice cache.
+All held. The upgrade test turns calibration off, because the two releases calibrate differently
+and the checker recomputes every version. While releases are mixed, each logs the other's audit
+requests as failed tasks.
+
+The final runs, with the server code of c5b4ff2 and new seeds for the soaks:
+
+| Run | Nodes | Redundancy | Rounds | Under a fault | Faults | Requests | Violations |
+|---|---|---|---|---|---|---|---|
+| `test_fault_matrix.py`, 18 runs | 3, 5, 9 | both | 777 | 266 | 138 | 128,262 | 0 |
+| Soak, seed 301 | 9 | coded | 152 | 53 | 29 | 29,906 | 0 |
+| Soak, seed 302 | 5 | coded | 159 | 39 | 21 | 22,306 | 0 |
+| Soak, seed 303 | 3 | replicated | 211 | 51 | 29 | 23,880 | 0 |
+| Soak, seed 304 | 9 | replicated | 125 | 38 | 21 | 21,236 | 0 |
+| Soak, seed 305 | 5 | replicated | 122 | 51 | 23 | 16,857 | 0 |
+
+The whole of `make faults` passed at its first attempt: 152 tests in 13 min 52 s on 12 cores. Its 50
+recorded runs have 1,507 rounds, 13,780 receipts and 207,487 requests, and the only violations are
+those of the six seeded defects. Five soaks on commits shortly before it (seeds 202 to 206, 823
+rounds, 105 faults) had none either.
 
 ## Memory over many rounds
 
