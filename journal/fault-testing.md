@@ -145,6 +145,26 @@ recorded runs have 1,507 rounds, 13,780 receipts and 207,487 requests, and the o
 those of the six seeded defects. Five soaks on commits shortly before it (seeds 202 to 206, 823
 rounds, 105 faults) had none either.
 
+The same commit then ran on five separate one-core machines, with coded groups and the clients on a
+sixth: 153 rounds, 74 of them under a fault, with 1,325 receipts and 22,510 requests. There was no
+violation, and no node logged an error. Every step of the schedule was confirmed.
+
+| Fault | Nodes | Seconds | Versions published meanwhile |
+|---|---|---|---|
+| Partition | 0, 1 | 24 | 9 |
+| One-way partition, outgoing | 0 | 19 | 10 |
+| Pause | 0 | 21 | 10 |
+| Power loss | 0, 3 | 20 | 10 |
+| Power loss | all | 4 | 0; the next came 4.7 s after the restart |
+| Power loss and erased disks | 1, 4 | 19 | 10 |
+| Partition | 2, 4 | 20 | 9 |
+| Power loss while that partition continued | all | 4 | 0; the next came 14.7 s after the restart |
+| One-way partition, incoming | 3 | 15 | 8 |
+
+No affected node answered a request with success during its fault. After the second power loss on
+all nodes, the three connected ones were exactly a quorum. They waited, as the restart rules require,
+until the partition healed about 10 s later.
+
 ## Memory over many rounds
 
 Means per 100 rounds on one of three nodes, with stalled and abandoned uploads and unread downloads:
