@@ -69,6 +69,14 @@ more than combining it.
 | Keep file descriptors open, and skip the checksum where AES-GCM follows | 23 against 34 ms per tile alone; no gain beside a computing thread | Not built |
 | Read idle slices shortly before the close | After arrivals over 10 minutes: 4.8 and 9.5 s to publish, against 9.8, 8.2 and 7.3 | Yes |
 
+The cluster that measured the final code published in 5.2 to 5.5 s in rounds 2 to 5, and in 3.6 to
+4.0 s later. The one that had the tile buffers took 3.8 to 5.7 s. They were different machines, so
+a gain from the buffers is not ruled out.
+
+| Change for uncached slices | Result |
+|---|---|
+| Ask the kernel for all of a shard's fragments once one misses the cache | 205 to 85 ms for 600 fragments, on one machine, three alternating runs. Not rerun on the 5-node and 6,000,000-image rounds that revealed the serial reads |
+
 These machines evict file pages after a minute without use, so a realistic round, whose uploads
 arrive over its whole window, read its slices from disk. Bursts had hidden that.
 
@@ -81,5 +89,34 @@ arrive over its whole window, read its slices from disk. Bursts had hidden that.
 | The audit's search copied its matrices | 950 MiB, against 700 | It works in blocks |
 | Each waiting upload buffered three chunks | About 80 MiB | A read buffer of 64 KiB |
 
-With the tile buffers still kept, three consecutive rounds that each lost a node in mid-burst
-raised the peak to 1,293 MiB. We did not isolate that growth.
+Three consecutive rounds that each lost a node in mid-burst raised the peak to 1,293 MiB with the
+tile buffers, and to 1,065 MiB without. We did not isolate that growth. With 1,000 sites, one node,
+usually the coordinator, peaked up to 290 MiB above the median. The statistics blob was a wrong
+guess: it has 180 kB.
+
+## Against the baseline, on separate machines
+
+The tag `baseline` and commit 622d438 alternated on one reference cluster with six load machines,
+one first round each. Every teacher was checked. The baseline is replicated and uses NumPy.
+
+| | Baseline | 622d438 |
+|---|---|---|
+| Burst, s | 197, 171, 206 | 63, 69, 67 |
+| Close to publish, s | 13.1, 13.8, 22.8 | 4.5, 4.4, 5.8 |
+| Teacher wait p99, 20 MB of codes, s | 23.0, 24.1, 32.3 | 13.7, 12.0, 13.4 |
+| Server CPU, core-seconds | 1,509, 1,390, 1,499 | 529, 537, 523 |
+| Largest peak memory, MiB | 1,281, 1,326, 1,224 | 734, 731, 738 |
+
+## Commits of the performance page
+
+| Figures | Commit |
+|---|---|
+| Reference cluster, the 600 site machines, one machine against the baseline | c5b4ff2 |
+| The first two runs with spread arrivals; slow links and the rush | 8a0d081 with the page cache warmer |
+| Scale | c25a442 |
+| Flower | 6480e80 |
+
+The 600-machine run was planned for six rounds a minute apart, and its time limit ended it in the
+fourth. The node was meant to die after 150 receipts of round 4, and so died after about 10 of
+round 3, with the other uploads in progress. The signal that ended the sites probably also cut 61
+of their reports; their logs have all three rounds.

@@ -52,7 +52,7 @@ settings give the same layout.
 
 `coded` is the default. On nine nodes it halves the burst and stores 2.25 bytes instead of 6, and a
 healthy close costs the same. Its cost is the decoding after a death at the close, which grows with
-the round: at 600 sites, publication took 13 to 15 s. `replicated` remains for an operator who
+the round: at 600 sites, publication took 13 to 15 s on that commit. `replicated` remains for an operator who
 prefers a fast takeover to a fast burst. A death before the close is mostly hidden by the
 [early rebuild](early-rebuild.md).
 
