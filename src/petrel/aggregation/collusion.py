@@ -64,6 +64,7 @@ def _compute_residual_cosines(residuals: Floats, importances: Doubles) -> Double
     Colluders can make either one uncorrelated and still move the result.
     """
     weights = importances + UNIFORM_WEIGHT * importances.mean()
+    # Keeps a sum of one product per image exact in float32, so every CPU gets the same cosines.
     max_amplitude = isqrt(MAX_EXACT_FLOAT32 // len(weights))
     amplitudes = np.ceil(np.sqrt(weights / weights.max()) * max_amplitude).astype(np.float32)
     signs = np.sign(residuals)

@@ -12,9 +12,9 @@ from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
 
-RELEASE_VERSION = 1
-"""The version of the steps from site statistics to sums. Nodes of different releases that share
-it draw the same noise for a shard."""
+NOISE_KEY_VERSION = 1
+"""The version of the steps from site statistics to sums. Nodes that share it draw the same noise
+for a shard, even if their ALGORITHM_VERSION differs."""
 
 
 def create_keyed_hasher(secret: bytes, purpose: str) -> blake3:
@@ -72,7 +72,7 @@ def derive_noise_key(
     A repeated computation therefore draws the same noise, and any other draws independent noise.
     """
     description = [
-        RELEASE_VERSION,
+        NOISE_KEY_VERSION,
         inputs.round_number,
         inputs.settings,
         inputs.site_indices,

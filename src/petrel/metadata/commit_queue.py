@@ -40,10 +40,10 @@ class CommitQueue:
             while not self._pending:
                 self._has_pending.clear()
                 await self._has_pending.wait()
-            outcomes = list(self._pending)[: count_batchable(self._pending.values())]
+            outcomes = list(self._pending)[: get_batch_size(self._pending.values())]
             requests = [_build_request(self._pending.pop(outcome)) for outcome in outcomes]
             try:
-                for outcome, result in zip(outcomes, await self._send(requests), strict=True):
+                for outcome, result in zip(outcomes, await self._send_batch(requests), strict=True):
                     if not outcome.done():
                         outcome.set_result(bool(result.get("succeeded")))
             except EtcdError as error:
@@ -51,7 +51,7 @@ class CommitQueue:
                     if not outcome.done():
                         outcome.set_exception(EtcdError(error.detail))
 
-    async def _send(self, requests: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    async def _send_batch(self, requests: list[dict[str, Any]]) -> list[dict[str, Any]]:
         if len(requests) == 1:
             return [await self._client.call("kv/txn", requests[0])]
         operations = [{"request_txn": request} for request in requests]
@@ -59,7 +59,7 @@ class CommitQueue:
         return [entry["response_txn"] for entry in response["responses"]]
 
 
-def count_batchable(transactions: Iterable[Transaction]) -> int:
+def get_batch_size(transactions: Iterable[Transaction]) -> int:
     """Return how many leading transactions may share a request; at least one.
 
     etcd evaluates the conditions of all nested transactions before it applies any write. That

@@ -26,15 +26,15 @@ class BatchExecutor(Generic[Result]):
 
     def __init__(self, runner: Runner[Result], max_running_count: int) -> None:
         self._runner = runner
-        self._free_count = max_running_count
+        self._free_slot_count = max_running_count
         self._steps: deque[_Step[Result]] = deque()
 
     def submit_step(self, function: Callable[[], Result]) -> asyncio.Future[Result]:
         """Return the future of `function()`. Cancelling it drops a step that has not started."""
         step = _Step(function, asyncio.Future[Result]())
         self._steps.append(step)
-        if self._free_count:
-            self._free_count -= 1
+        if self._free_slot_count:
+            self._free_slot_count -= 1
             spawn_task(self._run_batches())
         return step.completion
 
@@ -44,7 +44,7 @@ class BatchExecutor(Generic[Result]):
                 step_count = min(len(self._steps), MAX_BATCH_STEP_COUNT)
                 await self._run_batch([self._steps.popleft() for _ in range(step_count)])
         finally:
-            self._free_count += 1
+            self._free_slot_count += 1
 
     async def _run_batch(self, steps: list[_Step[Result]]) -> None:
         steps = [step for step in steps if not step.completion.cancelled()]

@@ -134,7 +134,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         if not context.gateway.sessions and not list_backlog(store.snapshot):
             await run_on_cpu(release_free_memory)
 
-    async def release_garbage() -> None:
+    async def collect_garbage() -> None:
         """A node with a stalled upload is never idle, and a quiet one rarely collects cycles."""
         if not list_backlog(store.snapshot):
             gc.collect()
@@ -166,5 +166,5 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(context.blob_keeper.scrub_blobs, 10),
         repeat_once_joined(release_finished_rounds, 0.5),
         repeat_once_joined(release_memory_if_idle, 5),
-        repeat_once_joined(release_garbage, 30),
+        repeat_once_joined(collect_garbage, 30),
     ]

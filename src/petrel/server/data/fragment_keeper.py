@@ -122,7 +122,7 @@ class FragmentKeeper:
 
 
 def _select_needed_files(snapshot: Snapshot, names: set[FileName]) -> set[FileName]:
-    """The rest of `names` may be deleted if they existed before a linearizable `snapshot`."""
+    """Delete the other `names` only if `snapshot` is from a linearizable read after listing."""
     numbers = {name.round_number for name in names}
     needed_ids = {number: list_needed_attempts(snapshot, number) for number in numbers}
     return {name for name in names if name.attempt_id in needed_ids[name.round_number]}

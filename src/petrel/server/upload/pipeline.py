@@ -28,7 +28,7 @@ MAX_FRAGMENT_BYTES = 2**17
 # Stripes of one upload in transfer. With one, each stripe would cost a round trip to the holders.
 MAX_TRANSFER_COUNT = 4
 
-Executor = BatchExecutor[EncodedStripe | None]
+StripeExecutor = BatchExecutor[EncodedStripe | None]
 
 
 class PipelineResources:
@@ -38,11 +38,11 @@ class PipelineResources:
         self.peers = peers
         self.temporary_directory = temporary_directory
         self.outboxes = [Outbox(peers, index) for index in range(peers.node_count)]
-        self.thread_executor = Executor(run_on_cpu, max(1, CPU_THREAD_COUNT - 2))
+        self.thread_executor = StripeExecutor(run_on_cpu, max(1, CPU_THREAD_COUNT - 2))
         # TLS and the kernel's network stack fill two cores. A thread then adds only hand-overs of
         # the GIL (journal/performance.md).
         self.memory_executor = (
-            self.thread_executor if CPU_THREAD_COUNT > 2 else Executor(run_on_loop, 1)
+            self.thread_executor if CPU_THREAD_COUNT > 2 else StripeExecutor(run_on_loop, 1)
         )
         """For steps that never wait for the disk."""
         self.free_buffer_bytes = BUFFER_BUDGET_BYTES
