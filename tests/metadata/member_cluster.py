@@ -23,6 +23,16 @@ PEER_TIMEOUT_SECONDS = 2
 TIMEOUT_SECONDS = 180
 
 
+def create_peer_certificates(directory):
+    authority = Authority.create("test")
+    key = authority.issue_certificate("node", ["localhost"], 1, is_client=True)
+    paths = [directory / name for name in ("ca.crt", "peer.crt", "peer.key")]
+    contents = (authority.certified_key.certificate, key.certificate, key.private_key)
+    for path, content in zip(paths, contents, strict=True):
+        path.write_bytes(content)
+    return PeerCertificates(*paths)
+
+
 class MemberCluster:
     """`receipts` holds every write that etcd acknowledged."""
 
@@ -31,13 +41,7 @@ class MemberCluster:
         self.indices = range(node_count)
         base_port, self._reservation = reserve_ports(node_count)
         self.nodes = plan_addresses(["localhost"] * node_count, base_port)
-        authority = Authority.create("test")
-        key = authority.issue_certificate("node", ["localhost"], 1, is_client=True)
-        paths = [path / name for name in ("ca.crt", "peer.crt", "peer.key")]
-        contents = (authority.certified_key.certificate, key.certificate, key.private_key)
-        for file_path, content in zip(paths, contents, strict=True):
-            file_path.write_bytes(content)
-        self.certificates = PeerCertificates(*paths)
+        self.certificates = create_peer_certificates(path)
         self._context = self.certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self.clients = [EtcdClient(node.etcd_client_url, self._context) for node in self.nodes]
         self.supervisors = {}

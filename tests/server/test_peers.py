@@ -5,14 +5,13 @@ import dataclasses
 
 import pytest
 
-from petrel.metadata.addresses import PeerCertificates
 from petrel.protocol.errors import ApiError
 from petrel.server.peer import methods, peers
 from petrel.server.peer.methods import Empty, NodeStatus
 from petrel.server.peer.peers import Peers
-from petrel.server.provisioning.certificates import Authority
 from petrel.server.provisioning.node_addresses import plan_addresses
 from petrel.simulation.local_cluster import reserve_ports
+from tests.metadata.member_cluster import create_peer_certificates
 
 TIMEOUT_SECONDS = 120
 BULK_METHOD = methods.Method(99, Empty, Empty, 1, is_bulk=True)
@@ -20,13 +19,7 @@ BULK_METHOD = methods.Method(99, Empty, Empty, 1, is_bulk=True)
 
 @pytest.fixture
 def certificates(tmp_path):
-    authority = Authority.create("test")
-    key = authority.issue_certificate("node", ["localhost"], 1, is_client=True)
-    paths = [tmp_path / name for name in ("ca.crt", "peer.crt", "peer.key")]
-    contents = (authority.certified_key.certificate, key.certificate, key.private_key)
-    for path, content in zip(paths, contents, strict=True):
-        path.write_bytes(content)
-    return PeerCertificates(*paths)
+    return create_peer_certificates(tmp_path)
 
 
 def create_status(node_index, **members):

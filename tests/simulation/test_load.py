@@ -21,6 +21,11 @@ from petrel.simulation.load.traffic import DEADLINE_MARGIN_SECONDS, Traffic, sch
 SECRET = bytes(range(32))
 
 
+def get_votes(predictions, site_index):
+    """Return all codes of one site, [finding, image]."""
+    return next(predictions.iterate_shards(site_index, predictions.image_count))
+
+
 @pytest.fixture(scope="module")
 def predictions():
     return RoundPredictions(20_001, 20, round_number=1)
@@ -34,7 +39,7 @@ def test_body_decodes_to_the_votes_that_the_check_uses(predictions, body_format)
     votes = header.decode_rows(content[header.size :], 0, 20_001)
     image_indices = np.array([0, 6399, 6400, 20_000])
     assert len(content) == body.size
-    np.testing.assert_array_equal(votes, predictions.get_votes(3))
+    np.testing.assert_array_equal(votes, get_votes(predictions, 3))
     np.testing.assert_array_equal(
         votes[:, image_indices], predictions.select_votes(3, image_indices)
     )
@@ -70,7 +75,7 @@ def test_reference_equals_the_aggregator_over_many_rounds():
     for round_number in range(1, 11):
         predictions = RoundPredictions(image_count, finding_count, round_number)
         site_indices = list(range(29 if round_number == 3 else site_count))
-        votes = np.stack([predictions.get_votes(index) for index in site_indices])
+        votes = np.stack([get_votes(predictions, index) for index in site_indices])
         expected = aggregator.combine_codes(site_indices, votes, exclusions=[(1, 0)])
         recorded = RoundInputsReport(settings, site_indices, budgets, [(1, 0)], parent_state_sha256)
         with ThreadPoolExecutor(1) as executor:

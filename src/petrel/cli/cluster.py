@@ -9,6 +9,7 @@ from pathlib import Path
 import click
 
 from petrel.cli.assignments import parse_assignments
+from petrel.metadata.addresses import get_fault_tolerance
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.protocol.settings import Settings, override_settings
 from petrel.server.config import NodeDirectory
@@ -128,7 +129,7 @@ def initialize_cluster(
     click.echo(f"Proxy set: {proxy_set.image_count:,} images, {len(proxy_set.findings)} findings")
     if proxy_set_path:
         click.echo(f"Findings, which cannot change later: {', '.join(proxy_set.findings)}")
-    click.echo(f"Nodes: {len(addresses)}, of which {(len(addresses) - 1) // 2} may fail")
+    click.echo(f"Nodes: {len(addresses)}, of which {get_fault_tolerance(len(addresses))} may fail")
     for node_index, address in enumerate(addresses):
         click.echo(f"{cluster_directory.get_node_path(directory, node_index)}: {address.endpoint}")
     click.echo(f"Operator credentials: {directory / cluster_directory.ADMIN_CREDENTIALS_FILE}")

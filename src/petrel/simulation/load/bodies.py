@@ -116,10 +116,6 @@ class RoundPredictions:
         blocks = [pool[rows].view(np.uint8).data.cast("B") for rows in self._list_rows(site_index)]
         return Body(media_type, [memoryview(header), *blocks])
 
-    def get_votes(self, site_index: int) -> Codes:
-        """Return all codes of one site, [finding, image]."""
-        return next(self.iterate_shards(site_index, self.image_count))
-
     def iterate_shards(self, site_index: int, shard_image_count: int) -> Iterator[Codes]:
         """Yield one site's codes shard by shard, as contiguous arrays [finding, image]."""
         pool = self._code_pools[get_profile_index(site_index)]
