@@ -5,7 +5,6 @@ import faulthandler
 import gc
 import resource
 import signal
-import ssl
 from collections.abc import Awaitable, Callable, Coroutine
 from datetime import UTC, datetime
 from functools import partial
@@ -14,7 +13,6 @@ from typing import Any
 
 import structlog
 import uvloop
-from aiohttp import web
 from threadpoolctl import threadpool_limits
 
 from petrel.metadata import records
@@ -22,28 +20,19 @@ from petrel.metadata.compaction import compact_history
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.errors import PetrelError
 from petrel.server.allocator import configure_allocator, release_free_memory
-from petrel.server.api.application import create_application
+from petrel.server.api.listener import PublicListener
 from petrel.server.concurrency import repeat_step, run_on_cpu
-from petrel.server.config import (
-    PUBLIC_CERTIFICATE_FILE,
-    PUBLIC_KEY_FILE,
-    ConfigError,
-    NodeDirectory,
-)
+from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.context import NodeContext
 from petrel.server.logs import configure_logging
 
-LISTEN_BACKLOG = 2048
-# Below the size of one TLS read, so that a waiting upload buffers one chunk instead of three.
-READ_BUFFER_BYTES = 2**16
-KEEPALIVE_TIMEOUT_SECONDS = 75
 SHUTDOWN_TIMEOUT_SECONDS = 15
 
 logger = structlog.get_logger()
 
 
 def run_node(node_directory: Path, data_directory: Path) -> None:
-    """Serve until SIGTERM or SIGINT. Raises PetrelError if the node cannot run."""
+    """Serve until SIGTERM, SIGINT or SIGHUP. Raises PetrelError if the node cannot run."""
     configure_allocator()
     directory = NodeDirectory(node_directory)
     configure_logging(directory.config.node_index)
@@ -60,38 +49,22 @@ def run_node(node_directory: Path, data_directory: Path) -> None:
 async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
     config = directory.config
     address = config.nodes[config.node_index]
-    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls_context.load_cert_chain(
-        directory.path / PUBLIC_CERTIFICATE_FILE, directory.path / PUBLIC_KEY_FILE
-    )
     context = NodeContext(directory, data_directory)
-    runner = web.AppRunner(
-        create_application(context),
-        access_log=None,
-        handler_cancellation=True,
-        auto_decompress=False,
-        read_bufsize=READ_BUFFER_BYTES,
-        keepalive_timeout=KEEPALIVE_TIMEOUT_SECONDS,
-        shutdown_timeout=0.5,
-    )
+    listener = PublicListener(context)
     is_stopping = asyncio.Event()
 
     def request_stop(received_signal: signal.Signals) -> None:
         logger.info("node stopping", signal=received_signal.name)
         is_stopping.set()
 
-    for stop_signal in (signal.SIGTERM, signal.SIGINT):
+    stop_signals = [signal.SIGTERM, signal.SIGINT]
+    if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # `nohup` ignores it.
+        stop_signals.append(signal.SIGHUP)
+    for stop_signal in stop_signals:
         asyncio.get_running_loop().add_signal_handler(stop_signal, request_stop, stop_signal)
     tasks: list[asyncio.Task[Any]] = []
     try:
-        await runner.setup()
-        await web.TCPSite(
-            runner,
-            config.bind_host,
-            address.public_port,
-            ssl_context=tls_context,
-            backlog=LISTEN_BACKLOG,
-        ).start()
+        await listener.start()
         logger.info("node started", endpoint=address.endpoint)
         tasks = [asyncio.create_task(loop) for loop in [is_stopping.wait(), *_list_loops(context)]]
         finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -104,7 +77,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         # A node that no longer serves must exit, so that its service manager restarts it. The
         # watchdog is a C thread, so it also covers a blocked event loop and a hung disk thread.
         faulthandler.dump_traceback_later(SHUTDOWN_TIMEOUT_SECONDS, exit=True)
-        await runner.cleanup()
+        await listener.stop()
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
