@@ -17,7 +17,7 @@ from petrel.metadata import attempts, bootstrap, enrolment, epochs, publication,
 from petrel.metadata.store import MetadataStore
 from petrel.protocol.admin_messages import NewSite, SiteEnrolment, TokenRotation
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.protocol.messages import Manifest, PrivacyParameters, Receipt
+from petrel.protocol.messages import Manifest, PrivacyParameters
 from petrel.protocol.settings import RoundSettings, Settings
 from tests.metadata.simulated_etcd import SimulatedEtcd, UnreliableClient, VirtualTimeLoop
 
@@ -131,7 +131,7 @@ class Simulation:
         gateway = self.generator.choice(self.nodes)
         number = rounds.get_newest_round(self.etcd.snapshot).number
         key = f"{site_name}-{number - self.generator.choice([0, 0, 1])}"
-        request = attempts.UploadRequest(site_name, self.tokens[site_name], number, key)
+        request = attempts.UploadRequest(site_name, self.tokens[site_name], number, key, key)
         attempt = records.Attempt(str(next(self.identifiers)), gateway.index)
         self.requests[attempt.id] = request
         try:
@@ -149,7 +149,7 @@ class Simulation:
             )
             return
         upload = self.saved.get((outcome.round_number if outcome else number, site_name))
-        is_saved = upload is not None and upload.receipt.idempotency_key == key
+        is_saved = upload is not None and upload.key_digest == key
         self.require(is_saved, "a receipt was returned for an upload that is not saved")
         if is_saved and outcome is None:
             self.require(upload.attempt_id == attempt.id, "two attempts created one receipt")
@@ -161,10 +161,9 @@ class Simulation:
     async def commit_upload(self, gateway, request, attempt_id):
         number = request.round_number
         acknowledgements = await self.store_file((number, attempt_id))
-        receipt = Receipt(
-            request.site_name, number, request.idempotency_key, "proxy", "", self.read_clock()
+        upload = records.SavedUpload(
+            b"", request.key_digest, self.read_clock(), 0, attempt_id, [0, 1, 2], 1, ""
         )
-        upload = records.SavedUpload(receipt, 0, attempt_id, [0, 1, 2], 1, "")
         return await gateway.store.run_transaction(
             attempts.commit_attempt,
             request,
@@ -247,7 +246,7 @@ class Simulation:
             pointer = records.ArchivePointer(round_.number, 0, " ".join(sorted(audit_names)))
             copies = [await self.store_file((round_.number, "archive"))]
             await node.store.run_transaction(
-                publication.archive_round, pointer, audit_names, copies, COPY_COUNT
+                publication.archive_round, pointer, [], audit_names, copies, COPY_COUNT
             )
 
     async def read_latest_version(self, node):
@@ -294,7 +293,7 @@ class Simulation:
         number, site_name = request.round_number, request.site_name
         round_ = snapshot.get(records.ROUNDS, number)
         live = snapshot.get(records.ATTEMPTS.select_round(number), site_name) or []
-        saved_keys = {other.receipt.idempotency_key for other in self.saved.values()}
+        saved_keys = {other.key_digest for other in self.saved.values()}
         self.require(round_ and round_.state == "open", "a finished round got a receipt")
         self.require((number, site_name) not in self.saved, "a site counts twice in a round")
         self.require(request.idempotency_key not in saved_keys, "an upload counts in two rounds")

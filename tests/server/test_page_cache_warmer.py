@@ -6,7 +6,6 @@ import pytest
 from petrel.metadata import records
 from petrel.metadata.etcd_client import KeyChange
 from petrel.metadata.transaction import Snapshot, Transaction
-from petrel.protocol.messages import Receipt
 from petrel.protocol.settings import Settings
 from petrel.server.config import ProxySetConfig
 from petrel.server.data.page_cache_warmer import PageCacheWarmer
@@ -27,8 +26,9 @@ def create_snapshot(upload_count):
     for index in range(SITE_COUNT):
         transaction.put(records.SITES, index, records.Site(index, "", None, 1))
     for index in range(upload_count):
-        receipt = Receipt(str(index), 1, "key", "proxy-set", "", OPENED_AT)
-        upload = records.SavedUpload(receipt, index, f"attempt-{index}", list(range(5)), 2, "")
+        upload = records.SavedUpload(
+            b"", "", OPENED_AT, index, f"attempt-{index}", list(range(5)), 2, ""
+        )
         transaction.put(records.UPLOADS.select_round(1), index, upload)
     transaction.snapshot.apply_changes(
         KeyChange(key=key, value=value, revision=1) for key, value in transaction.writes.items()

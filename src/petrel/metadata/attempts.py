@@ -1,18 +1,16 @@
 """The transactions of an upload attempt (live -> committed or aborted), and the deletion rule."""
 
-import hashlib
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
-from petrel.metadata.rounds import get_newest_round, list_backlog
+from petrel.metadata.rounds import get_newest_round, list_backlog, list_rounds
 from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.errors import ApiError, ErrorCode
 
 MAX_LIVE_ATTEMPTS = 2
-KEY_HISTORY_LENGTH = 64
 
 
 @dataclass(frozen=True)
@@ -21,6 +19,7 @@ class UploadRequest:
     token_sha256: str
     round_number: int
     idempotency_key: str
+    key_digest: str
 
 
 @dataclass(frozen=True)
@@ -30,9 +29,13 @@ class AlreadySaved:
     round_number: int
 
 
-def find_saved_round(snapshot: Snapshot, site_name: str, idempotency_key: str) -> int | None:
-    history = snapshot.get(records.KEY_HISTORIES, site_name) or {}
-    return history.get(_hash_key(idempotency_key))
+def find_saved_round(snapshot: Snapshot, site_name: str, key_digest: str) -> int | None:
+    """Search the rounds in etcd. The gateway searches the archived ones in the key index."""
+    for round_ in list_rounds(snapshot):
+        upload = snapshot.get(records.UPLOADS.select_round(round_.number), site_name)
+        if upload is not None and upload.key_digest == key_digest:
+            return round_.number
+    return None
 
 
 def register_attempt(
@@ -91,9 +94,6 @@ def commit_attempt(
         raise _create_aborted_error()
     if not is_durable(select_current_nodes(transaction, acknowledgements)):
         raise ApiError(ErrorCode.NOT_DURABLE, "a node lost its data before the upload was saved")
-    history = transaction.get(records.KEY_HISTORIES, request.site_name) or {}
-    entries = [*history.items(), (_hash_key(request.idempotency_key), request.round_number)]
-    transaction.put(records.KEY_HISTORIES, request.site_name, dict(entries[-KEY_HISTORY_LENGTH:]))
     transaction.put(uploads, request.site_name, upload)
     transaction.delete(attempts, request.site_name)
     return None
@@ -131,17 +131,13 @@ def _create_aborted_error() -> ApiError:
     return ApiError(ErrorCode.ATTEMPT_ABORTED, "a newer attempt of this site replaced this one")
 
 
-def _hash_key(idempotency_key: str) -> str:
-    return hashlib.sha256(idempotency_key.encode()).hexdigest()[:24]
-
-
 def _admit_request(
     transaction: Transaction, request: UploadRequest
 ) -> tuple[Round, Site] | AlreadySaved:
     """Check the conditions that registration and commit share."""
     name, number = request.site_name, request.round_number
-    transaction.get(records.KEY_HISTORIES, name)
-    saved_round = find_saved_round(transaction.snapshot, name, request.idempotency_key)
+    # Only the open round gains uploads, and the site's upload in it is a condition below.
+    saved_round = find_saved_round(transaction.snapshot, name, request.key_digest)
     if saved_round is not None:
         return AlreadySaved(saved_round)
     site = transaction.get(records.SITES, name)
@@ -150,9 +146,7 @@ def _admit_request(
     if number > get_newest_round(transaction.snapshot).number:
         raise ApiError(ErrorCode.ROUND_NOT_OPEN, f"round {number} is not open yet")
     round_ = transaction.get(records.ROUNDS, number)
-    if upload := transaction.get(records.UPLOADS.select_round(number), name):
-        if upload.receipt.idempotency_key == request.idempotency_key:
-            return AlreadySaved(number)  # The key has left the history.
+    if transaction.get(records.UPLOADS.select_round(number), name):
         raise ApiError(
             ErrorCode.ALREADY_UPLOADED,
             f"this site has an upload with another idempotency key in round {number}",

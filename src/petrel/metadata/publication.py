@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
-from petrel.metadata.records import ArchivePointer, LatestTeacher, Round
+from petrel.metadata.records import ArchivePointer, KeyRun, LatestTeacher, Round
 from petrel.metadata.rounds import list_backlog, list_rounds
 from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.errors import ApiError, ErrorCode
@@ -40,7 +40,7 @@ def record_statistics(
     if recorded := transaction.get(records.STATISTICS, round_number):
         return recorded
     _require_closed_round(transaction, round_number)
-    _require_copies(transaction, acknowledgements, copy_count)
+    require_copies(transaction, acknowledgements, copy_count)
     transaction.put(records.STATISTICS, round_number, sha256)
     return sha256
 
@@ -59,7 +59,7 @@ def publish_teacher(
     is_oldest = list_backlog(transaction.snapshot)[0].number == manifest.round
     if not is_oldest or get_latest_version(transaction.snapshot) != manifest.version - 1:
         raise ApiError(ErrorCode.CONFLICT, f"round {manifest.round} is not the next to publish")
-    _require_copies(transaction, acknowledgements, copy_count)
+    require_copies(transaction, acknowledgements, copy_count)
     digest = parent.state_sha256 if parent else None
     published = replace(round_, state="published", manifest=manifest, parent_state_sha256=digest)
     transaction.put(records.ROUNDS, manifest.round, published)
@@ -103,6 +103,7 @@ def find_archivable_round(snapshot: Snapshot) -> Round | None:
 def archive_round(
     transaction: Transaction,
     pointer: ArchivePointer,
+    key_runs: list[KeyRun],
     audit_names: set[str],
     acknowledgements_by_blob: list[Acknowledgements],
     copy_count: int,
@@ -114,8 +115,9 @@ def archive_round(
     if transaction.get_all(records.AUDIT_LOG).keys() != audit_names:
         raise ApiError(ErrorCode.CONFLICT, "the audit log changed during archival")
     for acknowledgements in acknowledgements_by_blob:
-        _require_copies(transaction, acknowledgements, copy_count)
+        require_copies(transaction, acknowledgements, copy_count)
     transaction.put(records.ARCHIVE, get_page_index(number), pointer)
+    transaction.put(records.KEY_INDEX, "", key_runs)
     transaction.delete(records.ROUNDS, number)
     transaction.delete(records.CLOSURES, number)
     transaction.delete(records.STATISTICS, number)
@@ -139,7 +141,7 @@ def _require_closed_round(transaction: Transaction, round_number: int) -> Round:
     return round_
 
 
-def _require_copies(
+def require_copies(
     transaction: Transaction, acknowledgements: Acknowledgements, copy_count: int
 ) -> None:
     if len(select_current_nodes(transaction, acknowledgements)) < copy_count:

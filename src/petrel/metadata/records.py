@@ -6,10 +6,10 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from petrel.metadata.transaction import Table
-from petrel.protocol.messages import Manifest, Receipt, RoundState
+from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.settings import Settings
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 Role = Literal["site", "operator", "read-only"]
 
@@ -90,7 +90,10 @@ class Attempt(Struct, frozen=True):
 class SavedUpload(Struct, frozen=True):
     """A receipt, and where its data is. `holders` and `data_fragment_count` give the layout."""
 
-    receipt: Receipt
+    encrypted_receipt: bytes
+    key_digest: str
+    """The keyed digest of the site's name and the idempotency key."""
+    saved_at: datetime
     site_index: int
     attempt_id: str
     holders: list[int]
@@ -132,7 +135,15 @@ class ArchivePage(Struct, frozen=True):
 
 class ReceiptArchive(Struct, frozen=True):
     format_version: int
-    receipts: dict[str, Receipt]
+    encrypted_receipts: dict[str, bytes]
+
+
+class KeyRun(Struct, frozen=True):
+    """The blob of one sorted run of key digests, which ends with `last_round`."""
+
+    last_round: int
+    entry_count: int
+    sha256: str
 
 
 CLUSTER = Table("cluster", Cluster)
@@ -141,8 +152,6 @@ TOKENS = Table("tokens", Principal)
 """By the token's SHA-256."""
 SITES = Table("sites", Site)
 """By site name."""
-KEY_HISTORIES = Table("key-histories", dict[str, int])
-"""By site name: the digests of its last idempotency keys, oldest first, with their rounds."""
 EPOCHS = Table("epochs", int)
 """By node index: its storage epoch."""
 ROUNDS = Table("rounds", Round)
@@ -164,3 +173,5 @@ AUDIT_LOG = Table("audit-log", AuditRecord)
 """By zero-padded revision, until archived."""
 ARCHIVE = Table("archive", ArchivePointer)
 """By page index."""
+KEY_INDEX = Table("key-index", list[KeyRun])
+"""The runs that together hold the key digest of every archived upload, oldest first."""

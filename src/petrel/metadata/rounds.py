@@ -100,7 +100,7 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, now: datetime) -
     if all(name in uploads or site.is_revoked for name, site in sites.items()):
         _close(transaction, round_, rule, now)
     elif now >= round_.deadline:
-        saving_times = sorted(upload.receipt.saved_at for upload in uploads.values())
+        saving_times = sorted(upload.saved_at for upload in uploads.values())
         if saving_times[min_uploads - 1] > round_.deadline and not round_.is_extended:
             extended = replace(round_, deadline=now + window, is_extended=True)
             transaction.put(records.ROUNDS, round_.number, extended)

@@ -73,6 +73,9 @@ class Snapshot:
         entries = self._entries.get(table.prefix, {})
         return {name: entry.decode(table) for name, entry in entries.items()}
 
+    def get_all_encoded(self, table: Table[Record]) -> dict[str, bytes]:
+        return {name: entry.value for name, entry in self._entries.get(table.prefix, {}).items()}
+
     def count_records(self, table: Table[Record]) -> int:
         return len(self._entries.get(table.prefix, {}))
 
@@ -97,8 +100,11 @@ class Transaction:
     writes: dict[str, bytes | None] = field(default_factory=dict)
     deleted_prefixes: list[str] = field(default_factory=list)
 
-    def get(self, table: Table[Record], name: Name = "") -> Record | None:
+    def require_unchanged(self, table: Table[Record], name: Name = "") -> None:
         self.key_conditions[f"{table.prefix}{name}"] = self.snapshot.get_revision(table, name)
+
+    def get(self, table: Table[Record], name: Name = "") -> Record | None:
+        self.require_unchanged(table, name)
         return self.snapshot.get(table, name)
 
     def get_all(self, table: Table[Record]) -> dict[str, Record]:

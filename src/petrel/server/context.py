@@ -5,8 +5,9 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
-from petrel.metadata import records
+from petrel.metadata import migrations, records
 from petrel.metadata.bootstrap import initialize_cluster
 from petrel.metadata.etcd_client import EtcdClient
 from petrel.metadata.membership import MemberSupervisor
@@ -22,8 +23,10 @@ from petrel.server.data.fragment_keeper import FragmentKeeper
 from petrel.server.data.fragment_reader import FragmentReader
 from petrel.server.data.fragment_service import FragmentService
 from petrel.server.data.page_cache_warmer import PageCacheWarmer
+from petrel.server.data.receipts import Receipts
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.data.slice_prefetcher import SlicePrefetcher
+from petrel.server.migration import Migration
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.audit_worker import AuditWorker
@@ -76,13 +79,15 @@ class NodeContext:
         self.epoch = epoch = StorageEpoch(index, store)
         self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch)
         self.archive = archive = Archive(store, blobs, peers.copy_count)
+        self.receipts = Receipts(store, blobs, archive, keyring)
+        self.migration = Migration(store, blobs, archive, keyring, peers.copy_count)
         self.blob_keeper = BlobKeeper(store, blobs, archive, epoch)
         fragments = FragmentService(peers, data.fragments, epoch)
         reader = FragmentReader(peers, fragments)
         self.fragment_keeper = FragmentKeeper(index, store, planner, epoch, fragments, reader)
         self.resources = PipelineResources(peers, data.temporary_path)
         self.gateway = Gateway(
-            config.proxy_set, store, archive, planner, self.resources, keyring, signing_key
+            config.proxy_set, store, self.receipts, planner, self.resources, keyring, signing_key
         )
         self.prefetcher = SlicePrefetcher(
             peers, store, planner, reader, data.temporary_path, lambda: bool(self.gateway.sessions)
@@ -105,6 +110,8 @@ class NodeContext:
         """Return why sites should use another node, or None if this one is ready."""
         if reason := self._get_outage_reason():
             return reason
+        if not migrations.is_current(self.store.snapshot):
+            return "The cluster is migrating its stored data after an upgrade."
         if self.blob_keeper.stored_version >= get_latest_version(self.store.snapshot):
             self._has_caught_up = True
         if not self._has_caught_up:
@@ -150,7 +157,7 @@ class NodeContext:
             self.planner.rule,
             datetime.now(UTC),
         )
-        if stored != expected:
+        if stored not in (expected, replace(expected, format_version=1)):
             raise ConfigError(f"etcd holds {stored}, but this node is configured for {expected}")
 
     def _get_outage_reason(self) -> str | None:

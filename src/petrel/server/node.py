@@ -15,7 +15,7 @@ import structlog
 import uvloop
 from threadpoolctl import threadpool_limits
 
-from petrel.metadata import records
+from petrel.metadata import migrations
 from petrel.metadata.compaction import compact_history
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.errors import PetrelError
@@ -90,7 +90,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
     async def repeat_once_joined(
         step: Callable[[], Awaitable[None]], interval_seconds: float, follows_changes: bool = False
     ) -> None:
-        while store.snapshot.get(records.CLUSTER) is None:
+        while not migrations.is_current(store.snapshot):
             await store.wait_for_change(1)
         wait = store.wait_for_change if follows_changes else asyncio.sleep
         await repeat_step(step, partial(wait, interval_seconds))
@@ -113,6 +113,10 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
             gc.collect()
             await run_on_cpu(release_free_memory)
 
+    async def migrate_if_coordinating() -> None:
+        if coordinator.is_active and not migrations.is_current(store.snapshot):
+            await context.migration.migrate_cluster()
+
     async def compact_if_coordinating() -> None:
         if coordinator.is_active:
             await compact_history(context.etcd)
@@ -123,6 +127,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         store.run(),
         *(outbox.run() for outbox in context.resources.outboxes),
         repeat_step(context.check_quorum, partial(asyncio.sleep, 0.5)),
+        repeat_step(migrate_if_coordinating, partial(store.wait_for_change, 1)),
         repeat_step(context.measure_disk, partial(asyncio.sleep, 0.5)),
         repeat_once_joined(coordinator.advance_schedule, 0.1, follows_changes=True),
         repeat_once_joined(coordinator.publish_backlog, 0.1, follows_changes=True),

@@ -19,7 +19,7 @@ from petrel.storage.disk import translate_disk_errors
 
 BLOCK_SIZE = 2**18
 
-BlobKind = Literal["codes", "delta", "state", "statistics", "receipts", "index"]
+BlobKind = Literal["codes", "delta", "state", "statistics", "receipts", "index", "keys"]
 FILE_NAME_PATTERN = re.compile(rf"({'|'.join(get_args(BlobKind))})-(\d+)-([0-9a-f]{{64}})")
 
 

@@ -52,6 +52,11 @@ class Keyring:
     def unseal(self, purpose: str, sealed: bytes | memoryview) -> bytes:
         return self._create_aead(purpose).decrypt(sealed[:NONCE_SIZE], sealed[NONCE_SIZE:], None)
 
+    def compute_digest(self, purpose: str, text: str) -> bytes:
+        """Return a digest that only a holder of the cluster secret can compute."""
+        key = self._derive_key(f"digest/{self._cluster_id}/{purpose}")
+        return hmac.digest(key, text.encode(), "sha256")
+
     def _create_aead(self, purpose: str) -> AESGCM:
         return AESGCM(self._derive_key(f"sealed/{self._cluster_id}/{purpose}"))
 

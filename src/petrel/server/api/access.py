@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from petrel.metadata import records
+from petrel.metadata import migrations, records
 from petrel.metadata.records import Principal, Role
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.credentials import hash_token
@@ -75,8 +75,8 @@ def require_role(
         if needs_quorum or context.store.snapshot.get(records.TOKENS, digest) is None:
             await context.store.read_snapshot()
         snapshot = context.store.snapshot
-        if snapshot.get(records.CLUSTER) is None:
-            raise UnavailableError("the cluster is starting")
+        if not migrations.is_current(snapshot):
+            raise UnavailableError("the cluster is starting, or migrating its stored data")
         principal = _check_role(snapshot.get(records.TOKENS, digest), roles)
         settings = get_newest_round(snapshot).settings.limits
         limits.requests.consume(digest, settings.requests_per_second)

@@ -2,11 +2,10 @@
 
 from datetime import UTC, datetime, timedelta
 
+import msgspec
 from aiohttp import web
-from msgspec.structs import replace
 
 from petrel.metadata import records, rounds
-from petrel.metadata.attempts import KEY_HISTORY_LENGTH, find_saved_round
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import ROUND_STATE_HEADER, ProxySetInfo, RoundInfo, SiteInfo
 from petrel.server.api.access import Caller
@@ -77,22 +76,16 @@ async def get_receipt(request: web.Request, caller: Caller) -> web.Response:
 
 async def find_receipt(request: web.Request, caller: Caller) -> web.Response:
     key = get_idempotency_key(request.query, "idempotency_key")
-    round_number = find_saved_round(request.app[CONTEXT].store.snapshot, caller.name, key)
+    round_number = await request.app[CONTEXT].receipts.find_saved_round(caller.name, key)
     if round_number is None:
-        raise ApiError(
-            ErrorCode.NO_RECEIPT,
-            f"none of this site's last {KEY_HISTORY_LENGTH} uploads has that key",
-        )
+        raise ApiError(ErrorCode.NO_RECEIPT, "this site has saved no upload with that key")
     return await _respond_with_receipt(request, caller, round_number)
 
 
 async def _respond_with_receipt(request: web.Request, caller: Caller, number: int) -> web.Response:
-    context = request.app[CONTEXT]
-    round_, receipts = await context.archive.read_receipts(context.store.snapshot, number)
-    if round_ is not None and caller.name in receipts:
-        version = round_.manifest.version if round_.manifest else None
-        receipt = replace(receipts[caller.name], round_state=round_.state, teacher_version=version)
-        response = create_json_response(receipt)
+    round_, receipt = await request.app[CONTEXT].receipts.find_receipt(caller.name, number)
+    if receipt is not None:
+        response = create_json_response(msgspec.Raw(receipt.encode_with_state()))
     else:
         error = ApiError(ErrorCode.NO_RECEIPT, f"this site has no receipt in round {number}")
         response = create_problem_response(error)

@@ -6,6 +6,7 @@ import re
 from collections.abc import Coroutine, Mapping
 from typing import Any
 
+import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
@@ -16,6 +17,7 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.api.access import LIMITS, Caller
 from petrel.server.api.messages import CONTEXT, create_json_response, get_integer, get_required
 from petrel.server.concurrency import spawn_task
+from petrel.server.data.receipts import compute_key_digest
 from petrel.server.peer.methods import ResumeRequest, UploadOutcome
 from petrel.server.upload.session import BodyDescription, UploadSession
 
@@ -39,8 +41,8 @@ async def create_upload(request: web.Request, caller: Caller) -> web.Response:
     if session.saved_round is None:
         return create_json_response(session.get_progress(), 201)
     session.end()
-    gateway = request.app[CONTEXT].gateway
-    return create_json_response(await gateway.get_saved_receipt(caller.name, session.saved_round))
+    receipt = await request.app[CONTEXT].receipts.get_receipt(caller.name, session.saved_round)
+    return create_json_response(msgspec.Raw(receipt.encode_for_retry()))
 
 
 async def get_progress(request: web.Request, caller: Caller) -> web.Response:
@@ -102,7 +104,8 @@ async def _start_upload(request: web.Request, caller: Caller, length: int | None
     newest = get_newest_round(context.store.snapshot)
     limit = newest.settings.limits.attempts_per_minute
     request.app[LIMITS].attempts.consume(caller.token_sha256, limit, newest.number)
-    upload = UploadRequest(caller.name, caller.token_sha256, round_number, key)
+    key_digest = compute_key_digest(context.keyring, caller.name, key)
+    upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digest)
     return await context.gateway.start_upload(upload, body)
 
 
@@ -146,4 +149,4 @@ async def _shield_from_disconnect(step: Coroutine[Any, Any, UploadOutcome]) -> U
 def _create_outcome_response(outcome: UploadOutcome) -> web.Response:
     if outcome.receipt is None:
         return create_json_response(outcome.progress, 202)
-    return create_json_response(outcome.receipt, 200 if outcome.is_retry else 201)
+    return create_json_response(msgspec.Raw(outcome.receipt), 200 if outcome.is_retry else 201)

@@ -6,17 +6,20 @@ Each method reads all that it needs from `snapshot` before its first `await`.
 from collections.abc import Iterable
 
 import msgspec
+from cachetools import LRUCache
 
 from petrel.metadata import publication, records
+from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import ArchivedRound, ArchivePage, ArchivePointer, AuditRecord, Round
 from petrel.metadata.rounds import list_rounds
 from petrel.metadata.store import MetadataStore
 from petrel.metadata.transaction import Snapshot
-from petrel.protocol.messages import Manifest, Receipt
+from petrel.protocol.messages import Manifest
+from petrel.server.data.key_index import extend_index
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.storage.blob_store import BlobName
 
-CACHED_PAGE_COUNT = 4
+CACHED_PAGE_COUNT = 8
 
 
 def list_pointers(snapshot: Snapshot) -> list[ArchivePointer]:
@@ -36,14 +39,26 @@ class Archive:
         self._store = store
         self._blobs = blobs
         self._copy_count = copy_count
-        self._pages: dict[ArchivePointer, ArchivePage] = {}
+        self._pages = LRUCache[ArchivePointer, ArchivePage](CACHED_PAGE_COUNT)
 
     async def read_page(self, pointer: ArchivePointer) -> ArchivePage:
-        page = self._pages.pop(pointer, None) or msgspec.json.decode(
-            await self._blobs.read_range(get_page_name(pointer)), type=ArchivePage
-        )
-        self._pages = dict([*self._pages.items(), (pointer, page)][-CACHED_PAGE_COUNT:])
+        if (page := self._pages.get(pointer)) is None:
+            content = await self._blobs.read_range(get_page_name(pointer))
+            page = self._pages[pointer] = msgspec.json.decode(content, type=ArchivePage)
         return page
+
+    async def write_page(
+        self, rounds: list[ArchivedRound], audit_records: list[AuditRecord]
+    ) -> tuple[BlobName, Acknowledgements]:
+        content = msgspec.json.encode(ArchivePage(records.FORMAT_VERSION, rounds, audit_records))
+        return await self._blobs.replicate_blob("index", rounds[-1].round.number, content)
+
+    async def write_receipts(
+        self, round_number: int, encrypted_receipts: dict[str, bytes]
+    ) -> tuple[BlobName, Acknowledgements]:
+        receipts = records.ReceiptArchive(records.FORMAT_VERSION, encrypted_receipts)
+        content = msgspec.msgpack.encode(receipts)
+        return await self._blobs.replicate_blob("receipts", round_number, content)
 
     async def find_round(self, snapshot: Snapshot, number: int) -> tuple[Round, int] | None:
         """Return a round that has opened, and its receipt count."""
@@ -52,17 +67,19 @@ class Archive:
         archived = await self._find_archived_round(snapshot, number)
         return None if archived is None else (archived.round, archived.receipt_count)
 
-    async def read_receipts(
-        self, snapshot: Snapshot, number: int
-    ) -> tuple[Round | None, dict[str, Receipt]]:
-        """Return a round, or None if it has not opened, and its receipts by site name."""
+    async def find_encrypted_receipt(
+        self, snapshot: Snapshot, number: int, site_name: str
+    ) -> tuple[Round | None, bytes | None]:
+        """Return a round, or None if it has not opened, and the site's receipt in it."""
         if round_ := snapshot.get(records.ROUNDS, number):
-            return round_, _get_live_receipts(snapshot, number)
+            upload = snapshot.get(records.UPLOADS.select_round(number), site_name)
+            return round_, upload.encrypted_receipt if upload else None
         archived = await self._find_archived_round(snapshot, number)
         if archived is None:
-            return None, {}
+            return None, None
         content = await self._blobs.read_range(get_receipts_name(archived))
-        return archived.round, msgspec.json.decode(content, type=records.ReceiptArchive).receipts
+        receipts = msgspec.msgpack.decode(content, type=records.ReceiptArchive)
+        return archived.round, receipts.encrypted_receipts.get(site_name)
 
     async def find_manifest(self, snapshot: Snapshot, version: int) -> Manifest | None:
         if manifest := _select_manifest(list_rounds(snapshot), version):
@@ -84,31 +101,32 @@ class Archive:
     async def archive_round(self, snapshot: Snapshot, round_: Round) -> None:
         """Move the oldest round and the audit log out of etcd. Raises ApiError."""
         number, pointers = round_.number, list_pointers(snapshot)
-        receipts = _get_live_receipts(snapshot, number)
+        uploads = snapshot.get_all(records.UPLOADS.select_round(number))
+        runs = snapshot.get(records.KEY_INDEX) or []
         audit_names = set(snapshot.get_all(records.AUDIT_LOG))
         audit_records = get_live_audit_records(snapshot)
         page = ArchivePage(records.FORMAT_VERSION, [], [])
         if previous := snapshot.get(records.ARCHIVE, publication.get_page_index(number)):
             page = await self.read_page(previous)
-        content = msgspec.json.encode(records.ReceiptArchive(records.FORMAT_VERSION, receipts))
-        receipts_name, receipt_copies = await self._blobs.replicate_blob(
-            "receipts", number, content
+        receipts_name, receipt_copies = await self.write_receipts(
+            number, {name: upload.encrypted_receipt for name, upload in uploads.items()}
         )
-        page = ArchivePage(
-            records.FORMAT_VERSION,
-            [*page.rounds, ArchivedRound(round_, len(receipts), receipts_name.sha256)],
+        runs, run_copies = await extend_index(
+            self._blobs, runs, [(upload.key_digest, number) for upload in uploads.values()], number
+        )
+        name, page_copies = await self.write_page(
+            [*page.rounds, ArchivedRound(round_, len(uploads), receipts_name.sha256)],
             page.audit_records + audit_records,
         )
-        name, page_copies = await self._blobs.replicate_blob(
-            "index", number, msgspec.json.encode(page)
-        )
         last_version = pointers[-1].last_version if pointers else 0
-        pointer = ArchivePointer(number, last_version + (round_.manifest is not None), name.sha256)
+        if round_.manifest is not None:
+            last_version = round_.manifest.version
         await self._store.run_transaction(
             publication.archive_round,
-            pointer,
+            ArchivePointer(number, last_version, name.sha256),
+            runs,
             audit_names,
-            [receipt_copies, page_copies],
+            [receipt_copies, run_copies, page_copies],
             self._copy_count,
         )
 
@@ -117,12 +135,7 @@ class Archive:
         if pointer is None or number > pointer.last_round:
             return None
         page = await self.read_page(pointer)
-        return page.rounds[(number - 1) % publication.ROUNDS_PER_ARCHIVE_PAGE]
-
-
-def _get_live_receipts(snapshot: Snapshot, round_number: int) -> dict[str, Receipt]:
-    uploads = snapshot.get_all(records.UPLOADS.select_round(round_number))
-    return {site_name: upload.receipt for site_name, upload in uploads.items()}
+        return next((entry for entry in page.rounds if entry.round.number == number), None)
 
 
 def get_live_audit_records(snapshot: Snapshot) -> list[AuditRecord]:

@@ -15,6 +15,7 @@ from petrel.protocol.messages import Manifest
 from petrel.server.concurrency import run_on_disk
 from petrel.server.data.archive import Archive, get_page_name, get_receipts_name, list_pointers
 from petrel.server.data.epoch import StorageEpoch
+from petrel.server.data.key_index import get_run_name
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.storage.blob_store import BlobName
 
@@ -118,6 +119,7 @@ class BlobKeeper:
             BlobName("statistics", int(number), sha256)
             for number, sha256 in snapshot.get_all(records.STATISTICS).items()
         ]
+        names += map(get_run_name, snapshot.get(records.KEY_INDEX) or [])
         if latest := snapshot.get(records.LATEST_TEACHER):
             names.append(get_state_name(latest))
         for pointer in list_pointers(snapshot):

@@ -158,7 +158,7 @@ SITE_OPERATIONS = [
         "/v1/receipt",
         "find_receipt",
         "site",
-        "The receipt with an idempotency key, among the caller's last 64.",
+        "The caller's receipt with an idempotency key.",
         {200: Content("The receipt.", Receipt)},
         [Parameter("idempotency_key", "query", IdempotencyKey, "The upload's key.")],
     ),

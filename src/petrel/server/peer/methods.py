@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 from msgspec import Struct
 
 from petrel.protocol.admin_messages import NodeReport
-from petrel.protocol.messages import Receipt, UploadProgress
+from petrel.protocol.messages import UploadProgress
 from petrel.storage.blob_store import BlobName
 from petrel.storage.fragment_store import Extent, FileName
 
@@ -63,7 +63,8 @@ class ResumeRequest(Struct, frozen=True):
 
 class UploadOutcome(Struct, frozen=True):
     progress: UploadProgress
-    receipt: Receipt | None = None
+    receipt: bytes | None = None
+    """The JSON document."""
     is_retry: bool = False
 
 

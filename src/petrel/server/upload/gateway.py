@@ -2,8 +2,11 @@
 
 import secrets
 import time
+from collections.abc import Awaitable
 from datetime import UTC, datetime
+from typing import TypeVar
 
+import msgspec
 import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -18,7 +21,7 @@ from petrel.protocol.messages import Receipt
 from petrel.protocol.signatures import sign_document
 from petrel.protocol.upload_body import get_max_body_size
 from petrel.server.config import ProxySetConfig
-from petrel.server.data.archive import Archive
+from petrel.server.data.receipts import Receipts, encrypt_receipt
 from petrel.server.peer.methods import UploadOutcome
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload.body_reader import BodyReader
@@ -26,6 +29,8 @@ from petrel.server.upload.pipeline import Pipeline, PipelineResources
 from petrel.server.upload.session import BodyDescription, UploadSession
 from petrel.storage.encryption import Keyring
 from petrel.storage.layout import choose_data_count
+
+Outcome = TypeVar("Outcome")
 
 logger = structlog.get_logger()
 
@@ -35,7 +40,7 @@ class Gateway:
         self,
         proxy_set: ProxySetConfig,
         store: MetadataStore,
-        archive: Archive,
+        receipts: Receipts,
         planner: RoundPlanner,
         resources: PipelineResources,
         keyring: Keyring,
@@ -46,7 +51,7 @@ class Gateway:
         self.max_body_size = get_max_body_size(proxy_set.image_count, len(proxy_set.findings))
         self._proxy_set = proxy_set
         self._store = store
-        self._archive = archive
+        self._receipts = receipts
         self._planner = planner
         self._resources = resources
         self._peers = resources.peers
@@ -65,11 +70,9 @@ class Gateway:
         self.sessions[session.attempt_id] = session
         attempt = Attempt(session.attempt_id, self._peers.node_index)
         async with session.continue_at(0):
-            if await self._is_key_in_archived_round(request):
-                session.saved_round = request.round_number
-                return session
-            admission = await self._store.run_transaction(
-                attempts.register_attempt, request, attempt
+            admission = await self._decide_unless_saved(
+                request,
+                self._store.run_transaction(attempts.register_attempt, request, attempt),
             )
             if isinstance(admission, AlreadySaved):
                 session.saved_round = admission.round_number
@@ -88,11 +91,6 @@ class Gateway:
             receipt, is_retry = await self._save_upload(session)
             session.end()
             return UploadOutcome(session.get_progress(), receipt, is_retry)
-
-    async def get_saved_receipt(self, site_name: str, round_number: int) -> Receipt:
-        """Return a receipt that an earlier linearizable read has shown to exist."""
-        _, receipts = await self._archive.read_receipts(self._store.snapshot, round_number)
-        return receipts[site_name]
 
     async def expire_attempts(self) -> None:
         """End sessions that are idle or no longer live, and abort attempts without a session."""
@@ -119,7 +117,9 @@ class Gateway:
                 try:
                     attempts.check_request(snapshot, session.request)
                 except ApiError as error:
-                    if session.saved_round is None:
+                    name, key = session.request.site_name, session.request.idempotency_key
+                    is_saved = await self._receipts.find_saved_round(name, key) is not None
+                    if not is_saved and not session.is_busy:
                         session.end(error)
             if session.pipeline is None:
                 self.sessions.pop(session.attempt_id, None)
@@ -128,14 +128,30 @@ class Gateway:
                 attempts.abort_attempt, round_.number, site_by_attempt[attempt_id], attempt_id
             )
 
-    async def _is_key_in_archived_round(self, request: UploadRequest) -> bool:
-        """Apply the conditions on the site's receipt to a round that has left etcd."""
-        snapshot, number = self._store.snapshot, request.round_number
-        if snapshot.get(records.ROUNDS, number) is not None:
-            return False
-        _, receipts = await self._archive.read_receipts(snapshot, number)
-        receipt = receipts.get(request.site_name)
-        return receipt is not None and receipt.idempotency_key == request.idempotency_key
+    async def _decide_unless_saved(
+        self, request: UploadRequest, decision: Awaitable[Outcome]
+    ) -> Outcome | AlreadySaved:
+        """Return or raise the outcome of `decision`, unless the key has an archived receipt.
+
+        The index is searched last, so it has every round that left etcd before the decision.
+        """
+        outcome: Outcome | ApiError
+        try:
+            outcome = await decision
+        except ApiError as error:
+            outcome = error
+        name, key = request.site_name, request.idempotency_key
+        if saved_round := await self._receipts.find_saved_round(name, key):
+            return AlreadySaved(saved_round)
+        if isinstance(outcome, ApiError):
+            raise outcome
+        return outcome
+
+    async def _resolve_aborted_attempt(self, request: UploadRequest) -> AlreadySaved:
+        async def resolve_in_etcd() -> AlreadySaved:
+            return attempts.resolve_aborted_attempt(await self._store.read_snapshot(), request)
+
+        return await self._decide_unless_saved(request, resolve_in_etcd())
 
     def _create_pipeline(self, session: UploadSession, round_: Round, site: Site) -> None:
         holders = self._select_holders()
@@ -165,7 +181,7 @@ class Gateway:
             f"{len(writable)} nodes can store data, and an upload needs {peers.copy_count}",
         )
 
-    async def _save_upload(self, session: UploadSession) -> tuple[Receipt, bool]:
+    async def _save_upload(self, session: UploadSession) -> tuple[bytes, bool]:
         """Return the receipt, and whether an earlier attempt created it."""
         request, sha256 = session.request, session.verify_digest()
         if session.pipeline is not None:
@@ -173,21 +189,21 @@ class Gateway:
         elif session.saved_round is not None:
             outcome = AlreadySaved(session.saved_round)
         else:
-            outcome = attempts.resolve_aborted_attempt(await self._store.read_snapshot(), request)
-        if isinstance(outcome, Receipt):
+            outcome = await self._resolve_aborted_attempt(request)
+        if isinstance(outcome, bytes):
             logger.info("upload saved", site=request.site_name, round=request.round_number)
             return outcome, False
-        receipt = await self.get_saved_receipt(request.site_name, outcome.round_number)
-        if receipt.sha256 != sha256:
+        receipt = await self._receipts.get_receipt(request.site_name, outcome.round_number)
+        if msgspec.json.decode(receipt.document, type=Receipt).sha256 != sha256:
             raise ApiError(
                 ErrorCode.IDEMPOTENCY_KEY_REUSED,
-                f"this idempotency key saved a different body in round {receipt.round}",
+                f"this idempotency key saved a different body in round {outcome.round_number}",
             )
-        return receipt, True
+        return receipt.encode_for_retry(), True
 
     async def _commit_upload(
         self, session: UploadSession, pipeline: Pipeline, sha256: str
-    ) -> Receipt | AlreadySaved:
+    ) -> bytes | AlreadySaved:
         request, layout = session.request, pipeline.layout
         try:
             vote_digest, acknowledgements = await pipeline.finish_body()
@@ -197,7 +213,7 @@ class Gateway:
             snapshot = await self._store.read_snapshot()
             if session.attempt_id in attempts.list_needed_attempts(snapshot, request.round_number):
                 raise
-            return attempts.resolve_aborted_attempt(snapshot, request)
+            return await self._resolve_aborted_attempt(request)
         unsigned = Receipt(
             request.site_name,
             request.round_number,
@@ -206,8 +222,11 @@ class Gateway:
             sha256,
             datetime.now(UTC),
         )
+        document = msgspec.json.encode(sign_document(unsigned, self._signing_key))
         upload = SavedUpload(
-            sign_document(unsigned, self._signing_key),
+            encrypt_receipt(self._keyring, document),
+            request.key_digest,
+            unsigned.saved_at,
             session.site_index,
             session.attempt_id,
             list(layout.holders),
@@ -217,4 +236,4 @@ class Gateway:
         earlier = await self._store.run_transaction(
             attempts.commit_attempt, request, upload, acknowledgements, layout.is_durable
         )
-        return earlier or upload.receipt
+        return earlier or document

@@ -1,0 +1,72 @@
+"""The transactions that move etcd's records from format 1 to the current one.
+
+Each is idempotent. No node serves, or takes any other step, until `finish_migration` commits.
+"""
+
+from collections.abc import Callable
+from itertools import islice
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from petrel.metadata import records
+from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.publication import get_page_index, require_copies
+from petrel.metadata.records import ArchivePointer, KeyRun
+from petrel.metadata.transaction import Snapshot, Table, Transaction
+
+BATCH_RECORD_COUNT = 50
+"""etcd accepts 128 operations in a transaction."""
+
+KEY_HISTORIES = Table("key-histories", dict[str, int])
+
+Members = dict[str, Any]
+
+
+def is_current(snapshot: Snapshot) -> bool:
+    """Whether the cluster exists and its records have the current format."""
+    cluster = snapshot.get(records.CLUSTER)
+    return cluster is not None and cluster.format_version == records.FORMAT_VERSION
+
+
+def convert_records(
+    transaction: Transaction, table: Table[Any], convert: Callable[[Members], Members]
+) -> bool:
+    """Rewrite a batch of the records that `convert` changes; return whether there was one."""
+    stored = {
+        name: msgspec.json.decode(value)
+        for name, value in transaction.snapshot.get_all_encoded(table).items()
+    }
+    changes = ((name, new) for name, old in stored.items() if (new := convert(old)) != old)
+    for name, members in islice(changes, BATCH_RECORD_COUNT):
+        transaction.require_unchanged(table, name)
+        transaction.put(table, name, members)
+    return transaction.has_writes
+
+
+def replace_archive_page(
+    transaction: Transaction,
+    previous: ArchivePointer,
+    pointer: ArchivePointer,
+    key_runs: list[KeyRun],
+    acknowledgements_by_blob: list[Acknowledgements],
+    copy_count: int,
+) -> None:
+    """Refer to a converted page and to the index with its keys, unless another node has."""
+    page_index = get_page_index(previous.last_round)
+    if transaction.get(records.ARCHIVE, page_index) != previous:
+        return
+    for acknowledgements in acknowledgements_by_blob:
+        require_copies(transaction, acknowledgements, copy_count)
+    transaction.put(records.ARCHIVE, page_index, pointer)
+    transaction.put(records.KEY_INDEX, "", key_runs)
+
+
+def finish_migration(transaction: Transaction) -> None:
+    cluster = transaction.get(records.CLUSTER)
+    if cluster is not None and cluster.format_version < records.FORMAT_VERSION:
+        transaction.delete_all(KEY_HISTORIES)
+        transaction.put(
+            records.CLUSTER, "", replace(cluster, format_version=records.FORMAT_VERSION)
+        )

@@ -1,0 +1,123 @@
+"""Moving the metadata and the archive of format 1 to the current format, after an upgrade."""
+
+import asyncio
+
+import msgspec
+import structlog
+from msgspec.structs import replace
+
+from petrel.metadata import migrations, records
+from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.migrations import Members
+from petrel.metadata.records import ArchivedRound, ArchivePointer
+from petrel.metadata.store import MetadataStore
+from petrel.protocol.messages import Receipt
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.data.archive import Archive, get_receipts_name, list_pointers
+from petrel.server.data.key_index import extend_index
+from petrel.server.data.receipts import compute_key_digest, encrypt_receipt
+from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.storage.encryption import Keyring
+
+CONCURRENT_ROUND_COUNT = 8
+
+logger = structlog.get_logger()
+
+
+class _PlaintextReceipts(msgspec.Struct):
+    receipts: dict[str, msgspec.Raw]
+
+
+class Migration:
+    """Any number of nodes may run it at once, and it resumes after an interruption."""
+
+    def __init__(
+        self,
+        store: MetadataStore,
+        blobs: ReplicatedBlobs,
+        archive: Archive,
+        keyring: Keyring,
+        copy_count: int,
+    ) -> None:
+        self._store = store
+        self._blobs = blobs
+        self._archive = archive
+        self._keyring = keyring
+        self._copy_count = copy_count
+        self._round_slots = asyncio.Semaphore(CONCURRENT_ROUND_COUNT)
+
+    async def migrate_cluster(self) -> None:
+        """Return once the stored data has the current format. Raises ApiError."""
+        store = self._store
+        for number in (await store.read_snapshot()).get_all_encoded(records.ROUNDS):
+            uploads = records.UPLOADS.select_round(int(number))
+            while await store.run_transaction(
+                migrations.convert_records, uploads, self._convert_upload
+            ):
+                pass
+        while await self._convert_next_page():
+            pass
+        await store.run_transaction(migrations.finish_migration)
+        logger.info("migration finished", format_version=records.FORMAT_VERSION)
+
+    def _convert_upload(self, upload: Members) -> Members:
+        if "receipt" not in upload:
+            return upload
+        key_digest, encrypted = self._convert_receipt(msgspec.json.encode(upload["receipt"]))
+        return {name: value for name, value in upload.items() if name != "receipt"} | {
+            "encrypted_receipt": encrypted,
+            "key_digest": key_digest,
+            "saved_at": upload["receipt"]["saved_at"],
+        }
+
+    def _convert_receipt(self, document: bytes) -> tuple[str, bytes]:
+        """Return the receipt's key digest and its ciphertext."""
+        receipt = msgspec.json.decode(document, type=Receipt)
+        key_digest = compute_key_digest(self._keyring, receipt.site, receipt.idempotency_key)
+        return key_digest, encrypt_receipt(self._keyring, document)
+
+    async def _convert_next_page(self) -> bool:
+        """Convert the oldest page that the key index lacks; return whether there was one."""
+        snapshot = await self._store.read_snapshot()
+        runs = snapshot.get(records.KEY_INDEX) or []
+        indexed_round = runs[-1].last_round if runs else 0
+        previous = next((p for p in list_pointers(snapshot) if p.last_round > indexed_round), None)
+        if previous is None:
+            return False
+        page = await self._archive.read_page(previous)
+        rounds, entries, copies = zip(
+            *await asyncio.gather(*map(self._convert_round, page.rounds)), strict=True
+        )
+        name, page_copies = await self._archive.write_page(list(rounds), page.audit_records)
+        runs, run_copies = await extend_index(
+            self._blobs, runs, [entry for part in entries for entry in part], previous.last_round
+        )
+        await self._store.run_transaction(
+            migrations.replace_archive_page,
+            previous,
+            ArchivePointer(previous.last_round, previous.last_version, name.sha256),
+            runs,
+            [*copies, page_copies, run_copies],
+            self._copy_count,
+        )
+        logger.info("archive migrated", last_round=previous.last_round)
+        return True
+
+    async def _convert_round(
+        self, archived: ArchivedRound
+    ) -> tuple[ArchivedRound, list[tuple[str, int]], Acknowledgements]:
+        """Return the round with encrypted receipts, its index entries and the receipts' holders."""
+
+        def convert_receipts(content: bytes) -> dict[str, tuple[str, bytes]]:
+            receipts = msgspec.json.decode(content, type=_PlaintextReceipts).receipts
+            return {site: self._convert_receipt(bytes(raw)) for site, raw in receipts.items()}
+
+        number = archived.round.number
+        async with self._round_slots:
+            content = await self._blobs.read_range(get_receipts_name(archived))
+            converted = await run_on_cpu(convert_receipts, content)
+            name, copies = await self._archive.write_receipts(
+                number, {site: encrypted for site, (_, encrypted) in converted.items()}
+            )
+        entries = [(key_digest, number) for key_digest, _ in converted.values()]
+        return replace(archived, receipts_sha256=name.sha256), entries, copies

@@ -1,0 +1,116 @@
+"""Retries of saved uploads, and receipts at rest, on a real node."""
+
+import hashlib
+import io
+import json
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from petrel.client.errors import ProblemError
+from petrel.client.transport import Transport
+from petrel.protocol.errors import ErrorCode
+from petrel.simulation.local_cluster import LocalCluster
+
+SHAPE = (50, 2)
+ROUND_COUNT = 70
+SETTINGS = {"round.period_seconds": 0, "round.min_uploads": 1, "aggregation.min_contributors": 2}
+
+
+def create_body(seed):
+    buffer = io.BytesIO()
+    np.save(buffer, np.random.default_rng(seed).random(SHAPE, np.float32))
+    return buffer.getvalue()
+
+
+class Uploader:
+    """One site that sends plain requests."""
+
+    def __init__(self, cluster, credentials):
+        self.cluster, self.transport = cluster, Transport(credentials, retry_seconds=60)
+        self.proxy_set_id = cluster.operator.get_proxy_set().id
+
+    def send_request(self, method, path, **options):
+        return self.transport.call_with_retries(
+            lambda endpoint: self.transport.send_once(endpoint, method, path, **options)
+        )
+
+    def send_upload(self, key, body):
+        """Upload to the open round; return the status and the receipt's bytes."""
+        number = self.cluster.operator.get_current_round().round
+        headers = {"Idempotency-Key": key, "Petrel-Proxy-Set": self.proxy_set_id}
+        response = self.send_request(
+            "PUT", f"/v1/rounds/{number}/upload", headers=headers, body=body
+        )
+        return response.status, response.body
+
+    def abandon_round_of(self, receipt):
+        self.cluster.operator.abandon_round(json.loads(receipt)["round"])
+
+
+@pytest.fixture(scope="module")
+def uploaders(tmp_path_factory):
+    """Two of three enrolled sites, so that no round closes by itself."""
+    directory = tmp_path_factory.mktemp("receipts") / "cluster"
+    with LocalCluster(directory, 1, *SHAPE, settings=SETTINGS) as cluster:
+        yield [Uploader(cluster, site) for site in cluster.add_sites(["a", "b", "c"])[:2]]
+
+
+@pytest.fixture(scope="module")
+def receipts(uploaders):
+    """The first site's receipt in each of many abandoned rounds, by idempotency key."""
+    receipts = {}
+    for index in range(ROUND_COUNT):
+        status, receipts[f"key-{index}"] = uploaders[0].send_upload(
+            f"key-{index}", create_body(index)
+        )
+        assert status == 201
+        uploaders[0].abandon_round_of(receipts[f"key-{index}"])
+        while uploaders[0].cluster.operator.get_current_round().state != "open":
+            pass
+    return receipts
+
+
+def test_key_of_any_earlier_upload_returns_its_receipt(uploaders, receipts):
+    for index, (key, receipt) in enumerate(receipts.items()):
+        status, repeated = uploaders[0].send_upload(key, create_body(index))
+        found = uploaders[0].send_request("GET", f"/v1/receipt?idempotency_key={key}").body
+        assert status == 200
+        assert json.loads(repeated)["signature"] == json.loads(receipt)["signature"]
+        assert json.loads(found)["signature"] == json.loads(receipt)["signature"]
+
+
+def test_retry_says_that_its_round_was_abandoned(uploaders, receipts):
+    index = ROUND_COUNT - 1
+    _, repeated = uploaders[0].send_upload(f"key-{index}", create_body(index))
+    original = json.loads(receipts[f"key-{index}"])
+    assert json.loads(repeated) == original | {"round_state": "abandoned"}
+
+
+def test_archived_key_with_another_body_is_refused(uploaders, receipts):
+    with pytest.raises(ProblemError) as caught:
+        uploaders[0].send_upload("key-0", create_body(1))
+    assert caught.value.code is ErrorCode.IDEMPOTENCY_KEY_REUSED
+
+
+def test_key_belongs_to_one_site(uploaders, receipts):
+    status, receipt = uploaders[1].send_upload("key-0", create_body(0))
+    assert (status, json.loads(receipt)["site"]) == (201, "b")
+    assert uploaders[1].send_upload("key-0", create_body(0)) == (200, receipt)
+
+
+def test_data_directory_confirms_no_guessed_upload(uploaders, receipts):
+    directory = uploaders[0].cluster.get_data_directory(0)
+    stored = b""
+    for path in directory.rglob("*"):
+        with suppress(FileNotFoundError, IsADirectoryError):
+            stored += path.read_bytes().rstrip(b"\0")
+    assert b'"site_index"' in stored
+    for key, receipt in list(receipts.items())[::23]:
+        members = json.loads(receipt)
+        key_digest = hashlib.sha256(key.encode()).hexdigest()[:24]
+        for hexadecimal in (members["sha256"], members["signature"], key_digest):
+            assert hexadecimal.encode() not in stored
+            assert bytes.fromhex(hexadecimal) not in stored
+        assert f'"{key}"'.encode() not in stored
