@@ -1,10 +1,15 @@
 """Discarding etcd's history, which bounds its size. etcd reuses the freed pages.
 
 Older etcd releases drop the deletions of exactly the compacted revision from a lagging watch, and
-a mirror would then keep a deleted record. So compaction happens only at a write of MARKER_KEY.
+a mirror would then keep a deleted record. So compaction happens only at a revision without
+deletions, normally a write of MARKER_KEY.
 """
 
-from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_key
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from petrel.metadata.etcd_client import EtcdClient, encode_key
+from petrel.metadata.etcd_errors import EtcdError, EtcdFailure
 
 MARKER_KEY = encode_key("/compaction/marker")
 # A mirror that lags by more than this may have to load all keys again.
@@ -16,14 +21,34 @@ async def compact_history(client: EtcdClient) -> None:
 
     Any number of nodes may call this at once.
     """
-    response = await client.call("kv/range", {"key": MARKER_KEY})
+    response = await client.call("kv/range", {"key": MARKER_KEY, "serializable": True})
     for marker in response.get("kvs", []):
         revision = int(marker["mod_revision"])
         if int(response["header"]["revision"]) < revision + RETAINED_REVISION_COUNT:
             return
-        try:
+        with _suppress_compacted():
             await client.call("kv/compaction", {"revision": revision})
-        except EtcdError as error:
-            if "has been compacted" not in error.detail:
-                raise
     await client.call("kv/put", {"key": MARKER_KEY})
+
+
+async def compact_all_history(client: EtcdClient) -> None:
+    """Compact up to the newest revision without deletions. It writes no key. Raises EtcdError."""
+
+    async def read_keys(revision: int) -> set[str]:
+        return {entry.key for entry in await client.read_prefix("/", revision)}
+
+    revision = await client.get_revision()
+    with _suppress_compacted():
+        while await read_keys(revision - 1) - await read_keys(revision):
+            revision -= 1
+        await client.call("kv/compaction", {"revision": revision})
+
+
+@contextmanager
+def _suppress_compacted() -> Iterator[None]:
+    """Another node may have compacted further."""
+    try:
+        yield
+    except EtcdError as error:
+        if error.failure is not EtcdFailure.COMPACTED:
+            raise

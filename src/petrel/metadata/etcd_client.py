@@ -1,4 +1,4 @@
-"""A client for one etcd member's JSON gateway, limited to what etcd 3.4 to 3.6 share.
+"""A client for one etcd member's JSON gateway, which hides the defects of accepted releases.
 
 The gateway omits default values, writes 64-bit integers as strings and bytes as base64.
 """
@@ -6,7 +6,7 @@ The gateway omits default values, writes 64-bit integers as strings and bytes as
 import asyncio
 import ssl
 from base64 import b64decode, b64encode
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,7 +14,9 @@ import aiohttp
 import msgspec
 from aiohttp.http_exceptions import LineTooLong
 
-from petrel.protocol.errors import UnavailableError
+from petrel.metadata.etcd_errors import EtcdError as EtcdError
+from petrel.metadata.etcd_errors import EtcdFailure
+from petrel.metadata.etcd_versions import SAFE_READ_INDEX_RANGES, is_in_ranges, parse_version
 
 REQUEST_TIMEOUT_SECONDS = 2.0
 # Without this header, a member that has no leader blocks requests and leaves watches silent.
@@ -22,10 +24,6 @@ REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 RANGE_PAGE_SIZE = 256
 # A watch response is one line, and aiohttp limits a line to twice its read buffer.
 MAX_WATCH_RESPONSE_BYTES = 2**24
-
-
-class EtcdError(UnavailableError):
-    """etcd failed or did not answer. A write may still take effect."""
 
 
 @dataclass(frozen=True)
@@ -46,6 +44,9 @@ def encode_prefix(prefix: str) -> dict[str, str]:
     return {"key": encode_key(prefix), "range_end": encode_key(range_end)}
 
 
+ABSENT_KEY = encode_key("/")
+
+
 def _decode_change(entry: dict[str, str], is_deletion: bool = False) -> KeyChange:
     value = None if is_deletion else b64decode(entry.get("value", ""))
     return KeyChange(b64decode(entry["key"]).decode(), value, int(entry["mod_revision"]))
@@ -59,8 +60,17 @@ def create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
 
 
 class EtcdClient:
-    def __init__(self, url: str, ssl_context: ssl.SSLContext) -> None:
+    def __init__(
+        self,
+        url: str,
+        ssl_context: ssl.SSLContext,
+        is_single_voter: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """While `is_single_voter()`, no key-value result is returned before it is synced."""
         self._url = url
+        self._is_single_voter = is_single_voter
+        self._has_safe_read_index: bool | None = None
+        """None after each failure, since the member may restart with another executable."""
         self._session = create_session(ssl_context)
 
     async def close(self) -> None:
@@ -74,6 +84,30 @@ class EtcdClient:
         requires_leader: bool = True,
     ) -> dict[str, Any]:
         """Call a method such as `kv/txn` once; raise EtcdError."""
+        response = await self._send_request(method, request, timeout_seconds, requires_leader)
+        if method.startswith("kv/"):
+            await self._confirm_sync(response["header"])
+        return response
+
+    async def _confirm_sync(self, header: dict[str, str]) -> None:
+        """Return once the log is synced up to the response of `header`; raise EtcdError.
+
+        Before 3.4.21, a single voter applies an entry while it still writes it to the log
+        (etcd-io/etcd#14370). It serves a later linearizable read only after that write. A restart
+        in between, which may have lost the entry, shows as a new term.
+        """
+        if self._is_single_voter():
+            response = await self._send_request("kv/range", {"key": ABSENT_KEY})
+            if response["header"].get("raft_term") != header.get("raft_term"):
+                raise EtcdError("etcd restarted before it confirmed the sync of its log")
+
+    async def _send_request(
+        self,
+        method: str,
+        request: dict[str, Any],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        requires_leader: bool = True,
+    ) -> dict[str, Any]:
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
@@ -85,6 +119,7 @@ class EtcdClient:
             ):
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
+            self._has_safe_read_index = None
             raise EtcdError(f"etcd {method} failed: {type(error).__name__}") from error
         if response.status != 200:
             raise EtcdError(f"etcd {method} failed: {body.decode(errors='replace')}")
@@ -92,20 +127,25 @@ class EtcdClient:
 
     async def get_revision(self) -> int:
         """Return the current revision, by a linearizable read."""
-        response = await self.call("kv/range", {"key": encode_key("/"), "count_only": True})
+        if self._has_safe_read_index is None:
+            version = parse_version((await self.call("maintenance/status", {}))["version"])
+            self._has_safe_read_index = is_in_ranges(version, SAFE_READ_INDEX_RANGES)
+        # Deleting an absent key changes nothing, but is ordered by the log like any write.
+        method = "kv/range" if self._has_safe_read_index else "kv/deleterange"
+        response = await self.call(method, {"key": ABSENT_KEY})
         return int(response["header"]["revision"])
 
     async def read_prefix(self, prefix: str, revision: int) -> list[KeyChange]:
-        """Return every key under `prefix` as of `revision`."""
+        """Return every key under `prefix` as of `revision`, which the member has applied."""
         entries: list[KeyChange] = []
-        request = {**encode_prefix(prefix), "revision": revision}
+        request = {**encode_prefix(prefix), "revision": revision, "serializable": True}
         page_size = RANGE_PAGE_SIZE
         while True:
             try:
                 response = await self.call("kv/range", {**request, "limit": page_size})
             except EtcdError as error:
                 # The gateway refuses responses above 4 MiB.
-                if "larger than max" not in error.detail or page_size == 1:
+                if error.failure is not EtcdFailure.RESPONSE_TOO_LARGE or page_size == 1:
                     raise
                 page_size //= 2
                 continue
@@ -115,7 +155,9 @@ class EtcdClient:
                 return entries
             request["key"] = encode_key(entries[-1].key + "\0")
 
-    async def watch_prefix(self, prefix: str, revision: int) -> AsyncIterator[list[KeyChange]]:
+    async def watch_prefix(
+        self, prefix: str, revision: int
+    ) -> AsyncGenerator[list[KeyChange], None]:
         """Yield the changes after `revision`, in whole revisions, until EtcdError is raised."""
         request = {"create_request": {**encode_prefix(prefix), "start_revision": revision + 1}}
         try:
@@ -131,7 +173,10 @@ class EtcdClient:
                     if result is None or result.get("canceled"):
                         break
                     if events := result.get("events"):
+                        await self._confirm_sync(result["header"])
                         yield [_decode_change(e["kv"], e.get("type") == "DELETE") for e in events]
         except (aiohttp.ClientError, LineTooLong, OSError, msgspec.DecodeError) as error:
             raise EtcdError(f"etcd watch failed: {type(error).__name__}") from error
+        finally:
+            self._has_safe_read_index = None
         raise EtcdError("etcd ended the watch")

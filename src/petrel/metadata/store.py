@@ -3,11 +3,15 @@
 import asyncio
 import random
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import aclosing, suppress
+from itertools import groupby
 from typing import Concatenate, ParamSpec, TypeVar
 
+import structlog
+
 from petrel.metadata.commit_queue import CommitQueue
-from petrel.metadata.etcd_client import EtcdClient, EtcdError
+from petrel.metadata.etcd_client import EtcdClient, KeyChange
+from petrel.metadata.etcd_errors import EtcdError, EtcdFailure
 from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 
@@ -16,11 +20,15 @@ READ_TIMEOUT_SECONDS = 5.0
 TRANSACTION_TIMEOUT_SECONDS = 15.0
 RETRY_DELAY_SECONDS = 0.05
 QUORUM_CHECK_INTERVAL_SECONDS = 5.0
-# The mirror covers every key, so that its revision always reaches etcd's.
+# A watch that delivers nothing for this long, while etcd is known to be ahead, has lost events.
+WATCH_STALL_SECONDS = 2.5
+# The mirror covers every key, so every revision of etcd has a change for it.
 MIRRORED_PREFIX = "/"
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
+
+logger = structlog.get_logger()
 
 
 class MetadataStore:
@@ -35,6 +43,8 @@ class MetadataStore:
         self._changed = asyncio.Event()
         self._read_requested = asyncio.Event()
         self._next_read: asyncio.Future[int] = asyncio.Future()
+        self._watch_timeout: asyncio.Timeout | None = None
+        self._expected_revision = 0
 
     async def run(self) -> None:
         await asyncio.gather(self._mirror_changes(), self._serve_reads(), self._commits.run())
@@ -83,9 +93,10 @@ class MetadataStore:
         recognize its own committed writes. An error that it raises then is final: what it read
         has changed, so the earlier request cannot commit any more.
 
-        Raises UnavailableError if nothing was written, and OUTCOME_UNKNOWN otherwise.
+        Raises UnavailableError or INSUFFICIENT_STORAGE if nothing was written, and
+        OUTCOME_UNKNOWN otherwise.
         """
-        is_outcome_unknown = False
+        is_outcome_unknown = was_unknown = is_over_quota = False
         with suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(TRANSACTION_TIMEOUT_SECONDS):
                 while True:
@@ -93,11 +104,20 @@ class MetadataStore:
                     result = decide(transaction, *args, **kwargs)
                     if not transaction.has_writes:
                         return result
+                    if is_over_quota and not was_unknown:
+                        raise ApiError(
+                            ErrorCode.INSUFFICIENT_STORAGE,
+                            "nothing was written: etcd is over its quota; the nodes are freeing "
+                            "space, so repeat the request",
+                        )
                     was_unknown, is_outcome_unknown = is_outcome_unknown, True
-                    with suppress(EtcdError):
+                    try:
                         if await self._commits.commit_transaction(transaction):
                             return result
                         is_outcome_unknown = was_unknown
+                    except EtcdError as error:
+                        # The next read shows whether the refused request was applied.
+                        is_over_quota = error.failure is EtcdFailure.NO_SPACE
                     await asyncio.sleep(random.uniform(0, RETRY_DELAY_SECONDS))
         if is_outcome_unknown:
             raise ApiError(
@@ -116,6 +136,7 @@ class MetadataStore:
                 await self._wait_for_member()
                 try:
                     read.set_result(await self._client.get_revision())
+                    self._expect_revision(read.result())
                 except EtcdError:
                     self._confirmed_at = float("-inf")
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -130,11 +151,35 @@ class MetadataStore:
                 snapshot.revision = revision
                 self.snapshot = snapshot
                 self._notify_waiters()
-                async for changes in self._client.watch_prefix(MIRRORED_PREFIX, revision):
-                    snapshot.apply_changes(changes)
-                    self._notify_waiters()
+                await self._follow_watch()
             self._confirmed_at = float("-inf")
             await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _follow_watch(self) -> None:
+        """Apply changes until the watch fails or loses some, as in etcd-io/etcd#17529."""
+        watch = self._client.watch_prefix(MIRRORED_PREFIX, self.snapshot.revision)
+        with suppress(TimeoutError):
+            try:
+                async with aclosing(watch), asyncio.timeout(None) as timeout:
+                    self._watch_timeout = timeout
+                    self._expect_revision(self._expected_revision)
+                    async for changes in watch:
+                        if timeout.expired() or not _is_contiguous(self.snapshot.revision, changes):
+                            break
+                        self.snapshot.apply_changes(changes)
+                        self._notify_waiters()
+                        timeout.reschedule(None)
+                        self._expect_revision(self._expected_revision)
+            finally:
+                self._watch_timeout = None
+        logger.warning("etcd_watch_gap", revision=self.snapshot.revision)
+
+    def _expect_revision(self, revision: int) -> None:
+        """Start the watch's timeout if the mirror lacks `revision`, which etcd has."""
+        self._expected_revision = revision
+        timeout = self._watch_timeout
+        if timeout and timeout.when() is None and self.snapshot.revision < revision:
+            timeout.reschedule(asyncio.get_running_loop().time() + WATCH_STALL_SECONDS)
 
     async def _wait_for_member(self) -> None:
         while not self._is_member_serving():
@@ -143,3 +188,9 @@ class MetadataStore:
     def _notify_waiters(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()
+
+
+def _is_contiguous(revision: int, changes: list[KeyChange]) -> bool:
+    """Return whether `changes` cover each revision after `revision`, in order."""
+    revisions = [key for key, _ in groupby(change.revision for change in changes)]
+    return revisions == list(range(revision + 1, revision + 1 + len(revisions)))

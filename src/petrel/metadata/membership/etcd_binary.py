@@ -10,15 +10,18 @@ from pathlib import Path
 import platformdirs
 import structlog
 
+from petrel.metadata import etcd_versions
+from petrel.metadata.membership.etcd_process import get_platform_environment
 from petrel.protocol.errors import PetrelError
 
 CONDA_ETCD_VERSION = "3.4.16"
+VERSION_TIMEOUT_SECONDS = 60
 
 logger = structlog.get_logger()
 
 
 class EtcdBinaryError(PetrelError):
-    """There is no etcd executable, and none can be installed."""
+    """There is no etcd executable of an accepted release, and none can be installed."""
 
 
 def find_etcd_binary(configured_binary: str | None) -> Path:
@@ -27,6 +30,7 @@ def find_etcd_binary(configured_binary: str | None) -> Path:
     Blocks during the installation. Any number of processes may call it at once.
     """
     if path := shutil.which(configured_binary or "etcd"):
+        _check_version(path)
         return Path(path)
     if configured_binary:
         raise EtcdBinaryError(f"etcd_binary {configured_binary!r} is not an executable file")
@@ -37,6 +41,28 @@ def find_etcd_binary(configured_binary: str | None) -> Path:
         if not (prefix / "bin" / "etcd").exists():
             _install_atomically(prefix)
     return prefix / "bin" / "etcd"
+
+
+def _check_version(path: str) -> None:
+    """Another release is no reason to fall back: the data may be newer than the fallback."""
+    try:
+        output = subprocess.check_output(
+            [path, "--version"],
+            text=True,
+            errors="replace",
+            env=get_platform_environment(),
+            timeout=VERSION_TIMEOUT_SECONDS,
+        )
+    except (OSError, subprocess.SubprocessError) as error:
+        raise EtcdBinaryError(f"cannot get the version of {path}: {error}") from error
+    first_line = output.partition("\n")[0]
+    version = etcd_versions.parse_version(first_line)
+    if not etcd_versions.is_in_ranges(version, etcd_versions.ACCEPTED_RANGES):
+        raise EtcdBinaryError(
+            f"{path} reports {first_line!r}; expected etcd "
+            f"{etcd_versions.format_accepted_ranges()}. Set etcd_binary in node.toml to such a "
+            f"release. With neither that nor etcd on PATH, the node installs {CONDA_ETCD_VERSION}"
+        )
 
 
 def _install_atomically(prefix: Path) -> None:
@@ -53,7 +79,8 @@ def _install_atomically(prefix: Path) -> None:
     if not (staging_prefix / "bin" / "etcd").exists() or result.returncode != 0:
         raise EtcdBinaryError(
             "etcd is not on PATH, and its installation from conda-forge failed with exit status "
-            f"{result.returncode}. Install etcd 3.4 or later, or set etcd_binary in node.toml. "
+            f"{result.returncode}. Install etcd {etcd_versions.format_accepted_ranges()}, "
+            "or set etcd_binary in node.toml. "
             f"Cause: {result.stderr.strip()[-400:]}"
         )
     staging_prefix.rename(prefix)

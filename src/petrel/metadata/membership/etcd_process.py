@@ -13,6 +13,7 @@ from pathlib import Path
 
 import structlog
 
+from petrel.metadata import quota
 from petrel.metadata.addresses import NodeAddress, PeerCertificates
 
 MAX_LOGGED_LINE_COUNT = 20
@@ -21,7 +22,6 @@ TERMINATION_TIMEOUT_SECONDS = 1.0
 EXIT_CAUSE_PATTERN = re.compile(
     r'"error":"(.+?)"|^(?:panic|fatal error): (.+)|(invalid downgrade.+?)"'
 )
-BACKEND_QUOTA_BYTES = 8 * 2**30
 # Runs between fork and exec, where preexec_fn could deadlock a process that has threads.
 # prctl(PR_SET_PDEATHSIG, SIGKILL) survives exec; the parent may have died before the call.
 LAUNCHER_SCRIPT = """
@@ -74,7 +74,7 @@ class EtcdOptions:
             "strict-reconfig-check": "false",
             "snapshot-count": 10_000,
             "max-wals": 2,
-            "quota-backend-bytes": BACKEND_QUOTA_BYTES,
+            "quota-backend-bytes": quota.BACKEND_QUOTA_BYTES,
             # The private authority identifies peers; their source address may be translated.
             "experimental-peer-skip-client-san-verification": "true",
             "logger": "zap",
@@ -109,7 +109,7 @@ class EtcdProcess:
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
             # Inherited ETCD_* and proxy variables would change etcd's configuration.
-            env={**_get_go_environment(node_count), **_get_platform_environment()},
+            env={**_get_go_environment(node_count), **get_platform_environment()},
             pass_fds=[lock_descriptor],
             limit=2**22,
         )
@@ -155,7 +155,7 @@ class EtcdProcess:
             await self.kill()
 
     async def kill(self) -> None:
-        """Return once the process has ended. etcd syncs before it acknowledges anything."""
+        """Return once the process has ended."""
         self._is_stopping = self._is_stopping or not self.has_exited
         with contextlib.suppress(ProcessLookupError):
             self._process.kill()
@@ -184,7 +184,7 @@ def _get_go_environment(node_count: int) -> dict[str, str]:
     }
 
 
-def _get_platform_environment() -> dict[str, str]:
+def get_platform_environment() -> dict[str, str]:
     # etcd 3.4 refuses to start on arm64 without this variable.
     environment = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if os.uname().machine == "aarch64" else {}
     # The launcher's interpreter may need it.

@@ -2,7 +2,7 @@
 
 etcd answers no request without a quorum, so a recovery has to read the files. A segment is a
 sequence of frames: a little-endian 64-bit header, a protobuf record (type, CRC, data), and padding
-to 8 bytes. The CRC-32C runs over the data of all records. etcd 3.4 to 3.6 share this format.
+to 8 bytes. The CRC-32C runs over the data of all records. Accepted releases share this format.
 """
 
 import os

@@ -1,0 +1,148 @@
+"""The known defects of accepted etcd releases do not reach the store's callers."""
+
+import asyncio
+import ssl
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from petrel.metadata.etcd_client import EtcdClient, EtcdError
+from petrel.metadata.membership.etcd_binary import EtcdBinaryError, find_etcd_binary
+from petrel.metadata.store import MetadataStore
+from petrel.metadata.transaction import Table
+from petrel.protocol.errors import ApiError, ErrorCode
+from tests.metadata.simulated_etcd import SimulatedEtcd, UnreliableClient, VirtualTimeLoop
+
+NUMBERS = Table("numbers", int)
+
+
+def create_number(transaction, number):
+    if transaction.get(NUMBERS, number) is None:
+        transaction.put(NUMBERS, number, number)
+
+
+class DefectiveClient(UnreliableClient):
+    """Has a reliable network. Its watch omits the events of `lost_revisions`."""
+
+    def __init__(self, lost_revisions=()):
+        super().__init__(SimulatedEtcd(lambda changes: None), None)
+        self._lost_revisions = lost_revisions
+
+    async def call(self, method, request):
+        return self._etcd.apply_transaction(request)
+
+    async def watch_prefix(self, prefix, revision):
+        async for changes in super().watch_prefix(prefix, revision):
+            if kept := [c for c in changes if c.revision not in self._lost_revisions]:
+                yield kept
+
+    async def _cross_network(self):
+        await asyncio.sleep(0.001)
+
+
+def run_with_stores(scenario, *clients):
+    async def run_scenario():
+        stores = [MetadataStore(client, lambda: True) for client in clients]
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(store.run()) for store in stores]
+            await scenario(*stores)
+            for task in tasks:
+                task.cancel()
+
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        runner.run(run_scenario())
+
+
+@pytest.mark.parametrize("lost_revision", [1, 2, 3], ids=["first", "middle", "last"])
+def test_mirror_reloads_when_the_watch_omits_a_revision(lost_revision):
+    reader_client, writer_client = DefectiveClient({lost_revision}), DefectiveClient()
+    reader_client._etcd = writer_client._etcd
+
+    async def write_and_read(reader, writer):
+        await asyncio.sleep(1)
+        for number in range(3):
+            await writer.run_transaction(create_number, number)
+        assert sorted((await reader.read_snapshot()).get_all(NUMBERS).values()) == [0, 1, 2]
+
+    run_with_stores(write_and_read, reader_client, writer_client)
+
+
+def test_write_that_crosses_the_quota_counts_although_etcd_reports_an_error():
+    class FullClient(DefectiveClient):
+        async def call(self, method, request):
+            if not self._etcd.history:
+                await super().call(method, request)
+            raise EtcdError("etcd kv/txn failed: etcdserver: mvcc: database space exceeded")
+
+    async def write_twice(store):
+        await store.run_transaction(create_number, 1)
+        with pytest.raises(ApiError) as error:
+            await store.run_transaction(create_number, 2)
+        assert error.value.code is ErrorCode.INSUFFICIENT_STORAGE
+        assert store.snapshot.get_all(NUMBERS) == {"1": 1}
+
+    run_with_stores(write_twice, FullClient())
+
+
+@asynccontextmanager
+async def serve_responses(responses, **options):
+    """Yield a client of a gateway that answers each method from `responses`."""
+
+    async def send_response(request):
+        return web.json_response(responses[request.path.removeprefix("/v3/")])
+
+    async with RawTestServer(send_response) as server:
+        client = EtcdClient(str(server.make_url("")), ssl.create_default_context(), **options)
+        try:
+            yield client
+        finally:
+            await client.close()
+
+
+@pytest.mark.parametrize("version", ["3.4.17", "3.4.23", "3.4.41", "3.5.16", "3.5.27"])
+async def test_release_whose_read_index_can_be_stale_is_read_through_the_log(version):
+    responses = {
+        "maintenance/status": {"version": version},
+        "kv/range": {"header": {"revision": "7"}},
+        "kv/deleterange": {"header": {"revision": "8"}},
+    }
+    async with serve_responses(responses) as client:
+        assert await client.get_revision() == 8
+
+
+async def test_single_voter_that_restarts_before_the_sync_confirms_nothing():
+    before, after = ({"header": {"revision": "7", "raft_term": term}} for term in "23")
+    event = {"kv": {"key": "Lw==", "mod_revision": "7"}}
+    responses = {
+        "kv/txn": {**before, "succeeded": True},
+        "watch": {"result": {**before, "events": [event]}},
+        "kv/range": after,
+    }
+    async with serve_responses(responses, is_single_voter=lambda: True) as client:
+        with pytest.raises(EtcdError, match="restarted"):
+            await client.call("kv/txn", {})
+        with pytest.raises(EtcdError, match="restarted"):
+            await anext(client.watch_prefix("/", 6))
+
+
+def create_executable(directory, output):
+    path = directory / "etcd"
+    path.write_text(f"#!/bin/sh\necho '{output}'\necho 'Go Version: go3.4.16'\n")
+    path.chmod(0o755)
+    return path
+
+
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.15", "3.5.2", "3.6.4", "3.7.0", "unknown"])
+def test_unchecked_release_on_the_path_is_refused(tmp_path, monkeypatch, version):
+    create_executable(tmp_path, f"etcd Version: {version}")
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(EtcdBinaryError, match=f"{version}'; expected etcd 3.4.16 to"):
+        find_etcd_binary(None)
+
+
+@pytest.mark.parametrize("version", ["3.4.16", "3.4.23", "3.5.16", "3.5.30"])
+def test_tested_release_is_accepted(tmp_path, version):
+    path = create_executable(tmp_path, f"etcd Version: {version}")
+    assert find_etcd_binary(str(path)) == path
