@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: No node is ready.
 
+      # A node usually clears the alarm between two scrapes.
+      - alert: PetrelMetadataFull
+        expr: max(petrel_etcd_space_alarm) > 0 or max(delta(petrel_etcd_space_alarms[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: etcd refuses writes because of its quota, or did so in the last hour.
+
       - alert: PetrelRepairStalled
         expr: petrel_pending_repairs > 0
         for: 30m

@@ -101,7 +101,7 @@ async def serve_responses(responses, **options):
             await client.close()
 
 
-@pytest.mark.parametrize("version", ["3.4.17", "3.4.23", "3.4.41", "3.5.16", "3.5.27"])
+@pytest.mark.parametrize("version", ["3.4.17", "3.4.23", "3.5.16", "3.5.27"])
 async def test_release_whose_read_index_can_be_stale_is_read_through_the_log(version):
     responses = {
         "maintenance/status": {"version": version},
@@ -134,12 +134,26 @@ def create_executable(directory, output):
     return path
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.4.15", "3.5.2", "3.6.4", "3.7.0", "unknown"])
+@pytest.mark.parametrize("version", ["3.5.2", "3.5.31", "3.6.4", "3.7.0"])
 def test_unchecked_release_on_the_path_is_refused(tmp_path, monkeypatch, version):
     create_executable(tmp_path, f"etcd Version: {version}")
     monkeypatch.setenv("PATH", str(tmp_path))
-    with pytest.raises(EtcdBinaryError, match=f"{version}'; expected etcd 3.4.16 to"):
+    with pytest.raises(EtcdBinaryError, match=f"is etcd {version}; expected 3.4.16 to"):
         find_etcd_binary(None)
+
+
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.15", "3.4.30"])
+def test_unchecked_release_yields_to_a_default_that_reads_its_data(tmp_path, monkeypatch, version):
+    path = create_executable(tmp_path, f"etcd Version: {version}")
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert find_etcd_binary(None).parts[-3:] == ("etcd-3.4.16", "bin", "etcd")
+    with pytest.raises(EtcdBinaryError, match=f"is etcd {version}; expected"):
+        find_etcd_binary(str(path))
+
+
+def test_executable_without_a_version_is_refused(tmp_path):
+    with pytest.raises(EtcdBinaryError, match="expected a version number"):
+        find_etcd_binary(str(create_executable(tmp_path, "usage: other")))
 
 
 @pytest.mark.parametrize("version", ["3.4.16", "3.4.23", "3.5.16", "3.5.30"])

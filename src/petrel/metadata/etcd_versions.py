@@ -8,12 +8,12 @@ import re
 Version = tuple[int, ...]
 VersionRange = tuple[Version, Version]
 
-ACCEPTED_RANGES: list[VersionRange] = [((3, 4, 16), (3, 4, 44)), ((3, 5, 16), (3, 5, 30))]
-"""Inclusive. A node writes to etcd's private log format, so no other release is assumed to work."""
+ACCEPTED_RANGES: list[VersionRange] = [((3, 4, 16), (3, 4, 23)), ((3, 5, 16), (3, 5, 30))]
+"""Inclusive; both ends are tested. A node writes to etcd's private log format, so no other
+release is assumed to work."""
 
 SAFE_READ_INDEX_RANGES: list[VersionRange] = [
     ((3, 4, 16), (3, 4, 16)),
-    ((3, 4, 42), (3, 4, 44)),
     ((3, 5, 28), (3, 5, 30)),
 ]
 """Other releases resend a slow ReadIndex request under the same ID. A delayed acknowledgement of

@@ -12,6 +12,7 @@ from petrel.metadata.bootstrap import initialize_cluster
 from petrel.metadata.etcd_client import EtcdClient
 from petrel.metadata.membership import MemberSupervisor
 from petrel.metadata.publication import get_latest_version
+from petrel.metadata.quota import QuotaKeeper
 from petrel.metadata.store import MetadataStore
 from petrel.protocol.errors import ApiError
 from petrel.server.concurrency import run_on_disk
@@ -73,7 +74,9 @@ class NodeContext:
         self.etcd = EtcdClient(
             config.nodes[index].etcd_client_url,
             certificates.create_context(ssl.Purpose.SERVER_AUTH),
+            is_single_voter=lambda: peers.node_count == 1,
         )
+        self.quota = QuotaKeeper(self.etcd)
         self.store = store = MetadataStore(self.etcd, lambda: self.supervisor.is_serving)
         self.planner = planner = RoundPlanner(config.proxy_set, peers.node_count, keyring)
         self.epoch = epoch = StorageEpoch(index, store)
@@ -108,7 +111,7 @@ class NodeContext:
 
     def get_unready_reason(self) -> str | None:
         """Return why sites should use another node, or None if this one is ready."""
-        if reason := self._get_outage_reason():
+        if reason := self.quota.alarm_reason or self._get_outage_reason():
             return reason
         if not migrations.is_current(self.store.snapshot):
             return "The cluster is migrating its stored data after an upgrade."

@@ -128,6 +128,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         *(outbox.run() for outbox in context.resources.outboxes),
         repeat_step(context.check_quorum, partial(asyncio.sleep, 0.5)),
         repeat_step(migrate_if_coordinating, partial(store.wait_for_change, 1)),
+        repeat_step(context.quota.check_quota, partial(asyncio.sleep, 2)),
         repeat_step(context.measure_disk, partial(asyncio.sleep, 0.5)),
         repeat_once_joined(coordinator.advance_schedule, 0.1, follows_changes=True),
         repeat_once_joined(coordinator.publish_backlog, 0.1, follows_changes=True),

@@ -30,9 +30,21 @@ def find_etcd_binary(configured_binary: str | None) -> Path:
     Blocks during the installation. Any number of processes may call it at once.
     """
     if path := shutil.which(configured_binary or "etcd"):
-        _check_version(path)
-        return Path(path)
-    if configured_binary:
+        version = _read_version(path)
+        if etcd_versions.is_in_ranges(version, etcd_versions.ACCEPTED_RANGES):
+            return Path(path)
+        problem = (
+            f"{path} is etcd {etcd_versions.format_version(version)}; expected "
+            f"{etcd_versions.format_accepted_ranges()}"
+        )
+        # conda-forge's build cannot open what a later minor release has written.
+        if configured_binary or version >= (3, 5):
+            raise EtcdBinaryError(
+                f"{problem}. Set etcd_binary in node.toml to such a release. With neither that "
+                f"nor etcd on PATH, the node installs {CONDA_ETCD_VERSION}"
+            )
+        logger.warning("etcd_on_path_ignored", reason=problem)
+    elif configured_binary:
         raise EtcdBinaryError(f"etcd_binary {configured_binary!r} is not an executable file")
     cache_directory = platformdirs.user_cache_path("petrel", ensure_exists=True)
     prefix = cache_directory / f"etcd-{CONDA_ETCD_VERSION}"
@@ -43,8 +55,7 @@ def find_etcd_binary(configured_binary: str | None) -> Path:
     return prefix / "bin" / "etcd"
 
 
-def _check_version(path: str) -> None:
-    """Another release is no reason to fall back: the data may be newer than the fallback."""
+def _read_version(path: str) -> etcd_versions.Version:
     try:
         output = subprocess.check_output(
             [path, "--version"],
@@ -56,13 +67,9 @@ def _check_version(path: str) -> None:
     except (OSError, subprocess.SubprocessError) as error:
         raise EtcdBinaryError(f"cannot get the version of {path}: {error}") from error
     first_line = output.partition("\n")[0]
-    version = etcd_versions.parse_version(first_line)
-    if not etcd_versions.is_in_ranges(version, etcd_versions.ACCEPTED_RANGES):
-        raise EtcdBinaryError(
-            f"{path} reports {first_line!r}; expected etcd "
-            f"{etcd_versions.format_accepted_ranges()}. Set etcd_binary in node.toml to such a "
-            f"release. With neither that nor etcd on PATH, the node installs {CONDA_ETCD_VERSION}"
-        )
+    if (version := etcd_versions.parse_version(first_line)) is None:
+        raise EtcdBinaryError(f"{path} --version prints {first_line!r}; expected a version number")
+    return version
 
 
 def _install_atomically(prefix: Path) -> None:
@@ -78,7 +85,7 @@ def _install_atomically(prefix: Path) -> None:
     )
     if not (staging_prefix / "bin" / "etcd").exists() or result.returncode != 0:
         raise EtcdBinaryError(
-            "etcd is not on PATH, and its installation from conda-forge failed with exit status "
+            "no accepted etcd is on PATH, and the installation from conda-forge ended with status "
             f"{result.returncode}. Install etcd {etcd_versions.format_accepted_ranges()}, "
             "or set etcd_binary in node.toml. "
             f"Cause: {result.stderr.strip()[-400:]}"

@@ -47,6 +47,9 @@ class _NodeCollector(Collector):
         yield _create_gauge("fault_tolerance", "Nodes that may fail.", peers.fault_tolerance)
         operational_count = len(peers.list_operational_nodes())
         yield _create_gauge("operational_nodes", "Serving nodes within reach.", operational_count)
+        quota = self._context.quota
+        yield _create_gauge("etcd_space_alarm", "1 during NOSPACE.", bool(quota.alarm_reason))
+        yield _create_gauge("etcd_space_alarms", "Those since the start.", quota.alarm_count)
         yield _create_gauge("stored_version", "Newest version on disk.", report.latest_version)
         yield _create_gauge("pending_repairs", "Files to rebuild.", report.pending_repair_count)
         yield _create_gauge("disk_free_bytes", "Free on the data volume.", report.disk_free_bytes)

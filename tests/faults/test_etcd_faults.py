@@ -1,0 +1,88 @@
+"""Faults of the etcd member under a real node."""
+
+import asyncio
+import os
+import ssl
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import psutil
+import pytest
+
+from petrel import Client
+from petrel.metadata.etcd_client import EtcdClient
+from petrel.server.config import NodeDirectory
+from petrel.simulation.local_cluster import LocalCluster
+from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, create_predictions
+
+
+@pytest.fixture
+def cluster(tmp_path, request):
+    with LocalCluster(
+        tmp_path / "cluster", request.param, IMAGE_COUNT, FINDING_COUNT, SETTINGS
+    ) as cluster:
+        yield cluster
+
+
+@contextmanager
+def delay_log_writes(cluster, delay_milliseconds):
+    [etcd] = [p for p in psutil.Process(cluster.get_process_id(0)).children() if p.name() == "etcd"]
+    [segment] = cluster.get_data_directory(0).glob("etcd/**/*.wal")
+    command = ["strace", "--follow-forks", "--output", os.devnull, "--quiet=all", "--trace=write"]
+    command += [f"--trace-path={segment}", f"--inject=write:delay_enter={delay_milliseconds}ms"]
+    with subprocess.Popen([*command, f"--attach={etcd.pid}"]) as tracer:
+        try:
+            statuses = [path / "status" for path in Path(f"/proc/{etcd.pid}/task").iterdir()]
+            while not all(f"TracerPid:\t{tracer.pid}\n" in path.read_text() for path in statuses):
+                assert tracer.poll() is None, "strace did not attach"
+                time.sleep(0.01)
+            yield
+        finally:
+            tracer.terminate()
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_receipt_of_a_single_node_survives_a_kill_during_slow_log_writes(cluster, tmp_path):
+    credentials, _ = cluster.add_sites(["uploader", "absent"])
+    with Client(credentials, state_directory=tmp_path / "state") as client:
+        with delay_log_writes(cluster, 300):
+            receipt = client.upload_predictions(create_predictions(0))
+            cluster.kill_node(0)
+        cluster.start_node(0)
+        cluster.wait_until_ready()
+        assert client.get_receipt(receipt.round) is not None
+
+
+async def raise_space_alarm(cluster):
+    certificates = NodeDirectory(cluster.get_node_directory(0)).peer_certificates
+    context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
+    client = EtcdClient(cluster.addresses[0].etcd_client_url, context)
+    try:
+        request = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}
+        await client.call("maintenance/alarm", request, 30)
+    finally:
+        await client.close()
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_space_alarm_is_reported_and_cleared(cluster, tmp_path, should_restart):
+    credentials, _ = cluster.add_sites(["uploader", "absent"])
+    nodes = [psutil.Process(cluster.get_process_id(index)) for index in range(3)]
+    for node in nodes:
+        node.suspend()
+    asyncio.run(raise_space_alarm(cluster))
+    if should_restart:
+        for index in range(3):
+            cluster.kill_node(index)
+        for index in range(3):
+            cluster.start_node(index)
+    else:
+        for node in nodes:
+            node.resume()
+    cluster.wait_until_ready(timeout=60)
+    with Client(credentials, state_directory=tmp_path / "state") as client:
+        assert client.upload_predictions(create_predictions(0)).round == 1
+    assert any("etcd_space_alarm" in cluster.get_log_path(index).read_text() for index in range(3))
