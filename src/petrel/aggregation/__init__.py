@@ -22,6 +22,7 @@ from petrel.aggregation.release import get_quorum, release_shard
 from petrel.aggregation.shards import combine_shard
 from petrel.aggregation.smoothing import get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
+from petrel.aggregation.upload_screening import screen_uploads
 from petrel.protocol.aggregation_settings import AggregationSettings
 
 __all__ = [
@@ -45,6 +46,7 @@ __all__ = [
     "merge_analyses",
     "merge_summaries",
     "release_shard",
+    "screen_uploads",
     "select_audit_findings",
     "select_exclusions",
     "select_pool_indices",

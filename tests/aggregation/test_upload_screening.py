@@ -1,0 +1,49 @@
+"""Which uploads count toward `round.min_uploads`."""
+
+import numpy as np
+import pytest
+
+from petrel.aggregation import screen_uploads
+from petrel.protocol.codes import MAX_CODE, NAN_CODE
+
+SHAPE = (4, 2000)
+FAULT_BUDGET = 30
+TRUTH = np.random.default_rng(0).normal(0, 15, SHAPE)
+
+
+def create_honest_votes(site_count, generator, noise_deviation=20):
+    codes = 100 + TRUTH + generator.normal(0, noise_deviation, (site_count, *SHAPE))
+    return codes.clip(0, MAX_CODE).astype(np.uint8)
+
+
+def screen(samples, may_vote=None):
+    may_vote = np.ones(samples.shape[:2], np.bool_) if may_vote is None else may_vote
+    return screen_uploads(samples, may_vote, [FAULT_BUDGET] * SHAPE[0])
+
+
+FAULTY_VOTES = {
+    "abstaining": lambda generator: np.full(SHAPE, NAN_CODE),
+    "constant": lambda generator: np.full(SHAPE, 77),
+    "random": lambda generator: generator.integers(0, 256, (FAULT_BUDGET, *SHAPE)),
+    "identical": lambda generator: generator.integers(0, MAX_CODE, SHAPE),
+    "inverted": lambda generator: MAX_CODE - create_honest_votes(FAULT_BUDGET, generator),
+}
+
+
+@pytest.mark.parametrize("honest_count", [0, 34, 50, 170])
+@pytest.mark.parametrize("kind", FAULTY_VOTES)
+def test_faulty_uploads_fail_and_change_no_honest_result(kind, honest_count):
+    generator = np.random.default_rng(honest_count)
+    honest = create_honest_votes(honest_count, generator)
+    faulty = np.broadcast_to(FAULTY_VOTES[kind](generator), (FAULT_BUDGET, *SHAPE))
+    has_passed = screen(np.concatenate([honest, faulty.astype(np.uint8)]))
+    assert has_passed.tolist() == [True] * honest_count + [False] * FAULT_BUDGET
+
+
+def test_site_that_scores_half_the_images_of_one_finding_passes_only_if_approved():
+    samples = create_honest_votes(64, np.random.default_rng(1))
+    samples[0, :-1] = samples[0, -1, ::2] = NAN_CODE
+    may_vote = np.ones(samples.shape[:2], np.bool_)
+    assert screen(samples, may_vote).all()
+    may_vote[0, -1] = False
+    assert screen(samples, may_vote).tolist() == [False] + [True] * 63
