@@ -38,7 +38,7 @@ def screen_uploads(
 def _normalize_votes(codes: Codes) -> NDArray[np.float32]:
     """Return rows with mean 0 and norm 1. Abstentions and constant rows become 0."""
     has_voted = codes != NAN_CODE
-    scores = (codes * has_voted).astype(np.float32)
+    scores: NDArray[np.float32] = (codes * has_voted).astype(np.float32)
     scores -= scores.sum(axis=1, keepdims=True) / np.maximum(has_voted.sum(1, keepdims=True), 1)
     scores *= has_voted
     scores /= np.maximum(np.linalg.norm(scores, axis=1, keepdims=True), 1e-3)

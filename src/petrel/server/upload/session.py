@@ -36,6 +36,9 @@ class UploadSession:
         self.offset = 0
         self.error: ApiError | None = None
         self.active_at = time.monotonic()
+        self.received_at: float | None = None
+        """When the body was complete."""
+        self._wait_seconds = 0.0
         self._sha256 = hashlib.sha256()
         self._lock = asyncio.Lock()
 
@@ -45,6 +48,10 @@ class UploadSession:
 
     def get_progress(self) -> UploadProgress:
         return UploadProgress(self.attempt_id, self.offset, self.body.length or self.offset)
+
+    def get_wait_seconds(self, now: float) -> float:
+        """Return for how long the cluster, and not the sender, has delayed this upload."""
+        return self._wait_seconds + (now - self.active_at if self.is_busy else 0)
 
     @asynccontextmanager
     async def continue_at(self, offset: int) -> AsyncIterator[None]:
@@ -56,12 +63,14 @@ class UploadSession:
                 raise ApiError(
                     ErrorCode.OFFSET_MISMATCH, f"the offset is {offset}; expected {self.offset}"
                 )
+            self.active_at = time.monotonic()
             try:
                 yield
             except BaseException:
                 self.end()
                 raise
             finally:
+                self._wait_seconds = self.get_wait_seconds(time.monotonic())
                 self.active_at = time.monotonic()
 
     async def add_chunk(self, chunk: bytes, max_length: int) -> None:
@@ -70,12 +79,15 @@ class UploadSession:
         if self.offset + len(chunk) > limit:
             raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body is longer than {limit} bytes")
         self.offset += len(chunk)
+        if self.offset == self.body.length:
+            self.received_at = self.received_at or time.monotonic()
         self._sha256.update(chunk)
         if self.pipeline is not None:
             await self.pipeline.add_chunk(chunk)
 
     def verify_digest(self) -> str:
         """Return the SHA-256 of the complete body; raise DIGEST_MISMATCH."""
+        self.received_at = self.received_at or time.monotonic()
         sha256 = self._sha256.hexdigest()
         if self.body.sha256 not in (None, sha256):
             raise ApiError(
