@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Meta
 
 
-class AggregationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class AggregationSettings(msgspec.Struct, frozen=True):
     max_faulty_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.15
     min_contributors: Annotated[int, Meta(ge=2)] = 30
     quorum_margin: Annotated[int, Meta(ge=2, le=1000)] = 4

@@ -25,6 +25,7 @@ class ErrorCode(StrEnum):
     DIGEST_MISMATCH = "digest_mismatch", 400
     INVALID_TOKEN = "invalid_token", 401
     FORBIDDEN = "forbidden", 403
+    CLUSTER_KEY_REQUIRED = "cluster_key_required", 403
     NOT_FOUND = "not_found", 404
     NO_RECEIPT = "no_receipt", 404
     NO_TEACHER = "no_teacher", 404
@@ -36,6 +37,7 @@ class ErrorCode(StrEnum):
     ROUND_NOT_OPEN = "round_not_open", 409
     OFFSET_MISMATCH = "offset_mismatch", 409
     TOO_FEW_UPLOADS = "too_few_uploads", 409
+    STALE_CHALLENGE = "stale_challenge", 409
     CONFLICT = "conflict", 409
     ROUND_CLOSED = "round_closed", 410
     TEACHER_PRUNED = "teacher_pruned", 410

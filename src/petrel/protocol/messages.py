@@ -1,11 +1,11 @@
 """JSON documents and header names of the site-facing API.
 
-Signed documents omit default values, so a field added with a default leaves stored signatures
-valid.
+A signed document is stored and served as its original bytes. A field that is added to one needs a
+default, so that earlier documents still decode.
 """
 
 from datetime import datetime
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -29,13 +29,15 @@ class ProxySetInfo(msgspec.Struct, frozen=True):
 
 
 class RoundInfo(msgspec.Struct, frozen=True):
-    """The open round or, if none is open, the next one."""
+    """The open round or, if none is open, the next one. `privacy_settings` is by dotted name."""
 
     round: int
     state: Literal["open", "scheduled"]
     opens_at: datetime
     deadline: datetime
     server_time: datetime
+    privacy_settings: dict[str, Any] = {}
+    signature: str = ""
 
 
 class SiteInfo(msgspec.Struct, frozen=True):
@@ -88,6 +90,7 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `sha256` covers `labels.npy`, `codes_sha256` covers `codes`, and `delta_sha256` covers `delta`,
     the difference from `parent_version`. `coverage` is the published share of each finding.
+    `privacy_settings` are those of the round, by dotted name.
     """
 
     cluster_id: str
@@ -103,4 +106,5 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     coverage: list[float]
     privacy: PrivacyParameters
     published_at: datetime
+    privacy_settings: dict[str, Any] = {}
     signature: str = ""

@@ -1,4 +1,7 @@
-"""Cluster settings. A round keeps the settings that were current when it opened."""
+"""Cluster settings. A round keeps the settings that were current when it opened.
+
+Decoding ignores unknown fields, so that stored settings outlive the removal of one.
+"""
 
 from collections.abc import Mapping
 from typing import Annotated, Any, Literal
@@ -14,7 +17,7 @@ Redundancy = Literal["replicated", "coded"]
 Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 
 
-class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class RoundSettings(msgspec.Struct, frozen=True):
     period_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_SECONDS)] = 3600
     window_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_SECONDS)] = 600
     min_uploads: Count | None = None
@@ -23,13 +26,13 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Uploads are refused while this many closed rounds await publication."""
 
 
-class StorageSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class StorageSettings(msgspec.Struct, frozen=True):
     redundancy: Redundancy = "coded"
     teacher_retention_days: Annotated[float, msgspec.Meta(gt=0, le=36600)] | None = None
     """None keeps every version."""
 
 
-class LimitSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class LimitSettings(msgspec.Struct, frozen=True):
     """Each node applies these limits to each token."""
 
     requests_per_second: Count = 100
@@ -39,7 +42,7 @@ class LimitSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     idle_timeout_seconds: Annotated[float, msgspec.Meta(gt=0, le=3600)] = 60
 
 
-class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Settings(msgspec.Struct, frozen=True):
     round: RoundSettings = RoundSettings()
     aggregation: AggregationSettings = AggregationSettings()
     storage: StorageSettings = StorageSettings()

@@ -1,4 +1,4 @@
-"""Ed25519 signatures of receipts and manifests.
+"""Ed25519 signatures of receipts, manifests and the current round.
 
 The signed message is the document's type name, a newline, and its JSON with sorted keys, no
 whitespace, ASCII escapes and no unsigned members. Keys and signatures are hexadecimal.
@@ -14,9 +14,9 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from petrel.protocol.errors import VerificationError
-from petrel.protocol.messages import Manifest, Receipt
+from petrel.protocol.messages import Manifest, Receipt, RoundInfo
 
-Signed = TypeVar("Signed", Receipt, Manifest)
+Signed = TypeVar("Signed", Receipt, Manifest, RoundInfo)
 
 UNSIGNED_MEMBERS = frozenset({"signature", "round_state", "teacher_version"})
 

@@ -16,6 +16,7 @@ from petrel.metadata.store import MetadataStore
 from petrel.metadata.transaction import Snapshot
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest
+from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.protocol.signatures import sign_document
 from petrel.server.concurrency import FanOut, run_on_cpu
 from petrel.server.config import NodeConfig
@@ -147,6 +148,7 @@ class Publisher:
                 inputs.settings, parent.privacy if parent else None
             ),
             published_at=datetime.now(UTC),
+            privacy_settings=get_privacy_settings(closed.round.settings),
         )
 
 

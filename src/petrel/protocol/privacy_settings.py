@@ -1,0 +1,42 @@
+"""Which settings affect privacy, and which changes of them weaken it.
+
+A setting that no table here lists is a privacy setting, and every change of it weakens privacy.
+"""
+
+from typing import Any, Literal
+
+from petrel.protocol.settings import Settings, flatten_settings
+
+UNRELATED_PREFIXES = ("storage.", "limits.", "round.max_backlog")
+
+SAFE_DIRECTIONS: dict[str, Literal["higher", "lower"]] = {
+    "aggregation.min_contributors": "higher",
+    "aggregation.quorum_margin": "higher",
+    "aggregation.noise_sigma_logits": "higher",
+    "aggregation.clip_radius_logits": "lower",
+    "round.min_uploads": "higher",
+    "round.period_seconds": "higher",
+    "round.window_seconds": "higher",
+}
+
+
+def get_privacy_settings(settings: Settings) -> dict[str, Any]:
+    """Return the values by dotted name, as manifests and the current round carry them."""
+    values = flatten_settings(settings).items()
+    return {name: value for name, value in values if not name.startswith(UNRELATED_PREFIXES)}
+
+
+def list_weakened_settings(previous: Settings, settings: Settings) -> list[str]:
+    previous_values = get_privacy_settings(previous)
+    return [
+        name
+        for name, value in get_privacy_settings(settings).items()
+        if value != previous_values[name] and not _is_safe(name, previous_values[name], value)
+    ]
+
+
+def _is_safe(name: str, previous_value: Any, value: Any) -> bool:
+    # None selects a value that depends on the enrolment, so it is comparable with no number.
+    if previous_value is None or value is None:
+        return False
+    return SAFE_DIRECTIONS.get(name) == ("higher" if value > previous_value else "lower")
