@@ -91,7 +91,7 @@ def test_missing_credentials_file_is_an_outcome_in_json(shell):
     [
         ({"token": "petrel_wrong"}, "credentials"),
         ({"ca_certificate": ""}, "TLS"),
-        ({"signing_public_keys": ["11" * 32]}, "teacher"),
+        ({"signing_public_keys": ["11" * 32]}, "round"),
     ],
 )
 def test_check_names_the_failing_layer(network, credentials, tmp_path, changes, failed_check):

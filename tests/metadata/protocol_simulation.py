@@ -229,7 +229,9 @@ class Simulation:
             privacy=PRIVACY,
             published_at=self.read_clock(),
         )
-        teacher = records.LatestTeacher(manifest, f"state-{number}")
+        teacher = records.LatestTeacher(
+            msgspec.Raw(msgspec.json.encode(manifest)), f"state-{number}"
+        )
         await node.store.run_transaction(
             publication.publish_teacher, teacher, acknowledgements, COPY_COUNT
         )

@@ -13,6 +13,8 @@ from petrel.client.site import Client
 def check(client: Client, as_json: bool) -> None:
     """Test DNS, the proxy, TLS and the token on every endpoint, then the proxy set.
 
+    Also show the signed privacy settings of the current round.
+
     Exit status: 0 if the site can take part through at least one endpoint, else 1.
     """
     results = run_preflight(client)
@@ -24,7 +26,8 @@ def check(client: Client, as_json: bool) -> None:
         for result in results:
             if heading != (heading := result.endpoint or "Cluster"):
                 click.echo(heading)
-            click.echo(f"  {result.status:8} {result.name:12} {result.detail}")
+            prefix = f"  {result.status:8} {result.name:12} "
+            click.echo(prefix + result.detail.replace("\n", "\n" + " " * len(prefix)))
         click.echo("Ready to take part." if is_ready else "Not ready to take part.")
     if not is_ready:
         raise SystemExit(1)

@@ -1,5 +1,6 @@
 """The checks of `petrel check`. Each names the first layer that fails between a site and a node."""
 
+import json
 import socket
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
@@ -116,6 +117,10 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
         )
         return f"round {current.round} {schedule}; local clock offset {clock_offset:+.0f} s"
 
+    def describe_privacy() -> str:
+        values = client.get_current_round().privacy_settings.items()
+        return "\n".join(f"{name} = {json.dumps(value)}" for name, value in values)
+
     def verify_manifest() -> str:
         try:
             response = transport.send_request("GET", "/v1/teachers/latest")
@@ -131,5 +136,6 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
         "state": write_state,
         "proxy set": verify_proxy_set,
         "round": describe_round,
+        "privacy": describe_privacy,
         "teacher": verify_manifest,
     }

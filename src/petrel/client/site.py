@@ -104,8 +104,9 @@ class Client:
         return self._load_proxy_set(self._refresh_enrolment().proxy_set)
 
     def get_current_round(self) -> RoundInfo:
-        """Return the open round or, if none is open, the next one."""
-        return self.transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo)
+        """Return the open round or, if none is open, the next one, with a verified signature."""
+        response = self.transport.send_request("GET", "/v1/rounds/current")
+        return decode_signed(response.body, RoundInfo, self._public_keys)
 
     def get_receipt(self, round_number: int) -> Receipt | None:
         """Return the site's verified receipt. None is final only once the round is closed."""

@@ -61,7 +61,9 @@ def publish_teacher(
         raise ApiError(ErrorCode.CONFLICT, f"round {manifest.round} is not the next to publish")
     require_copies(transaction, acknowledgements, copy_count)
     digest = parent.state_sha256 if parent else None
-    published = replace(round_, state="published", manifest=manifest, parent_state_sha256=digest)
+    published = replace(
+        round_, state="published", manifest_json=teacher.manifest_json, parent_state_sha256=digest
+    )
     transaction.put(records.ROUNDS, manifest.round, published)
     transaction.put(records.LATEST_TEACHER, "", teacher)
     record_action(

@@ -1,9 +1,11 @@
 """The schema of etcd and of the archive. FORMAT_VERSION covers every record here."""
 
 from datetime import datetime
+from functools import cached_property
 from typing import Any, Literal
 
-from msgspec import Struct
+import msgspec
+from msgspec import Raw, Struct, field
 
 from petrel.metadata.transaction import Table
 from petrel.protocol.messages import Manifest, RoundState
@@ -47,7 +49,7 @@ class Site(Struct, frozen=True):
         return self.first_round <= round_number and not has_left
 
 
-class Round(Struct, frozen=True):
+class Round(Struct, frozen=True, dict=True):
     """The members up to `algorithm_version` are fixed when the round opens."""
 
     number: int
@@ -60,9 +62,15 @@ class Round(Struct, frozen=True):
     state: RoundState = "open"
     is_extended: bool = False
     closed_at: datetime | None = None
-    manifest: Manifest | None = None
+    manifest_json: Raw = field(default=Raw(b"null"), name="manifest")
+    """The bytes that were signed. Encoding `manifest` again could invalidate its signature."""
     parent_state_sha256: str | None = None
     is_audit_finished: bool = False
+
+    @cached_property
+    def manifest(self) -> Manifest | None:
+        manifest: Manifest | None = msgspec.json.decode(self.manifest_json, type=Manifest | None)
+        return manifest
 
     @property
     def needs_fragments(self) -> bool:
@@ -101,9 +109,13 @@ class SavedUpload(Struct, frozen=True):
     vote_digest: str
 
 
-class LatestTeacher(Struct, frozen=True):
-    manifest: Manifest
+class LatestTeacher(Struct, frozen=True, dict=True):
+    manifest_json: Raw = field(name="manifest")
     state_sha256: str
+
+    @cached_property
+    def manifest(self) -> Manifest:
+        return msgspec.json.decode(self.manifest_json, type=Manifest)
 
 
 class AuditRecord(Struct, frozen=True):

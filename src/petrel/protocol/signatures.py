@@ -34,7 +34,7 @@ def sign_document(document: Signed, private_key: Ed25519PrivateKey) -> Signed:
 
 def decode_signed(body: bytes, document_type: type[Signed], public_keys: Iterable[str]) -> Signed:
     """Decode `body`, or raise VerificationError unless one of `public_keys` signed it."""
-    name = document_type.__name__.lower()
+    name = document_type.__name__.removesuffix("Info").lower()
     try:
         document = msgspec.json.decode(body, type=document_type)
         signature = bytes.fromhex(document.signature)

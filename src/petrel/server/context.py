@@ -56,7 +56,7 @@ class NodeContext:
         self.keyring = keyring = Keyring(
             config.cluster_id, bytes.fromhex(directory.secrets.cluster_secret)
         )
-        signing_key = Ed25519PrivateKey.from_private_bytes(
+        self.signing_key = signing_key = Ed25519PrivateKey.from_private_bytes(
             bytes.fromhex(directory.secrets.signing_key)
         )
         self.peers = peers = Peers(index, config.nodes, certificates)

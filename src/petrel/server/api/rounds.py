@@ -6,8 +6,11 @@ import msgspec
 from aiohttp import web
 
 from petrel.metadata import records, rounds
+from petrel.metadata.transaction import Snapshot
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import ROUND_STATE_HEADER, ProxySetInfo, RoundInfo, SiteInfo
+from petrel.protocol.privacy_settings import get_privacy_settings
+from petrel.protocol.signatures import sign_document
 from petrel.server.api.access import Caller
 from petrel.server.api.files import send_file
 from petrel.server.api.messages import (
@@ -58,16 +61,21 @@ async def get_site(request: web.Request, caller: Caller) -> web.Response:
 
 
 async def get_current_round(request: web.Request, _: Caller) -> web.Response:
-    snapshot, now = request.app[CONTEXT].store.snapshot, datetime.now(UTC)
+    context = request.app[CONTEXT]
+    current = _describe_current_round(context.store.snapshot, datetime.now(UTC))
+    return create_json_response(sign_document(current, context.signing_key))
+
+
+def _describe_current_round(snapshot: Snapshot, now: datetime) -> RoundInfo:
     newest = rounds.get_newest_round(snapshot)
     if newest.state == "open":
-        return create_json_response(
-            RoundInfo(newest.number, "open", newest.opened_at, newest.deadline, now)
-        )
+        privacy = get_privacy_settings(newest.settings)
+        return RoundInfo(newest.number, "open", newest.opened_at, newest.deadline, now, privacy)
     settings = rounds.get_settings(snapshot)
     opens_at = rounds.get_next_opening_time(newest, settings, now)
     deadline = opens_at + timedelta(seconds=settings.round.window_seconds)
-    return create_json_response(RoundInfo(newest.number + 1, "scheduled", opens_at, deadline, now))
+    privacy = get_privacy_settings(settings)
+    return RoundInfo(newest.number + 1, "scheduled", opens_at, deadline, now, privacy)
 
 
 async def get_receipt(request: web.Request, caller: Caller) -> web.Response:

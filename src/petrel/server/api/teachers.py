@@ -42,11 +42,14 @@ async def get_latest_manifest(request: web.Request, _: Caller) -> web.Response:
             await store.read_snapshot()
     if (latest := store.snapshot.get(records.LATEST_TEACHER)) is None:
         raise ApiError(ErrorCode.NO_TEACHER, "no teacher version is published yet")
-    return create_json_response(latest.manifest)
+    return create_json_response(latest.manifest_json)
 
 
 async def get_manifest(request: web.Request, _: Caller) -> web.Response:
-    return create_json_response(await _find_manifest(request))
+    context, manifest = request.app[CONTEXT], await _find_manifest(request)
+    found = await context.archive.find_round(context.store.snapshot, manifest.round)
+    assert found is not None, "a published round is never deleted"
+    return create_json_response(found[0].manifest_json)
 
 
 async def get_codes(request: web.Request, _: Caller) -> web.StreamResponse:

@@ -5,6 +5,7 @@ import time
 from collections import Counter
 from datetime import UTC, datetime
 
+import msgspec
 import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -68,7 +69,8 @@ class Publisher:
         statistics_seconds = time.monotonic() - started_at
         digests, acknowledgements = await self._build_teacher(closed)
         manifest = self._create_manifest(closed, parent.manifest if parent else None, digests)
-        teacher = LatestTeacher(sign_document(manifest, self._signing_key), digests.state_sha256)
+        manifest_json = msgspec.json.encode(sign_document(manifest, self._signing_key))
+        teacher = LatestTeacher(msgspec.Raw(manifest_json), digests.state_sha256)
         await self._store.run_transaction(
             publication.publish_teacher, teacher, acknowledgements, self._peers.copy_count
         )
