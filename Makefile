@@ -10,7 +10,8 @@ SLOW_TESTS := \
 	tests/simulation/test_populations.py \
 	tests/simulation/test_round_benchmark.py \
 	tests/simulation/test_simulate.py \
-	tests/test_tutorial.py
+	tests/test_tutorial.py \
+	tests/upgrade
 
 .PHONY: install demo test test-slow faults lint clean
 

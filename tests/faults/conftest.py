@@ -1,6 +1,5 @@
 """Runs each test that is marked `isolated` in a child pytest with private namespaces."""
 
-import os
 import subprocess
 import sys
 
@@ -33,8 +32,7 @@ def pytest_pyfunc_call(pyfuncitem):
     if is_isolated() or not pyfuncitem.get_closest_marker("isolated"):
         return None
     if missing := get_missing_requirements():
-        end_test = pytest.fail if os.environ.get("CI") else pytest.skip
-        end_test(f"the fault suite requires {', '.join(missing)}")
+        pytest.fail(f"the fault suite requires {', '.join(missing)}")
     find_etcd_binary(None)
     output_directory = pyfuncitem.funcargs["tmp_path"]
     command = [sys.executable, "-m", "pytest", "--quiet", "--capture=no", "-p", "no:cacheprovider"]

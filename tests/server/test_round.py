@@ -192,10 +192,10 @@ def test_round_completes_after_a_node_is_killed_and_its_disk_erased(network):
         network.restart_node(1)
 
 
+# On three nodes, every node holds every slice.
+@pytest.mark.parametrize("network", [("coded", 5)], indirect=True, ids=["coded"])
 def test_successors_rebuild_the_shards_of_a_dead_owner_while_the_round_is_open(network):
     cluster = network.cluster
-    if cluster.node_count == 3:
-        pytest.skip("every node holds every slice")
     round_number, predictions = network.begin_round()
     network.upload_sites(round_number, predictions)
 

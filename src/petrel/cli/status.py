@@ -84,14 +84,15 @@ def _format_nodes(nodes: list[NodeReport]) -> str:
             node.index,
             node.endpoint,
             node.state.replace("_", " "),
+            node.release,
             node.latest_version or None,
             node.pending_repair_count,
             None if node.disk_free_bytes is None else f"{node.disk_free_bytes / 1e9:,.1f} GB",
-            node.detail if node.state == "not_ready" else "",
+            node.detail,
         )
         for node in nodes
     ]
-    headers = ["Node", "Endpoint", "State", "Version", "Repairs", "Disk free", "Detail"]
+    headers = ["Node", "Endpoint", "State", "Release", "Version", "Repairs", "Disk free", "Detail"]
     return format_table(headers, rows)
 
 

@@ -216,6 +216,7 @@ class NodeReport(Struct, frozen=True):
     disk_free_bytes: int | None = None
     disk_total_bytes: int | None = None
     certificate_expires_at: datetime | None = None
+    release: str | None = None
 
 
 class ClusterStatus(Struct, frozen=True):

@@ -29,6 +29,7 @@ from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.data.slice_prefetcher import SlicePrefetcher
 from petrel.server.migration import Migration
 from petrel.server.peer import methods
+from petrel.server.peer.handshake import describe_pending_upgrade
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.audit_worker import AuditWorker
 from petrel.server.publishing.auditor import Auditor
@@ -165,7 +166,8 @@ class NodeContext:
 
     def _get_outage_reason(self) -> str | None:
         if not self.supervisor.is_serving:
-            return self.supervisor.get_status()
+            pending_upgrade = describe_pending_upgrade(self.peers.protocol_versions)
+            return pending_upgrade or self.supervisor.get_status()
         if self._quorum_error:
             return f"{self._quorum_error} {self.supervisor.get_status()}"
         if len(self.peers.statuses) < self.peers.copy_count:

@@ -113,6 +113,10 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
             gc.collect()
             await run_on_cpu(release_free_memory)
 
+    async def supervise_etcd() -> None:
+        await context.peers.wait_for_upgrade()
+        await context.supervisor.run()
+
     async def migrate_if_coordinating() -> None:
         if coordinator.is_active and not migrations.is_current(store.snapshot):
             await context.migration.migrate_cluster()
@@ -123,7 +127,7 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
 
     return [
         context.peers.run(context.directory.config.bind_host),
-        context.supervisor.run(),
+        supervise_etcd(),
         store.run(),
         *(outbox.run() for outbox in context.resources.outboxes),
         repeat_step(context.check_quorum, partial(asyncio.sleep, 0.5)),

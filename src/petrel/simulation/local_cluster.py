@@ -48,7 +48,7 @@ class LocalCluster:
         """`proxy_set_path` replaces the synthetic set; `python` runs `cluster init` and nodes."""
         self.directory = Path(directory)
         self.node_count = node_count
-        self._python = str(python)
+        self.python = str(python)
         self.base_port, self._exit_stack = reserve_ports(node_count)
         options = [f"--nodes={node_count}", f"--base-port={self.base_port}"]
         if proxy_set_path:
@@ -57,7 +57,7 @@ class LocalCluster:
             options += [f"--images={image_count}", f"--findings={finding_count}"]
         for name, value in (settings or {}).items():
             options.append(f"--set={name}={'null' if value is None else value}")
-        command = [self._python, "-m", "petrel", "cluster", "init", str(self.directory), *options]
+        command = [self.python, "-m", "petrel", "cluster", "init", str(self.directory), *options]
         result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode:
             self._exit_stack.close()
@@ -113,7 +113,7 @@ class LocalCluster:
             raise ClusterStartError(f"node {node_index} is already running")
         with self.get_log_path(node_index).open("ab") as log:
             node_path = self.get_node_directory(node_index)
-            self._processes[node_index] = start_node_process(node_path, log, self._python)
+            self._processes[node_index] = start_node_process(node_path, log, self.python)
 
     def kill_node(self, node_index: int) -> None:
         """Send SIGKILL to the node; return once neither it nor its etcd member can write."""

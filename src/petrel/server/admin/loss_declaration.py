@@ -5,7 +5,6 @@ port, and a node's own certificate authorizes it.
 """
 
 import asyncio
-import ssl
 from collections.abc import Sequence
 
 import msgspec
@@ -13,6 +12,7 @@ import msgspec
 from petrel.protocol.errors import UnavailableError
 from petrel.server.config import NodeDirectory
 from petrel.server.peer.connection import Connection, Payload
+from petrel.server.peer.handshake import create_client_context
 from petrel.server.peer.methods import DECLARE_LOST
 
 
@@ -25,7 +25,7 @@ async def send_loss_declaration(directory: NodeDirectory, node_indices: Sequence
                 lambda: Connection(_refuse_request),
                 address.host,
                 address.peer_port,
-                ssl=directory.peer_certificates.create_context(ssl.Purpose.SERVER_AUTH),
+                ssl=create_client_context(directory.peer_certificates),
             )
             try:
                 request = msgspec.msgpack.encode(node_indices)

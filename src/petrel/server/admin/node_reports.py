@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from importlib.metadata import version
 
 from petrel.protocol.admin_messages import NodeReport
 from petrel.protocol.errors import ApiError
@@ -16,6 +17,7 @@ from petrel.storage.disk import translate_disk_errors
 class NodeReporter:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
+        self._release = version("petrel-distill")
         path = context.directory.path
         self.certificate_expiries = {
             "public": get_expiry((path / PUBLIC_CERTIFICATE_FILE).read_bytes()),
@@ -42,6 +44,7 @@ class NodeReporter:
             usage.free,
             usage.total,
             min(self.certificate_expiries.values()),
+            release=self._release,
         )
 
     async def _fetch_report(self, index: int) -> NodeReport:

@@ -16,6 +16,7 @@ import numpy as np
 
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.concurrency import spawn_task
+from petrel.server.peer import handshake
 
 FRAME_HEADER = struct.Struct("<BQII")
 """Frame type, request ID, message size, payload size. Types above ERROR are method IDs."""
@@ -33,6 +34,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def __init__(self, dispatch: Dispatcher) -> None:
         self.total_received_bytes = 0
+        self.protocol_version: int | None = None
         self._dispatch = dispatch
         self._transport: asyncio.Transport | None = None
         self._request_ids = itertools.count()
@@ -65,6 +67,11 @@ class Connection(asyncio.BufferedProtocol):
         self.connection_lost(None)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        selected_name = transport.get_extra_info("ssl_object").selected_alpn_protocol()
+        self.protocol_version = handshake.parse_protocol_name(selected_name)
+        if self.protocol_version != handshake.PROTOCOL_VERSION:
+            cast(asyncio.Transport, transport).abort()
+            return
         self._transport = cast(asyncio.Transport, transport)
         # The accepting side sends no requests, so only keep-alive reveals a vanished peer.
         peer_socket = transport.get_extra_info("socket")
@@ -94,7 +101,7 @@ class Connection(asyncio.BufferedProtocol):
         frame_type, request_id, message_size, _ = self._header
         message, payload = self._buffer[:message_size], self._buffer[message_size:]
         self._header, self._buffer = None, memoryview(bytearray(FRAME_HEADER.size))
-        if frame_type > ERROR:
+        if frame_type > ERROR and self.is_open:
             spawn_task(self._answer_request(frame_type, request_id, message, payload))
         elif (reply := self._replies.get(request_id)) and not reply.done():
             if frame_type == REPLY:

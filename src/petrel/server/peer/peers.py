@@ -4,7 +4,6 @@ The view only steers work. No decision that must be correct depends on it.
 """
 
 import asyncio
-import ssl
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
@@ -16,6 +15,7 @@ import structlog
 from petrel.metadata.addresses import NodeAddress, PeerCertificates, get_fault_tolerance
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.server.concurrency import spawn_task
+from petrel.server.peer import handshake
 from petrel.server.peer.connection import Connection, Payload
 from petrel.server.peer.methods import (
     GET_STATUS,
@@ -56,9 +56,11 @@ class Peers:
         self.copy_count = self.fault_tolerance + 1
         self.statuses: dict[int, NodeStatus] = {}
         """The last status of each reachable node."""
+        self.protocol_versions: dict[int, int | None] = {node_index: handshake.PROTOCOL_VERSION}
+        """The result of the last connection to each node; None if it failed."""
         self._addresses = addresses
-        self._client_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
-        self._server_context = certificates.create_context(ssl.Purpose.CLIENT_AUTH)
+        self._client_context = handshake.create_client_context(certificates)
+        self._server_context = handshake.create_server_context(certificates)
         self._handlers: dict[int, tuple[Method[Any, Any], Handler[Any, Any]]] = {}
         self._connections: dict[tuple[int, bool], Connection] = {}
         self._suspended_until: dict[int, float] = {}
@@ -88,6 +90,18 @@ class Peers:
             await asyncio.gather(*map(self._monitor_node, range(self.node_count)))
         finally:
             server.close()
+
+    async def wait_for_upgrade(self) -> None:
+        """Return once a node of this version serves, or no node of an older version responds."""
+        logged_reason = None
+        while not self.list_operational_nodes():
+            reason = handshake.describe_pending_upgrade(self.protocol_versions)
+            if reason is None and len(self.protocol_versions) == self.node_count:
+                return
+            if reason not in (None, logged_reason):
+                logger.warning("upgrade pending", reason=reason)
+            logged_reason = reason
+            await asyncio.sleep(LATE_REPLY_SECONDS)
 
     def list_operational_nodes(self) -> list[int]:
         return sorted(index for index, status in self.statuses.items() if status.is_operational)
@@ -139,13 +153,22 @@ class Peers:
                     reply, parts = await handler(request, memoryview(b"".join(payload)))
                     return reply, memoryview(b"".join(parts))
                 connection = self._connections.get((node_index, method.is_bulk))
-                if connection is None:
-                    raise UnavailableError(f"node {node_index} is unreachable")
+                if connection is None or not connection.is_open:
+                    raise UnavailableError(self._describe_unreachable_node(node_index))
                 encoded = msgspec.msgpack.encode(request)
                 message, data = await connection.send_request(method.id, encoded, payload)
         except TimeoutError:
             raise PeerTimeoutError(f"node {node_index} did not answer in time") from None
         return msgspec.msgpack.decode(message, type=method.reply_type), data
+
+    def _describe_unreachable_node(self, node_index: int) -> str:
+        version = self.protocol_versions.get(node_index)
+        if version in (None, handshake.PROTOCOL_VERSION):
+            return f"node {node_index} is unreachable"
+        return (
+            f"node {node_index} has peer protocol version {version}; expected "
+            f"{handshake.PROTOCOL_VERSION}. Install one release on every node"
+        )
 
     async def _dispatch_request(
         self, method_id: int, message: memoryview, payload: memoryview
@@ -163,7 +186,7 @@ class Peers:
         while True:
             with suppress(ApiError, OSError), ExitStack() as cleanup:
                 connections = await self._connect(node_index, cleanup)
-                if connections:
+                if connections and connections[0].is_open:
                     cleanup.callback(spawn_task(self._monitor_bulk_connection(node_index)).cancel)
                 while all(connection.is_open for connection in connections):
                     status = await self._request_status(node_index, GET_STATUS)
@@ -208,13 +231,18 @@ class Peers:
             return []
         address = self._addresses[node_index]
         for is_bulk in (True, False):
-            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                _, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: Connection(self._dispatch_request),
-                    address.host,
-                    address.peer_port,
-                    ssl=self._client_context,
-                )
+            try:
+                async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                    _, connection = await asyncio.get_running_loop().create_connection(
+                        lambda: Connection(self._dispatch_request),
+                        address.host,
+                        address.peer_port,
+                        ssl=self._client_context,
+                    )
+            except OSError:
+                self.protocol_versions[node_index] = None
+                raise
+            self.protocol_versions[node_index] = connection.protocol_version
             cleanup.callback(connection.close)
             self._connections[node_index, is_bulk] = connection
         return [self._connections[node_index, is_bulk] for is_bulk in (True, False)]

@@ -1,0 +1,36 @@
+"""The last release, exported from the repository's history, to run beside the current code."""
+
+import shlex
+import subprocess
+import sys
+import sysconfig
+from pathlib import Path
+
+RELEASE_COMMIT = "039d992"
+REPOSITORY_DIRECTORY = Path(__file__).parents[1]
+
+
+def install_release(directory: Path, startup_code: str = "") -> Path:
+    """Return a Python executable that imports the release, and runs `startup_code` first."""
+    command = ["git", "-C", REPOSITORY_DIRECTORY, "archive", RELEASE_COMMIT, "src"]
+    archive = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
+    subprocess.run(["tar", "--extract", "--directory", directory], input=archive, check=True)
+    source_directory = directory / "src"
+    for path in source_directory.glob("petrel/*/*.c"):
+        options = [
+            "-O2",
+            "-shared",
+            "-fPIC",
+            "-DPY_SSIZE_T_CLEAN",
+            "-I",
+            sysconfig.get_path("include"),
+        ]
+        subprocess.run(["cc", *options, "-o", path.with_suffix(".so"), path], check=True)
+    (source_directory / "sitecustomize.py").write_text(startup_code)
+    executable = directory / "python"
+    executable.write_text(
+        f"#!/bin/sh\nPYTHONPATH={shlex.quote(str(source_directory))} "
+        f'exec {shlex.quote(sys.executable)} "$@"\n'
+    )
+    executable.chmod(0o755)
+    return executable

@@ -1,0 +1,160 @@
+"""A cluster that the last release created and used continues on the current code."""
+
+import json
+import shutil
+import sys
+import time
+from importlib.metadata import version
+
+import numpy as np
+import pytest
+
+from tests.release import install_release
+from tests.upgrade.released_cluster import (
+    NODE_COUNT,
+    SITE_COUNT,
+    TIMEOUT_SECONDS,
+    ReleasedCluster,
+    check_labels,
+    create_predictions,
+)
+
+ABANDONED_ROUND_COUNT = 130
+"""More than an archive page has, and more keys than the release remembered."""
+STALLED_ROUND = ABANDONED_ROUND_COUNT + 3
+STALL_PUBLICATION = f"""
+import asyncio, sys
+if "node" in sys.orig_argv:
+    from petrel.server.publishing.publisher import Publisher
+    build_teacher = Publisher._build_teacher
+    async def build_teacher_or_stall(publisher, closed):
+        if closed.round.number == {STALLED_ROUND}:
+            await asyncio.Future()
+        return await build_teacher(publisher, closed)
+    Publisher._build_teacher = build_teacher_or_stall
+"""
+
+
+@pytest.fixture(scope="module")
+def release_python(tmp_path_factory):
+    return install_release(tmp_path_factory.mktemp("release"), STALL_PUBLICATION)
+
+
+def check_receipts(cluster, receipts):
+    for (round_number, site_index), original in receipts.items():
+        served = cluster.get_body(site_index, f"/v1/rounds/{round_number}/receipt")
+        assert served.startswith(original.removesuffix(b"}") + b',"round_state"')
+
+
+def upload_with_command(cluster, python, round_number, site_index):
+    path = cluster.directory / "predictions.npy"
+    np.save(path, create_predictions(round_number, site_index))
+    result = cluster.run_command(
+        python, cluster.get_site_path(site_index), "upload", path, "--json"
+    )
+    assert json.loads(result.stdout)["round"] == round_number
+
+
+def download_with_command(cluster, python, round_number):
+    """Every call shares one state directory, and so the cached teacher of the call before."""
+    path = cluster.directory / "teacher.npy"
+    options = ["--output", path, "--wait-for-round", round_number]
+    cluster.run_command(python, cluster.get_site_path(0), "download", *options)
+    return np.load(path)
+
+
+@pytest.mark.parametrize("redundancy", ["coded", "replicated"])
+def test_rounds_in_every_state_survive_an_upgrade(tmp_path, release_python, redundancy):
+    """Two rounds are published, one has statistics, one is only closed, and one is open."""
+    settings = {"storage.redundancy": redundancy}
+    with ReleasedCluster(tmp_path / "cluster", release_python, settings) as cluster:
+        cluster.enrol_sites()
+        receipts, open_round = {}, STALLED_ROUND + 2
+        for round_number in range(1, ABANDONED_ROUND_COUNT + 1):
+            receipts |= cluster.upload_sites(round_number, [0])
+            cluster.end_round(round_number, "abandon")
+        for round_number in range(ABANDONED_ROUND_COUNT + 1, open_round):
+            receipts |= cluster.upload_sites(round_number)
+            cluster.end_round(round_number, "close")
+        receipts |= cluster.upload_sites(open_round, range(20))
+        check_labels(download_with_command(cluster, release_python, STALLED_ROUND - 1))
+        paths = [
+            f"/v1/teachers/{v}{file}" for v in (1, 2) for file in ("", "/labels.npy", "/codes")
+        ]
+        files = {path: cluster.get_body(0, path) for path in [*paths, "/v1/teachers/2/delta"]}
+        assert json.loads(cluster.get_body(0, "/v1/teachers/latest"))["version"] == 2
+
+        for node_index in range(NODE_COUNT):
+            cluster.kill_node(node_index)
+        # The first node's fragments must be decoded from the release's parity.
+        shutil.rmtree(cluster.get_data_directory(0))
+        for node_index in range(NODE_COUNT):
+            cluster.upgrade_node(node_index)
+
+        check_labels(cluster.wait_for_labels(3))
+        check_labels(cluster.wait_for_labels(4))
+        for key_round in (1, 128, 129, STALLED_ROUND - 1, STALLED_ROUND, open_round):
+            retry = cluster.send_upload(open_round, 0, key_round)
+            assert retry.status == 200
+            assert retry.body.startswith(receipts[key_round, 0].removesuffix(b"}"))
+        check_labels(download_with_command(cluster, release_python, open_round - 1))
+        receipts |= cluster.upload_sites(open_round, range(20, SITE_COUNT - 2))
+        upload_with_command(cluster, release_python, open_round, SITE_COUNT - 2)
+        upload_with_command(cluster, sys.executable, open_round, SITE_COUNT - 1)
+        cluster.end_round(open_round, "close")
+        labels = download_with_command(cluster, release_python, open_round)
+        check_labels(labels)
+        np.testing.assert_array_equal(labels, cluster.wait_for_labels(5))
+
+        receipts |= cluster.upload_sites(open_round + 1)
+        cluster.end_round(open_round + 1, "close")
+        check_labels(download_with_command(cluster, sys.executable, open_round + 1))
+        cluster.wait_until_ready()
+        check_receipts(cluster, receipts)
+        assert {path: cluster.get_body(0, path) for path in files} == files
+
+
+def read_stored_files(cluster, node_index):
+    paths = cluster.get_data_directory(node_index).rglob("*")
+    return {path: hash(path.read_bytes()) for path in paths if path.is_file()}
+
+
+def wait_for_log(cluster, node_index, text):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while text not in cluster.get_log_path(node_index).read_text():
+        assert time.monotonic() < deadline, f"node {node_index} did not log {text!r}"
+        time.sleep(0.1)
+
+
+def test_upgrade_node_by_node_loses_nothing_and_names_the_remaining_nodes(tmp_path, release_python):
+    with ReleasedCluster(tmp_path / "cluster", release_python, {}) as cluster:
+        cluster.enrol_sites()
+        receipts = cluster.upload_sites(1)
+        cluster.end_round(1, "close")
+        for node_index in range(NODE_COUNT - 1):
+            cluster.kill_node(node_index)
+            stored_files = read_stored_files(cluster, node_index)
+            cluster.upgrade_node(node_index)
+            remaining = ", ".join(map(str, range(node_index + 1, NODE_COUNT)))
+            wait_for_log(
+                cluster, node_index, f"Upgrade the nodes with an older version: {remaining}."
+            )
+            if node_index < 2:  # The release still has a majority.
+                receipts |= cluster.upload_sites(2, range(10 * node_index, 10 * node_index + 10))
+            assert read_stored_files(cluster, node_index).items() <= stored_files.items()
+        status = cluster.run_command(
+            sys.executable, cluster.admin_credentials_path, "status", check=False
+        )
+        assert status.returncode != 0
+        assert f"Upgrade the nodes with an older version: {NODE_COUNT - 1}." in status.stderr
+
+        cluster.kill_node(NODE_COUNT - 1)
+        cluster.upgrade_node(NODE_COUNT - 1)
+        cluster.wait_until_ready()
+        receipts |= cluster.upload_sites(2, range(20, SITE_COUNT))
+        cluster.end_round(2, "close")
+        check_labels(cluster.wait_for_labels(1))
+        check_labels(cluster.wait_for_labels(2))
+        check_receipts(cluster, receipts)
+        status = cluster.run_command(sys.executable, cluster.admin_credentials_path, "status")
+        assert status.stdout.count(version("petrel-distill")) == NODE_COUNT
