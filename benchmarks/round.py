@@ -211,7 +211,9 @@ def run_local(
             set_affinity(node_cores),
             cluster,
             set_affinity(load_cores),
-            OperatorClient(cluster.admin_credentials, retry_seconds=60) as operator,
+            OperatorClient.from_credentials(
+                cluster.admin_credentials_path, retry_seconds=60
+            ) as operator,
         ):
             worker = Worker(
                 operator,

@@ -27,6 +27,14 @@ output_directory_option = click.option(
     help="Where each NAME.toml is written.",
 )
 
+cluster_directory_option = click.option(
+    "--cluster-directory",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    envvar="PETREL_CLUSTER_DIRECTORY",
+    show_envvar=True,
+    help="Has the cluster key, which some changes need.  [default: that of the credentials]",
+)
+
 yes_option = click.option(
     "--yes",
     is_flag=True,
@@ -44,13 +52,18 @@ def needs_confirmation() -> bool:
 
 
 def pass_operator_client(function: Callable[..., Output]) -> Callable[..., None]:
-    """Add --credentials and --json, pass an OperatorClient, and print the result."""
+    """Add --credentials, --cluster-directory and --json, pass an OperatorClient, and print the result."""
 
     @credentials_option
+    @cluster_directory_option
     @json_option
     @functools.wraps(function)
-    def run_command(credentials_path: Path, as_json: bool, **parameters: Any) -> None:
-        with OperatorClient.from_credentials(credentials_path) as client:
+    def run_command(
+        credentials_path: Path, cluster_directory: Path | None, as_json: bool, **parameters: Any
+    ) -> None:
+        with OperatorClient.from_credentials(
+            credentials_path, cluster_directory=cluster_directory
+        ) as client:
             document, text = function(client, **parameters)
         if as_json:
             print_json(document)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from petrel.cli.options import credentials_option, json_option, print_json
 from petrel.client.operator import OperatorClient
+from petrel.protocol.cluster_key import find_cluster_key
 from petrel.protocol.credentials import read_credentials
 from petrel.simulation.populations import DESIGNS, Population
 from petrel.simulation.results import build_report, format_summary, summarize_round
@@ -79,7 +80,8 @@ def simulate(
     credentials = replace(
         read_credentials(credentials_path), preferred_endpoint_index=site_indices.start
     )
-    with OperatorClient(credentials, retry_seconds=60) as operator:
+    cluster_key = find_cluster_key(credentials_path)
+    with OperatorClient(credentials, cluster_key=cluster_key, retry_seconds=60) as operator:
         proxy_set = operator.get_proxy_set()
         population = Population(
             population_name,

@@ -4,11 +4,20 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
+from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.admin_messages import MAX_SITES_PER_REQUEST, SiteDetails
+from petrel.protocol.cluster_key import (
+    CHALLENGE_HEADER,
+    PROOF_HEADER,
+    ClusterKey,
+    create_proof,
+    find_cluster_key,
+)
 from petrel.protocol.credentials import Credentials, generate_token, hash_token, read_credentials
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
 
@@ -19,16 +28,33 @@ class OperatorClient:
     """Every call is idempotent and fails over between nodes.
 
     Calls raise ProblemError if the cluster refuses, and TransportError if no node answers. A call
-    on more than MAX_SITES_PER_REQUEST sites is atomic for each batch of that size.
+    on more than MAX_SITES_PER_REQUEST sites is atomic for each batch of that size. Without
+    `cluster_key`, changes that could expose a site are refused; see docs/privacy.md.
     """
 
-    def __init__(self, credentials: Credentials, *, retry_seconds: float = 10) -> None:
+    def __init__(
+        self,
+        credentials: Credentials,
+        *,
+        cluster_key: ClusterKey | None = None,
+        retry_seconds: float = 10,
+    ) -> None:
         self.credentials = credentials
+        self._cluster_key = cluster_key
         self.transport = Transport(credentials, retry_seconds=retry_seconds)
 
     @classmethod
-    def from_credentials(cls, path: str | Path, *, retry_seconds: float = 10) -> Self:
-        return cls(read_credentials(Path(path)), retry_seconds=retry_seconds)
+    def from_credentials(
+        cls,
+        path: str | Path,
+        *,
+        cluster_directory: str | Path | None = None,
+        retry_seconds: float = 10,
+    ) -> Self:
+        """Use the cluster key in `cluster_directory`, else any that is beside `path`."""
+        credentials = read_credentials(Path(path))
+        key = find_cluster_key(Path(path), Path(cluster_directory) if cluster_directory else None)
+        return cls(credentials, cluster_key=key, retry_seconds=retry_seconds)
 
     def __enter__(self) -> Self:
         return self
@@ -170,8 +196,20 @@ class OperatorClient:
         return self.transport.send_request("GET", f"/v1/admin/{path}").decode(response_type)
 
     def _post(self, path: str, request: messages.Request | None, response_type: type[T]) -> T:
-        response = self.transport.send_request("POST", f"/v1/admin/{path}", json=request)
-        return response.decode(response_type)
+        """Sign with the cluster key, if any. The cluster names the challenge if it needs one."""
+        path, challenge, headers = f"/v1/admin/{path}", "", {}
+        body = b"" if request is None else msgspec.json.encode(request)
+        while True:
+            if self._cluster_key:
+                headers[PROOF_HEADER] = create_proof(self._cluster_key, challenge, path, body)
+            try:
+                response = self.transport.send_request("POST", path, headers=headers, json=request)
+                return response.decode(response_type)
+            except ProblemError as error:
+                # Each further iteration follows another operator's committed change.
+                if error.headers.get(CHALLENGE_HEADER, challenge) == challenge:
+                    raise
+                challenge = error.headers[CHALLENGE_HEADER]
 
 
 def _split(items: Sequence[T]) -> list[list[T]]:

@@ -52,7 +52,7 @@ def enrol_sites(
 ) -> None:
     """Enrol all sites or none. A site that exists with the same token and roster is skipped."""
     sites = transaction.get_all(records.SITES)
-    _read_newest_round(transaction)
+    read_newest_round(transaction)
     names = {name.casefold(): name for name in sites}
     first_round = request.first_round or get_current_round_number(transaction.snapshot)
     added_sites = {}
@@ -83,7 +83,7 @@ def revoke_sites(
     transaction: Transaction, request: SiteRevocation, actor: str, now: datetime
 ) -> None:
     """Invalidate the tokens at once. Uploads that are already saved still count."""
-    newest_number = _read_newest_round(transaction).number
+    newest_number = read_newest_round(transaction).number
 
     def revoke_site(name: str, site: Site) -> Site:
         if site.is_revoked:
@@ -131,7 +131,7 @@ def change_rosters(
 def schedule_sites(
     transaction: Transaction, request: SiteSchedule, actor: str, now: datetime
 ) -> None:
-    newest_number = _read_newest_round(transaction).number
+    newest_number = read_newest_round(transaction).number
 
     def replace_rounds(name: str, site: Site) -> Site:
         _check_not_revoked(name, site)
@@ -170,7 +170,7 @@ def _update_sites(
     return changed_names
 
 
-def _read_newest_round(transaction: Transaction) -> Round:
+def read_newest_round(transaction: Transaction) -> Round:
     """Return the newest round, and conflict with its close and with the next opening."""
     newest = get_newest_round(transaction.snapshot)
     transaction.get(records.ROUNDS, newest.number)

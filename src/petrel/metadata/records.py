@@ -49,6 +49,20 @@ class Site(Struct, frozen=True):
         return self.first_round <= round_number and not has_left
 
 
+class ChangedSite(Struct, frozen=True):
+    """Hexadecimal bit masks of findings: those that changed, and those it was active on before."""
+
+    changed_mask: str
+    original_mask: str
+
+
+class ClusterKeyState(Struct, frozen=True):
+    """What the next proof must sign, and what tokens changed since the cluster key's last use."""
+
+    challenge: str = ""
+    changed_sites: dict[str, ChangedSite] = {}
+
+
 class Round(Struct, frozen=True, dict=True):
     """The members up to `algorithm_version` are fixed when the round opens."""
 
@@ -164,6 +178,7 @@ TOKENS = Table("tokens", Principal)
 """By the token's SHA-256."""
 SITES = Table("sites", Site)
 """By site name."""
+CLUSTER_KEY_STATE = Table("cluster-key-state", ClusterKeyState)
 EPOCHS = Table("epochs", int)
 """By node index: its storage epoch."""
 ROUNDS = Table("rounds", Round)

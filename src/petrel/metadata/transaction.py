@@ -121,6 +121,16 @@ class Transaction:
     def delete_all(self, table: Table[Record]) -> None:
         self.deleted_prefixes.append(table.prefix)
 
+    def get_writes(self, table: Table[Record]) -> dict[str, Record | None]:
+        """Return the records that this transaction puts into `table`, and None for a deletion."""
+        return {
+            key.removeprefix(table.prefix): (
+                None if value is None else msgspec.json.decode(value, type=table.record_type)
+            )
+            for key, value in self.writes.items()
+            if key.startswith(table.prefix)
+        }
+
     @property
     def has_writes(self) -> bool:
         return bool(self.writes or self.deleted_prefixes)

@@ -8,6 +8,9 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from petrel.metadata.authorization import authorize_writes
+from petrel.metadata.transaction import Transaction
+from petrel.protocol.cluster_key import PROOF_HEADER
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.admin.node_reports import NodeReporter
 from petrel.server.admin.publications import PublicationReader
@@ -17,24 +20,35 @@ from petrel.server.openapi.document import Content, Operation, Parameter
 Result = TypeVar("Result")
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
+PROOF_PARAMETER = Parameter(
+    PROOF_HEADER, "header", str, "The cluster key's signature of the request.", is_required=False
+)
+
 
 @dataclass(frozen=True)
 class Call:
-    """One authorized request. `actor` is the name of its token."""
+    """One request. `actor` names its token; `signed_challenge` is None without the cluster key."""
 
     context: NodeContext
     node_reporter: NodeReporter
     publications: PublicationReader
     actor: str
+    signed_challenge: str | None
 
     @property
     def findings(self) -> list[str]:
         return self.context.directory.config.proxy_set.findings
 
     async def run_action(self, decide: Callable[..., Result], *arguments: Any) -> Result:
-        """Run a transaction whose last parameters are the actor and the time."""
+        """Run a transaction whose last parameters are the actor and the time, if authorized."""
         now = datetime.now(UTC)
-        return await self.context.store.run_transaction(decide, *arguments, self.actor, now)
+
+        def decide_and_authorize(transaction: Transaction) -> Result:
+            result = decide(transaction, *arguments, self.actor, now)
+            authorize_writes(transaction, self.signed_challenge, self.findings, now)
+            return result
+
+        return await self.context.store.run_transaction(decide_and_authorize)
 
 
 class Route:
@@ -62,7 +76,8 @@ class Route:
                 )
                 for parameter in parameters
                 if parameter is not body
-            ],
+            ]
+            + ([PROOF_PARAMETER] if method == "POST" else []),
             Content("The request.", body.annotation) if body else None,
         )
 
@@ -71,7 +86,7 @@ class Route:
         arguments = {}
         try:
             for parameter in self.operation.parameters:
-                if (name := parameter.name) in values:
+                if parameter.location != "header" and (name := parameter.name) in values:
                     arguments[name] = msgspec.convert(values[name], parameter.type, strict=False)
             if self.operation.request:
                 name = "body"

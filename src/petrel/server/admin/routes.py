@@ -4,8 +4,15 @@ from functools import cache, partial
 
 import msgspec
 from aiohttp import web
+from cryptography import x509
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from petrel.protocol.cluster_key import (
+    CHALLENGE_HEADER,
+    PROOF_HEADER,
+    StaleChallengeError,
+    verify_proof,
+)
 from petrel.server.admin import handlers  # noqa: F401  (importing it fills ROUTES)
 from petrel.server.admin.calls import ROUTES, Call, Route
 from petrel.server.admin.dashboard import MEDIA_TYPES, get_dashboard_file
@@ -13,7 +20,7 @@ from petrel.server.admin.metrics import render_metrics
 from petrel.server.admin.node_reports import NodeReporter
 from petrel.server.admin.publications import PublicationReader
 from petrel.server.api.access import OBSERVERS, OPERATORS, Caller, require_role
-from petrel.server.api.messages import create_json_response
+from petrel.server.api.messages import create_json_response, create_problem_response
 from petrel.server.context import NodeContext
 from petrel.server.openapi.document import Content, Operation, Parameter, build_document
 from petrel.server.openapi.site_operations import SITE_OPERATIONS
@@ -58,12 +65,21 @@ OTHER_OPERATIONS = [
 
 def add_admin_routes(application: web.Application, context: NodeContext) -> None:
     node_reporter, publications = NodeReporter(context), PublicationReader(context)
+    authority_path = context.directory.peer_certificates.authority_path
+    authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
 
     async def call_handler(route: Route, request: web.Request, caller: Caller) -> web.Response:
         body = await request.read() if route.operation.request else b""
         arguments = route.parse_arguments({**request.query, **request.match_info}, body)
-        call = Call(context, node_reporter, publications, caller.name)
-        return create_json_response(await route.handler(call, **arguments))
+        proof = request.headers.get(PROOF_HEADER)
+        challenge = verify_proof(authority, proof, request.path, body) if proof else None
+        call = Call(context, node_reporter, publications, caller.name, challenge)
+        try:
+            return create_json_response(await route.handler(call, **arguments))
+        except StaleChallengeError as error:
+            response = create_problem_response(error)
+            response.headers[CHALLENGE_HEADER] = error.challenge
+            return response
 
     async def get_metrics(request: web.Request, _: Caller) -> web.Response:
         body = await render_metrics(context, node_reporter)

@@ -2,6 +2,7 @@
 
 admin.toml          the first operator's credentials
 authorities/        the site-facing and the peer certificate authority; no node needs their keys
+                    (peer.key is also the cluster key of petrel.protocol.cluster_key)
 node-0/, ...        the node directories of petrel.server.config
 """
 
@@ -15,6 +16,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.metadata.addresses import NodeAddress
+from petrel.protocol.cluster_key import AUTHORITY_DIRECTORY
 from petrel.protocol.credentials import (
     Credentials,
     generate_token,
@@ -36,7 +38,6 @@ from petrel.server.provisioning.node_addresses import (
 from petrel.server.provisioning.proxy_sets import ProxySet
 
 ADMIN_CREDENTIALS_FILE = "admin.toml"
-AUTHORITY_DIRECTORY = "authorities"
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,169 @@
+"""The guard that decides whether an operator's transaction needs the cluster key.
+
+It inspects the transaction's writes, not the request, so it covers every command that changes a
+setting, a site or one of PROTECTED_TABLES.
+
+Invariant: each such change replaces the challenge. A proof is therefore valid for at most one
+change, and only in the state for which it was signed.
+"""
+
+import hashlib
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from datetime import datetime
+from fractions import Fraction
+from typing import Any
+
+from msgspec.structs import replace
+
+from petrel.metadata import records
+from petrel.metadata.enrolment import get_current_round_number, get_site_state, read_newest_round
+from petrel.metadata.records import ChangedSite, ClusterKeyState, Site
+from petrel.metadata.rounds import get_newest_round, get_settings, list_rounds
+from petrel.metadata.transaction import Snapshot, Table, Transaction
+from petrel.protocol.cluster_key import StaleChallengeError
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.privacy_settings import list_weakened_settings
+
+MAX_CHANGED_FRACTION = 0.15
+PROTECTED_TABLES: dict[str, Table[Any]] = {"the proxy set": records.CLUSTER}
+"""Once an upload has been saved, every write to these needs the key."""
+
+
+def authorize_writes(
+    transaction: Transaction, signed_challenge: str | None, findings: Sequence[str], now: datetime
+) -> None:
+    """Call this last. `signed_challenge` is that of a verified proof, or None for a token alone.
+
+    Raises CLUSTER_KEY_REQUIRED or StaleChallengeError.
+    """
+    snapshot = transaction.snapshot
+    settings = transaction.get_writes(records.SETTINGS).get("")
+    sites = transaction.get_writes(records.SITES)
+    protected = [name for name, table in PROTECTED_TABLES.items() if transaction.get_writes(table)]
+    if not (settings or sites or protected):
+        return
+    state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
+    if signed_challenge not in (None, state.challenge):
+        raise StaleChallengeError(state.challenge)
+
+    weakened = list_weakened_settings(get_settings(snapshot), settings) if settings else []
+    reasons = [f"this change of {name} can weaken privacy" for name in weakened]
+    changed_sites = state.changed_sites
+    if (sites or protected) and _has_saved_upload(transaction):
+        reasons += [f"{name} would change after an upload was saved" for name in protected]
+        masks = {
+            name: _get_changed_mask(snapshot.get(records.SITES, name), site, len(findings))
+            for name, site in sites.items()
+        }
+        changed_sites = _add_changes(snapshot, changed_sites, masks, len(findings))
+        if excess := _describe_excess(snapshot, changed_sites, masks.values(), findings):
+            reasons.append(excess)
+
+    if signed_challenge is None and reasons:
+        raise ApiError(
+            ErrorCode.CLUSTER_KEY_REQUIRED,
+            f"{'; '.join(reasons)}. This needs the cluster key: use the admin.toml in the cluster "
+            "directory, or pass --cluster-directory",
+        )
+    if reasons:
+        _record_key_use(transaction, reasons, list(state.changed_sites))
+        changed_sites = {}
+    elif signed_challenge is not None:
+        # Otherwise every routine command would renew the allowance of a stolen token.
+        changed_sites = state.changed_sites
+    challenge = hashlib.sha256(f"{state.challenge} {now.isoformat()}".encode()).hexdigest()
+    transaction.put(records.CLUSTER_KEY_STATE, "", ClusterKeyState(challenge, changed_sites))
+
+
+def _has_saved_upload(transaction: Transaction) -> bool:
+    """Uploads of abandoned rounds count. If there is none, conflict with the first one."""
+    snapshot = transaction.snapshot
+    tables = [records.UPLOADS.select_round(round_.number) for round_ in list_rounds(snapshot)]
+    archived_runs = snapshot.get(records.KEY_INDEX) or []
+    if any(map(snapshot.count_records, tables)) or any(run.entry_count for run in archived_runs):
+        return True
+    transaction.get_all(records.UPLOADS.select_round(read_newest_round(transaction).number))
+    return snapshot.get(records.LATEST_TEACHER) is not None
+
+
+def _get_roster_mask(site: Site | None, finding_count: int) -> int:
+    """Bit `finding_count` stands for the whole network, whose size enters every fault budget."""
+    if site is None:
+        return 0
+    roster = range(finding_count) if site.roster is None else site.roster
+    return sum(1 << index for index in {*roster, finding_count})
+
+
+def _get_active_mask(site: Site | None, round_number: int, finding_count: int) -> int:
+    is_active = site is not None and get_site_state(site, round_number) == "active"
+    return _get_roster_mask(site, finding_count) if is_active else 0
+
+
+def _get_changed_mask(previous: Site | None, site: Site | None, finding_count: int) -> int:
+    """A roster edit affects the findings that it adds or removes, any other change all of them."""
+    previous_mask, mask = (_get_roster_mask(each, finding_count) for each in (previous, site))
+    if previous and site and replace(previous, roster=site.roster) == site:
+        return previous_mask ^ mask
+    return previous_mask | mask
+
+
+def _add_changes(
+    snapshot: Snapshot,
+    changed_sites: dict[str, ChangedSite],
+    masks: dict[str, int],
+    finding_count: int,
+) -> dict[str, ChangedSite]:
+    round_number, result = get_current_round_number(snapshot), dict(changed_sites)
+    for name, mask in masks.items():
+        active_mask = _get_active_mask(
+            snapshot.get(records.SITES, name), round_number, finding_count
+        )
+        entry = result.get(name, ChangedSite("0", f"{active_mask:x}"))
+        if mask:
+            result[name] = replace(entry, changed_mask=f"{int(entry.changed_mask, 16) | mask:x}")
+    return result
+
+
+def _describe_excess(
+    snapshot: Snapshot,
+    changed_sites: dict[str, ChangedSite],
+    new_masks: Iterable[int],
+    findings: Sequence[str],
+) -> str | None:
+    """Describe the first finding in `new_masks` on which more sites changed than a token may."""
+    round_number = get_current_round_number(snapshot)
+    # Changed sites count as they were before, so that added ones do not raise the limit.
+    active_masks = Counter(
+        _get_active_mask(site, round_number, len(findings))
+        for name, site in snapshot.get_all(records.SITES).items()
+        if name not in changed_sites
+    ) + Counter(int(entry.original_mask, 16) for entry in changed_sites.values())
+    changed_masks = Counter(int(entry.changed_mask, 16) for entry in changed_sites.values())
+    affected_masks, fraction = Counter(new_masks), _get_allowed_fraction(snapshot)
+    for index, scope in enumerate([*(f"the finding {name!r}" for name in findings), "the network"]):
+        site_count, changed_count, affected_count = (
+            sum(count for mask, count in masks.items() if mask >> index & 1)
+            for masks in (active_masks, changed_masks, affected_masks)
+        )
+        if affected_count and changed_count > (limit := max(1, int(fraction * site_count))):
+            return (
+                f"{changed_count} sites of {scope} would have changed since the key's last use, "
+                f"and a token may change {limit} of {site_count}"
+            )
+    return None
+
+
+def _get_allowed_fraction(snapshot: Snapshot) -> Fraction:
+    """The quorum holds only against the fault budget, so a token may control no more sites."""
+    settings = (get_newest_round(snapshot).settings, get_settings(snapshot))
+    faulty_fractions = [each.aggregation.max_faulty_fraction for each in settings]
+    return Fraction(str(min(MAX_CHANGED_FRACTION, *faulty_fractions)))
+
+
+def _record_key_use(transaction: Transaction, reasons: list[str], names: list[str]) -> None:
+    """Extend the action's audit record. `names` are the sites that tokens alone had changed."""
+    for name, record in transaction.get_writes(records.AUDIT_LOG).items():
+        assert record is not None
+        details = record.details | {"cluster_key": {"reasons": reasons, "confirmed_sites": names}}
+        transaction.put(records.AUDIT_LOG, name, replace(record, details=details))
