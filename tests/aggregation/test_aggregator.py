@@ -140,3 +140,22 @@ def test_finding_without_an_informed_site_is_withheld(value):
     teachers = [aggregator.combine_round(predictions) for _ in range(2)]
 
     assert np.isnan(teachers).mean(axis=(0, 1)).tolist() == [0, 1]
+
+
+@pytest.mark.parametrize("kind", ["constant", "random"])
+@pytest.mark.parametrize(("site_count", "informed_count"), [(30, 17), (40, 29), (40, 34)])
+def test_votes_that_fail_screening_never_count_toward_the_minimum(kind, site_count, informed_count):
+    _, predictions = generate_predictions(site_count, 1000)
+    rng = np.random.default_rng(1)
+    for index in range(informed_count, site_count):
+        predictions[index] = (
+            np.full((1000, 2), 0.2) if kind == "constant" else rng.random((1000, 2))
+        )
+    for index in range(5):
+        predictions[index][:10] = np.nan
+
+    labels = Aggregator(site_count, 1000, 2, secret=SECRET).combine_round(predictions)
+
+    vote_counts = sum(~np.isnan(predictions[index]) for index in range(informed_count))
+    assert np.isnan(labels[vote_counts < 30]).all()
+    assert not np.isnan(labels[vote_counts >= 34]).any()

@@ -43,11 +43,13 @@ def release_shard(
     noise_key: bytes,
     first_image_index: int,
     parent_state: State,
+    is_weak: NDArray[np.bool_] | None = None,
 ) -> State:
     """Return the state [image, finding] that follows `parent_state`.
 
     `votes` is [site, finding, image] and `is_eligible` is [site, finding]. `tables`
-    [site, finding, 256] maps each code to its calibrated code, and NAN_CODE to itself.
+    [site, finding, 256] maps each code to its calibrated code, and NAN_CODE to itself. `is_weak`
+    [site, finding] marks eligible sites whose votes do not count toward min_contributors.
     `noise_key` (32 bytes) must change whenever any other argument of any shard changes: two
     results with the same noise can be subtracted to remove it.
     """
@@ -72,6 +74,9 @@ def release_shard(
         )
         kept_counts[:, finding_index] = vote_counts - 2 * trim_counts.take(vote_counts)
         is_released[:, finding_index] = vote_counts >= get_quorum(fault_budget, settings)
+        if is_weak is not None and is_weak[:, finding_index].any():
+            weak_counts = (votes[is_weak[:, finding_index], finding_index] != NAN_CODE).sum(axis=0)
+            is_released[:, finding_index] &= vote_counts - weak_counts >= settings.min_contributors
     noise = sample_noise(
         noise_key, first_image_index * finding_count, kept_counts.ravel(), settings
     )

@@ -30,4 +30,5 @@ def combine_shard(
         noise_key,
         first_image_index,
         parent_state,
+        statistics.is_weak,
     )

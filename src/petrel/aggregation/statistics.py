@@ -27,7 +27,7 @@ class Category(IntEnum):
     UNCORRELATED = 4
     CORRELATED_GROUP = 5
     WEAK = 6
-    """Failed screening, but counts because the roster is short of voters."""
+    """Failed screening. Counts on a short roster, but never toward min_contributors."""
 
 
 class _StoredStatistics(msgspec.Struct):
@@ -52,6 +52,10 @@ class SiteStatistics:
     @cached_property
     def is_eligible(self) -> NDArray[np.bool_]:
         return np.isin(self.categories, (Category.ELIGIBLE, Category.WEAK))
+
+    @cached_property
+    def is_weak(self) -> NDArray[np.bool_]:
+        return np.isin(self.categories, Category.WEAK)
 
     def list_audited_rows(self, finding_index: int) -> NDArray[np.intp]:
         """Include the sites that the collusion filter removed: next round it may not."""

@@ -124,7 +124,11 @@ def describe_published_findings(
 def _describe_finding(
     finding: str, coverage: float | None, counts: Counter[str], fault_budget: int, round_: Round
 ) -> FindingReport:
-    quorum = get_quorum(fault_budget, round_.settings.aggregation)
+    settings = round_.settings.aggregation
+    quorum = get_quorum(fault_budget, settings)
+    if counts[ELIGIBLE] < settings.min_contributors:
+        # Weak votes cannot make up for the shortfall, so the explanation omits them.
+        counts = counts + Counter(uncorrelated=counts[WEAK]) - Counter({WEAK: counts[WEAK]})
     roster_size = counts.total() - counts[NOT_APPROVED]
     has_gap = roster_size < quorum if coverage is None else coverage < 1
     reason, detail = _explain_gap(counts, roster_size, quorum) if has_gap else (None, None)

@@ -175,6 +175,7 @@ class RoundReplay:
         finding_count = self._predictions.finding_count
         codes = np.empty((len(image_indices), finding_count), np.uint8)
         for row, finding_index in np.ndindex(codes.shape):
+            weak_votes = votes[self._statistics.is_weak[:, finding_index], finding_index, row]
             codes[row, finding_index] = cells[row][finding_index].release_code(
                 votes[self._statistics.is_eligible[:, finding_index], finding_index, row],
                 self._inputs.fault_budgets[finding_index],
@@ -182,6 +183,7 @@ class RoundReplay:
                 partial(
                     self._sample_noise, int(image_indices[row]) * finding_count + finding_index
                 ),
+                int((weak_votes != NAN_CODE).sum()),
             )
         return codes
 

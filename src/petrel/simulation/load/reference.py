@@ -30,10 +30,13 @@ class ReferenceCell:
         fault_budget: int,
         settings: AggregationSettings,
         sample_noise: Callable[[int], int],
+        weak_vote_count: int,
     ) -> int:
         """Advance by one round of eligible votes; `sample_noise` takes the number of kept votes."""
         votes = np.sort(calibrated_votes[calibrated_votes != NAN_CODE].astype(np.int64))
-        if len(votes) < max(settings.min_contributors, 2 * fault_budget + settings.quorum_margin):
+        if len(votes) - weak_vote_count < settings.min_contributors:
+            return NAN_CODE
+        if len(votes) < 2 * fault_budget + settings.quorum_margin:
             return NAN_CODE
         trim_count = max(fault_budget, (len(votes) - settings.max_kept_votes) // 2)
         kept_votes = votes[trim_count : len(votes) - trim_count]
