@@ -158,3 +158,10 @@ def test_upgrade_node_by_node_loses_nothing_and_names_the_remaining_nodes(tmp_pa
         check_receipts(cluster, receipts)
         status = cluster.run_command(sys.executable, cluster.admin_credentials_path, "status")
         assert status.stdout.count(version("petrel-distill")) == NODE_COUNT
+
+        # The release's cluster directory already holds the cluster key.
+        token_path = shutil.copy(cluster.admin_credentials_path, tmp_path)
+        revocation = ["site", "revoke", *(f"site-{index}" for index in range(7))]
+        refusal = cluster.run_command(sys.executable, token_path, *revocation, check=False)
+        assert "cluster_key_required" in refusal.stderr
+        cluster.run_command(sys.executable, cluster.admin_credentials_path, *revocation)

@@ -52,7 +52,7 @@ def needs_confirmation() -> bool:
 
 
 def pass_operator_client(function: Callable[..., Output]) -> Callable[..., None]:
-    """Add --credentials, --cluster-directory and --json, pass an OperatorClient, and print the result."""
+    """Add the operator commands' common options, pass an OperatorClient, and print the result."""
 
     @credentials_option
     @cluster_directory_option

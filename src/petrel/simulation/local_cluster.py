@@ -66,7 +66,9 @@ class LocalCluster:
         self.admin_credentials_path = self.directory / ADMIN_CREDENTIALS_FILE
         self.admin_credentials = read_credentials(self.admin_credentials_path)
         self.operator = self._exit_stack.enter_context(
-            OperatorClient(self.admin_credentials, retry_seconds=OPERATOR_RETRY_SECONDS)
+            OperatorClient.from_credentials(
+                self.admin_credentials_path, retry_seconds=OPERATOR_RETRY_SECONDS
+            )
         )
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
