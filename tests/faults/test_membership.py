@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import os
 import random
+import resource
+import signal
 import subprocess
 
 import psutil
 import pytest
 
 from petrel.metadata.etcd_client import EtcdError
-from petrel.metadata.membership import recovery, start_rules, wal
+from petrel.metadata.membership import monitor, recovery, start_rules, wal
 from petrel.metadata.membership.etcd_admin import EtcdAdmin
 from petrel.metadata.membership.slow_disk import SlowDiskDetector
 from tests.metadata.member_cluster import MemberCluster, retry_request
@@ -182,16 +185,56 @@ async def test_hung_etcd_is_restarted(tmp_path):
         await cluster.check_receipts()
 
 
-async def test_recovery_goes_ahead_without_a_paused_node(tmp_path):
+async def test_recovery_waits_for_a_paused_node_until_it_is_declared_lost(tmp_path):
     async with MemberCluster(tmp_path, 5) as cluster:
         await cluster.write_receipts(0)
+        await cluster.check_receipts()
         cluster.pause(0)
         await cluster.kill(1, 2, 3, 4)
         cluster.start(1, 2, 3, 4)
+        await asyncio.sleep(25)
+        assert "nodes [0] do not answer" in cluster.supervisors[1].get_status()
+        cluster.supervisors[1].declare_lost([0])
         await cluster.wait_until_serving(1, 2, 3, 4)
         await cluster.write_receipts(1)
         cluster.resume(0)
         await cluster.check_receipts()
+
+
+async def test_restart_beside_a_silent_node_skips_every_term_in_use(tmp_path):
+    async with MemberCluster(tmp_path, 5) as cluster:
+
+        async def get_term():
+            await cluster.write_receipts(0, 1)
+            return int((await cluster.clients[0].call("maintenance/status", {}))["raftTerm"])
+
+        async def restart_and_count_terms():
+            await cluster.kill(1)
+            first_term = await get_term()
+            await cluster.wait_until(lambda: cluster.supervisors[0].has_leader)
+            cluster.start(1)
+            await cluster.check_receipts()
+            return await get_term() - first_term
+
+        assert await restart_and_count_terms() < start_rules.TERMS_PER_LOG_INDEX
+        await cluster.kill(4)
+        assert await restart_and_count_terms() > start_rules.TERMS_PER_LOG_INDEX
+
+
+async def test_exhausted_descriptors_end_no_supervisor_and_replace_no_member(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_receipts(0)
+        first_ids = await cluster.get_voter_ids(0)
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        etcd_process = cluster.find_etcd_process(0)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            os.kill(etcd_process.pid, signal.SIGKILL)
+            await asyncio.sleep(monitor.HASH_INTERVAL_SECONDS + 5)
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        await cluster.check_receipts()
+        assert await cluster.get_voter_ids(0) == first_ids
 
 
 async def test_logs_with_snapshots_and_several_segments_recover(tmp_path):
@@ -208,7 +251,7 @@ async def test_logs_with_snapshots_and_several_segments_recover(tmp_path):
         await cluster.check_receipts()
 
 
-async def test_receipts_are_lost_without_the_spare_log_rule(tmp_path, monkeypatch):
+async def test_receipts_are_lost_if_a_recovery_ignores_silent_nodes(tmp_path, monkeypatch):
     """The control for the test of this sequence in tests/metadata: etcd alone loses them."""
     async with MemberCluster(tmp_path, 3) as cluster:
         await cluster.kill(2)

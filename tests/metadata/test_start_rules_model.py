@@ -17,10 +17,9 @@ from petrel.metadata.membership.start_rules import (
     StartGate,
     get_quorum_size,
     plan_recovery,
+    rank_logs,
 )
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
-
-NODE_COUNT = 3
 
 
 class Node(NamedTuple):
@@ -39,14 +38,21 @@ class Report(NamedTuple):
 
 
 class StartModel:
-    """Three nodes, any number of crashes, one faulty disk at a time, and any message order.
+    """Any number of crashes, up to f faulty disks at a time, and any message order.
 
     A state is (commit count, nodes). Nodes are interchangeable, so a state keeps them sorted.
     """
 
     def __init__(
-        self, recovery_count, max_commit_count, has_barriers, gate=StartGate, plan=plan_recovery
+        self,
+        node_count,
+        recovery_count,
+        max_commit_count,
+        has_barriers,
+        gate=StartGate,
+        plan=plan_recovery,
     ):
+        self.node_count = node_count
         self.recovery_count = recovery_count
         self.max_commit_count = max_commit_count
         self.has_barriers = has_barriers
@@ -55,7 +61,7 @@ class StartModel:
 
     def explore(self):
         node = Node(0, True, self.gate(), None, False, (None,) * self.recovery_count)
-        return explore_states([(0, (node,) * NODE_COUNT)], self.list_successors)
+        return explore_states([(0, (node,) * self.node_count)], self.list_successors)
 
     def list_successors(self, state):
         commit_count, nodes = state
@@ -67,7 +73,8 @@ class StartModel:
                     yield action, (commit_count, tuple(sorted(successor, key=hash)))
 
     def list_commits(self, commit_count, nodes):
-        for quorum in combinations([i for i, node in enumerate(nodes) if node.is_running], 2):
+        running_indices = [index for index, node in enumerate(nodes) if node.is_running]
+        for quorum in combinations(running_indices, get_quorum_size(self.node_count)):
             if max(nodes[index].log for index in quorum) < commit_count:
                 raise InvariantError(f"members {quorum} of {nodes} lose a commit")
             if commit_count < self.max_commit_count:
@@ -80,7 +87,8 @@ class StartModel:
 
     def list_node_actions(self, commit_count, nodes, node):
         yield "crash", Node(node.log, False, self.gate(), None, node.is_faulty, node.roles)
-        if node.is_faulty or not any(other.is_faulty for other in nodes):
+        faulty_count = sum(other.is_faulty for other in nodes)
+        if node.is_faulty or faulty_count < get_fault_tolerance(self.node_count):
             for log in (None, *range(commit_count)):
                 yield f"set log to {log}", Node(log, False, self.gate(), None, True, node.roles)
         if self.has_barriers and not node.is_running and node.barrier is None:
@@ -135,7 +143,8 @@ def plan_roles(plan_function, roles):
         for index, role in enumerate(roles)
         if isinstance(role, Report)
     ]
-    plans = {plan_function(NODE_COUNT, dict(order), set()) for order in permutations(logs)}
+    voters = set(range(len(roles)))
+    plans = {plan_function(voters, dict(order), set()) for order in permutations(logs)}
     return [
         [
             ("confirm",) * (role is not None) + ("start",) * (index in plan.node_indices)
@@ -145,8 +154,13 @@ def plan_roles(plan_function, roles):
     ]
 
 
-ONE_RECOVERY = {"recovery_count": 1, "max_commit_count": 2, "has_barriers": True}
-TWO_RECOVERIES = {"recovery_count": 2, "max_commit_count": 1, "has_barriers": False}
+ONE_RECOVERY = {"node_count": 3, "recovery_count": 1, "max_commit_count": 2, "has_barriers": True}
+TWO_RECOVERIES = {
+    "node_count": 3,
+    "recovery_count": 2,
+    "max_commit_count": 1,
+    "has_barriers": False,
+}
 
 
 @pytest.mark.parametrize("bounds", [ONE_RECOVERY, TWO_RECOVERIES])
@@ -179,17 +193,23 @@ class GateThatAlwaysConfirms(StartGate):
         return super().confirm_recovery(recovery_id) or self
 
 
-def plan_all_reporters(node_count, logs, lost_nodes):
-    plan = plan_recovery(node_count, logs, lost_nodes)
+def plan_all_reporters(voters, logs, lost_nodes):
+    plan = plan_recovery(voters, logs, lost_nodes)
     return plan and RecoveryPlan(tuple(i for i in sorted(logs) if logs[i]), plan.term)
 
 
-def plan_without_spare_log(node_count, logs, lost_nodes):
-    return plan_recovery(node_count, logs, set(range(node_count)))
+def plan_without_silent_nodes(voters, logs, lost_nodes):
+    return plan_recovery(voters, logs, voters)
 
 
-def plan_with_term_of_starters(node_count, logs, lost_nodes):
-    plan = plan_recovery(node_count, logs, lost_nodes)
+def plan_with_one_spare_log(voters, logs, lost_nodes):
+    """Go ahead without silent nodes at a quorum plus one logs, which covers one old disk."""
+    has_spare_log = len(rank_logs(logs)) > get_quorum_size(len(voters))
+    return plan_recovery(voters, logs, voters if has_spare_log else lost_nodes)
+
+
+def plan_with_term_of_starters(voters, logs, lost_nodes):
+    plan = plan_recovery(voters, logs, lost_nodes)
     return plan and RecoveryPlan(
         plan.node_indices, max(logs[index].current_term for index in plan.node_indices) + 1
     )
@@ -203,7 +223,7 @@ DEFECTIVE_MODELS = {
     ),
     "no_confirmation": StartModel(**TWO_RECOVERIES, gate=GateThatAlwaysConfirms),
     "all_reporters_start": StartModel(**ONE_RECOVERY, plan=plan_all_reporters),
-    "no_spare_log": StartModel(**ONE_RECOVERY, plan=plan_without_spare_log),
+    "silent_nodes_ignored": StartModel(**ONE_RECOVERY, plan=plan_without_silent_nodes),
 }
 
 
@@ -232,33 +252,29 @@ COMMIT_KINDS = [
     NodeKind(True, LOW_LOG, is_faulty=True),
     NodeKind(True, HIGH_LOG, is_faulty=True),
     NodeKind(True, None, is_faulty=True),
+    NodeKind(True, HIGH_LOG, is_faulty=True, is_silent=True),
 ]
 VOTE_KINDS = [
     NodeKind(True, LogState(1, 0, 5)),
     NodeKind(True, LogState(1, 0, 5), is_silent=True),
     NodeKind(False, HIGH_LOG),
+    NodeKind(False, HIGH_LOG, is_silent=True),
     NodeKind(True, HIGH_LOG, is_faulty=True),
     NodeKind(True, None, is_faulty=True),
 ]
 
 
 def list_plans(node_count, kinds, plan_function):
-    """Yield (nodes, plan) for every mix of nodes that is within the documented tolerance."""
-    quorum_size = get_quorum_size(node_count)
+    """Yield (nodes, plan) for every mix of nodes with a quorum of acknowledgements and at most f
+    faulty disks, whichever nodes are silent."""
     for nodes in combinations_with_replacement(kinds, node_count):
-        if sum(node.has_acknowledged for node in nodes) < quorum_size:
-            continue
-        faulty_count = sum(node.is_faulty for node in nodes)
-        silent_count = sum(node.is_silent for node in nodes)
-        old_count = sum(node.is_faulty and node.log is not None for node in nodes)
-        tolerance = get_fault_tolerance(node_count)
-        if faulty_count > tolerance or (faulty_count + silent_count > tolerance and old_count > 1):
-            continue
-        logs = {index: node.log for index, node in enumerate(nodes) if not node.is_silent}
-        plan = plan_function(node_count, logs, set())
-        assert plan is not None or silent_count > 0
-        if plan is not None:
-            yield nodes, plan
+        has_quorum = sum(node.has_acknowledged for node in nodes) >= get_quorum_size(node_count)
+        if has_quorum and sum(node.is_faulty for node in nodes) <= get_fault_tolerance(node_count):
+            logs = {index: node.log for index, node in enumerate(nodes) if not node.is_silent}
+            plan = plan_function(set(range(node_count)), logs, set())
+            assert plan is not None or len(logs) < node_count
+            if plan is not None:
+                yield nodes, plan
 
 
 def check_plans(node_count, plan_function):
@@ -277,7 +293,13 @@ def test_every_plan_keeps_commits_and_terms_with_silent_members_running(node_cou
 
 
 @pytest.mark.parametrize(
-    "plan_function", [plan_all_reporters, plan_without_spare_log, plan_with_term_of_starters]
+    "plan_function",
+    [
+        plan_all_reporters,
+        plan_without_silent_nodes,
+        plan_with_one_spare_log,
+        plan_with_term_of_starters,
+    ],
 )
 def test_plan_check_catches_seeded_defect(plan_function):
     with pytest.raises(InvariantError):

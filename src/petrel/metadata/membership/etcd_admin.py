@@ -3,21 +3,31 @@
 import asyncio
 import ssl
 from base64 import b64decode, b64encode
+from collections.abc import Collection
 from ipaddress import IPv4Address
-from typing import Any
+from typing import Any, NamedTuple
 
 import aiohttp
 import msgspec
 
 from petrel.metadata.addresses import NodeAddress
 from petrel.metadata.etcd_client import EtcdClient, EtcdError, create_session, encode_key
+from petrel.metadata.etcd_errors import EtcdFailure
 from petrel.metadata.membership.messages import KeyHash
 from petrel.metadata.membership.replacement_rules import Member, ReplacementRecord
 
 BARRIER_KEY = encode_key("/membership/barrier")
 RECORD_KEY = encode_key("/membership/replacement")
+DETACHED_TIMELINE_KEY = encode_key("/membership/detached-timeline")
 HASH_TIMEOUT_SECONDS = 10.0
 PROBE_TIMEOUT_SECONDS = 1.0
+
+
+class Barrier(NamedTuple):
+    """`member_id` is that of the member that was asked."""
+
+    member_id: int
+    term: int
 
 
 def get_peer_url(member: Member, nodes: list[NodeAddress]) -> str:
@@ -49,13 +59,20 @@ class EtcdAdmin:
             return False
         return True
 
-    async def commit_barrier(self) -> int:
-        """Commit and apply a new log entry, and return the ID of the member that was asked.
+    async def catch_up(self) -> None:
+        """Return once the member has applied every write that was committed before this call."""
+        await self._client.get_revision()
+
+    async def commit_barrier(self) -> Barrier:
+        """Commit and apply a new log entry.
 
         Deleting an absent key stores nothing, and works even when etcd is over its quota.
         """
-        response = await self._client.call("kv/deleterange", {"key": BARRIER_KEY})
-        return int(response["header"]["member_id"])
+        header = (await self._client.call("kv/deleterange", {"key": BARRIER_KEY}))["header"]
+        return Barrier(int(header["member_id"]), int(header["raft_term"]))
+
+    async def get_commit_index(self) -> int:
+        return int((await self._client.call("maintenance/status", {}))["raftIndex"])
 
     async def list_members(self) -> list[Member]:
         """The list is the member's local one: as recent as its last linearizable request."""
@@ -88,6 +105,26 @@ class EtcdAdmin:
     async def detach_member(self, member_id: int) -> None:
         url = get_peer_url(Member(member_id, None, is_learner=False), self._nodes)
         await self._client.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [url]})
+
+    async def detach_lost_voters(self, timeline_number: int, lost_nodes: Collection[int]) -> None:
+        """Keep the leader from sending a snapshot over the data of a lost node that still runs.
+
+        Idempotent. The list precedes the read, so it has no member that rejoined after the write.
+        """
+        members = await self.list_members()
+        value = b64encode(str(timeline_number).encode()).decode()
+        response = await self._client.call("kv/range", {"key": DETACHED_TIMELINE_KEY})
+        if any(entry["value"] == value for entry in response.get("kvs", [])):
+            return
+        for member in members:
+            if member.node_index in lost_nodes and not member.is_learner:
+                await self.detach_member(member.member_id)
+        try:
+            await self._client.call("kv/put", {"key": DETACHED_TIMELINE_KEY, "value": value})
+        except EtcdError as error:
+            # Only a serving node frees space, and no member can rejoin before that.
+            if error.failure is not EtcdFailure.NO_SPACE:
+                raise
 
     async def add_learner(self, node_index: int) -> int:
         request = {"peerURLs": [self._nodes[node_index].etcd_peer_url], "isLearner": True}

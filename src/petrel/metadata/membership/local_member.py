@@ -6,11 +6,12 @@ from pathlib import Path
 
 import structlog
 
-from petrel.metadata.membership import wal
+from petrel.metadata.membership import timelines, wal
 from petrel.metadata.membership.etcd_process import EtcdOptions, EtcdProcess
 from petrel.metadata.membership.member_directory import MemberDirectory, VoterMarker
-from petrel.metadata.membership.messages import RecoveryReport, StartMember
+from petrel.metadata.membership.messages import ConfirmRecovery, RecoveryReport, StartMember
 from petrel.metadata.membership.start_rules import StartGate
+from petrel.metadata.membership.timelines import History, LogEnd
 
 logger = structlog.get_logger()
 
@@ -26,6 +27,11 @@ class LocalMember:
         self.gate = StartGate()
         # Why the data is unusable. It is deleted only after the other members commit a barrier.
         self.damage: str | None = None
+        # The data may be intact, and so still counts in a recovery, but a barrier replaces it.
+        self.needs_replacement = False
+        # Why the log holds commits that the cluster lacks. It is then never started or deleted.
+        self.divergence = directory.read_divergence()
+        self.history = directory.read_history()
         self.last_report_time = float("-inf")
         self.recovery_count = 0
         self.lost_nodes: set[int] = set()
@@ -40,7 +46,12 @@ class LocalMember:
         return self.process is not None and not self.process.has_exited
 
     def has_usable_log(self) -> bool:
-        return self.damage is None and self.directory.has_voter_log()
+        return self.damage is None and self.divergence is None and self.directory.has_voter_log()
+
+    def get_timeline(self) -> tuple[int, str]:
+        """Return the number and the recovery ID of the newest known timeline."""
+        number = max(self.history, default=0)
+        return number, self.history[number].recovery_id if number else ""
 
     def record_damage(self, cause: str) -> None:
         logger.warning("etcd_data_unusable", cause=cause)
@@ -56,17 +67,34 @@ class LocalMember:
             if self.process is not None:
                 await self.process.terminate()
 
-    async def restart_after_barrier(self, generation: int) -> None:
+    async def adopt_history(self, generation: int, history: History, barrier_term: int) -> bool:
+        """Return whether the barrier is still valid, and the log is part of `history`."""
         async with self._lock:
-            if self._is_barrier_valid(generation):
-                await self._start_process()
+            if not self._is_barrier_valid(generation):
+                return False
+            await self._compare_log(history, barrier_term)
+            if self.divergence is None:
+                await self._store_history(history)
+            return self.divergence is None
+
+    async def restart_after_barrier(self, generation: int, min_term: int) -> None:
+        async with self._lock:
+            if not self._is_barrier_valid(generation):
+                return
+            tail = await self._read_usable_tail()
+            if tail is None:
+                self.needs_replacement = True
+                return
+            if tail.state.current_term < min_term:
+                await asyncio.to_thread(wal.raise_term, tail, min_term)
+            await self._start_process()
 
     async def discard_after_barrier(self, generation: int) -> bool:
         async with self._lock:
             if not self._is_barrier_valid(generation):
                 return False
             await asyncio.to_thread(self.directory.discard_member)
-            self.damage = None
+            self.damage, self.needs_replacement = None, False
             return True
 
     async def start_learner(self, generation: int, peer_urls: list[str]) -> EtcdProcess | None:
@@ -87,25 +115,31 @@ class LocalMember:
             if self.process is not None:
                 await self.process.kill()
             self.gate = self.gate.join_recovery(recovery_id)
-            tail = await self._read_log_tail()
+            tail = await self._read_usable_tail()
             self.last_report_time = time.monotonic()
-            return RecoveryReport(tail.state if tail else None, self.directory.can_bootstrap())
+            log = tail.state if tail else None
+            return RecoveryReport(log, self.directory.can_bootstrap(), self.history)
 
-    async def confirm_recovery(self, recovery_id: str) -> bool:
+    async def confirm_recovery(self, request: ConfirmRecovery) -> bool:
         async with self._lock:
-            gate = self.gate.confirm_recovery(recovery_id)
-            if gate is not None:
-                self.gate = gate
-                self.recovery_count += 1
-            return gate is not None
+            gate = self.gate.confirm_recovery(request.recovery_id)
+            if gate is None:
+                return False
+            self.gate = gate
+            self.recovery_count += 1
+            if not self.has_usable_log():
+                return True
+            await self._compare_log(request.history, request.last_term)
+            return self.divergence is None
 
     async def start_in_recovery(self, request: StartMember) -> bool:
         async with self._lock:
             if not self.gate.is_in_recovery(request.recovery_id):
                 return False
-            tail = await self._read_log_tail()
-            if (tail.state if tail else None) != request.log:
+            tail = await self._read_usable_tail()
+            if (tail.state if tail else None) != request.log or self.divergence is not None:
                 return False
+            await self._store_history(request.history)
             if tail is not None:
                 await asyncio.to_thread(wal.raise_term, tail, request.term)
                 await self._start_process()
@@ -118,11 +152,34 @@ class LocalMember:
             return True
 
     def _is_barrier_valid(self, generation: int) -> bool:
-        return self.gate.is_barrier_valid(generation) and not self.is_running
+        is_startable = not self.is_running and self.divergence is None
+        return is_startable and self.gate.is_barrier_valid(generation)
+
+    async def _compare_log(self, history: History, cluster_term: int) -> None:
+        """Record a divergence, also of a readable log whose database is damaged."""
+        tail = await self._read_log_tail()
+        if tail is None:
+            return
+        node_index = self._options.node_index
+        log = LogEnd(tail.state.last_term, tail.state.last_index, tail.commit_index)
+        if timelines.was_declared_lost(node_index, log, history):
+            self.needs_replacement = True
+        if reason := timelines.find_divergence(
+            node_index, log, self.history, history, cluster_term
+        ):
+            logger.error("etcd_history_diverged", reason=reason)
+            self.divergence = reason
+            await asyncio.to_thread(self.directory.write_divergence, reason)
+
+    async def _store_history(self, history: History) -> None:
+        if history != await asyncio.to_thread(self.directory.read_history):
+            await asyncio.to_thread(self.directory.write_history, history)
+        self.history = history
+
+    async def _read_usable_tail(self) -> wal.LogTail | None:
+        return await self._read_log_tail() if self.has_usable_log() else None
 
     async def _read_log_tail(self) -> wal.LogTail | None:
-        if self.damage is not None:
-            return None
         try:
             return await asyncio.to_thread(self.directory.read_log_tail)
         except wal.CorruptLogError as error:

@@ -2,6 +2,8 @@
 
 etcd/lock          held by the node and by its etcd process
 etcd/voter.json    present only if member/ belongs to a voter
+etcd/history.json  the timelines that the node knows
+etcd/diverged      present only if member/ holds commits that the cluster lacks; it has the reason
 etcd/probe         synced at intervals, to time the disk
 etcd/member/       etcd's own files
 """
@@ -10,16 +12,21 @@ import asyncio
 import fcntl
 import os
 import shutil
+import zlib
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
 from petrel.metadata.membership import wal
+from petrel.metadata.membership.resource_errors import is_resource_error
+from petrel.metadata.membership.timelines import History
 from petrel.protocol.directories import sync_directory
 from petrel.protocol.errors import PetrelError
+
+Content = TypeVar("Content")
 
 
 class MemberDirectoryError(PetrelError):
@@ -33,11 +40,23 @@ class VoterMarker(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+class StoredHistory(msgspec.Struct, frozen=True):
+    history: History
+    checksum: int
+    format_version: Literal[1] = 1
+
+
+def _compute_checksum(history: History) -> int:
+    return zlib.crc32(msgspec.json.encode(history))
+
+
 class MemberDirectory:
     def __init__(self, path: Path, bootstrap_token_path: Path) -> None:
         self.path = path
         self._token_path = bootstrap_token_path
         self._marker_path = path / "voter.json"
+        self._history_path = path / "history.json"
+        self._divergence_path = path / "diverged"
         self._wal_directory = path / "member" / "wal"
         self._cached_tail: tuple[object, wal.LogTail | None] = (None, None)
 
@@ -58,13 +77,28 @@ class MemberDirectory:
             yield lock_file.fileno()
 
     def read_marker(self) -> VoterMarker | None:
-        try:
-            return msgspec.json.decode(self._marker_path.read_bytes(), type=VoterMarker)
-        except FileNotFoundError:
+        if not self._marker_path.exists():
             return None
-        except (OSError, ValueError, msgspec.DecodeError):
-            # Only a voter has this file, and its log is still valid.
-            return VoterMarker(None)
+        # Only a voter has this file, so its log is valid even if the content is damaged.
+        return _read_json(self._marker_path, VoterMarker) or VoterMarker(None)
+
+    def read_history(self) -> History:
+        """Return an empty history if the file is missing or damaged."""
+        stored = _read_json(self._history_path, StoredHistory)
+        is_intact = stored is not None and stored.checksum == _compute_checksum(stored.history)
+        return stored.history if stored and is_intact else {}
+
+    def write_history(self, history: History) -> None:
+        stored = StoredHistory(history, _compute_checksum(history))
+        self._write_file(self._history_path, msgspec.json.encode(stored))
+
+    def read_divergence(self) -> str | None:
+        if not self._divergence_path.exists():
+            return None
+        return self._divergence_path.read_text(errors="replace")
+
+    def write_divergence(self, reason: str) -> None:
+        self._write_file(self._divergence_path, reason.encode())
 
     def has_voter_log(self) -> bool:
         return self._marker_path.exists() and bool(wal.list_segments(self._wal_directory))
@@ -88,16 +122,7 @@ class MemberDirectory:
         return self._cached_tail[1]
 
     def write_marker(self, marker: VoterMarker) -> None:
-        temporary_path = self._marker_path.with_suffix(".tmp")
-        with temporary_path.open("wb") as file:
-            file.write(msgspec.json.encode(marker))
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self._marker_path)
-        # etcd syncs its files, but not the entries of the directories above them.
-        for directory in (self.path / "member", self.path, self.path.parent):
-            if directory.exists():
-                sync_directory(directory)
+        self._write_file(self._marker_path, msgspec.json.encode(marker))
 
     def record_first_commit(self, member_id: int) -> None:
         """Mark the member as a voter and use up the bootstrap token. Idempotent."""
@@ -113,3 +138,26 @@ class MemberDirectory:
         sync_directory(self.path)
         if (self.path / "member").exists():
             shutil.rmtree(self.path / "member")
+
+    def _write_file(self, path: Path, content: bytes) -> None:
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        temporary_path = path.with_suffix(".tmp")
+        with temporary_path.open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+        # etcd syncs its files, but not the entries of the directories above them.
+        for directory in (self.path / "member", self.path, self.path.parent):
+            if directory.exists():
+                sync_directory(directory)
+
+
+def _read_json(path: Path, content_type: type[Content]) -> Content | None:
+    """Return None if the file is missing or damaged. Raises OSError if the node lacks resources."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=content_type)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        if is_resource_error(error):
+            raise
+        return None

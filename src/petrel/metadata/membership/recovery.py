@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 import structlog
 
@@ -19,11 +19,17 @@ from petrel.metadata.membership.messages import (
     StartMember,
 )
 from petrel.metadata.membership.start_rules import (
+    LogState,
     RecoveryPlan,
     get_quorum_size,
-    get_required_log_count,
     get_silent_nodes,
     plan_recovery,
+    rank_logs,
+)
+from petrel.metadata.membership.timelines import (
+    Timeline,
+    get_timeline_number,
+    select_history,
 )
 
 GRACE_PERIOD_SECONDS = 10.0
@@ -35,18 +41,18 @@ logger = structlog.get_logger()
 
 
 def describe_obstacle(
-    node_count: int, statuses: dict[int, NodeStatus], lost_nodes: set[int]
+    voters: Set[int], statuses: dict[int, NodeStatus], lost_nodes: set[int]
 ) -> str | None:
     """Return why a recovery would fail, so that it stops no member in vain."""
-    silent_nodes = get_silent_nodes(node_count, statuses.keys(), lost_nodes)
+    silent_nodes = get_silent_nodes(voters, statuses.keys(), lost_nodes)
     if all(status.can_bootstrap for status in statuses.values()):
-        if missing_nodes := get_silent_nodes(node_count, statuses.keys(), set()):
+        if missing_nodes := get_silent_nodes(voters, statuses.keys(), set()):
             return f"The first start needs all nodes, and nodes {missing_nodes} do not answer."
         return None
     log_count = sum(status.has_log for status in statuses.values())
-    if log_count >= get_required_log_count(node_count, bool(silent_nodes)):
+    quorum_size = get_quorum_size(len(voters))
+    if log_count >= quorum_size and not silent_nodes:
         return None
-    quorum_size = get_quorum_size(node_count)
     if log_count >= quorum_size:
         return (
             f"There is no quorum, and nodes {silent_nodes} do not answer and may hold the newest "
@@ -82,9 +88,9 @@ class RecoveryCoordinator:
 
     async def recover_if_due(self, statuses: dict[int, NodeStatus]) -> str:
         """Return a status sentence. `statuses` includes this node and shows no leader."""
-        node_count = len(self._nodes)
+        voters = self._peers.voters
         lost_nodes = set[int]().union(*(status.lost_nodes for status in statuses.values()))
-        if obstacle := describe_obstacle(node_count, statuses, lost_nodes):
+        if obstacle := describe_obstacle(voters, statuses, lost_nodes):
             self.reset_timer()
             return obstacle
         now = time.monotonic()
@@ -93,12 +99,9 @@ class RecoveryCoordinator:
         backoff_factor = min(2 ** max(0, self._member.recovery_count - 1), MAX_BACKOFF_FACTOR)
         waited_seconds = now - max(self._possible_since, self._member.last_report_time)
         is_grace_over = waited_seconds > GRACE_PERIOD_SECONDS * backoff_factor
-        if not is_grace_over:
-            if silent_nodes := get_silent_nodes(node_count, statuses.keys(), lost_nodes):
-                return f"There is no quorum; a recovery waits briefly for nodes {silent_nodes}."
-            voter_count = sum(status.is_running and status.has_log for status in statuses.values())
-            if voter_count >= get_quorum_size(node_count):
-                return "The other etcd members are electing a leader."
+        running_count = sum(status.is_running and status.has_log for status in statuses.values())
+        if not is_grace_over and running_count >= get_quorum_size(len(voters)):
+            return "The other etcd members are electing a leader."
         # The stopped node with the lowest index goes first. It may reach fewer nodes than this one.
         rank = sum(i < self._peers.node_index and not s.is_running for i, s in statuses.items())
         is_first = rank == 0 or waited_seconds > (1 + rank) * GRACE_PERIOD_SECONDS * backoff_factor
@@ -115,22 +118,28 @@ class RecoveryCoordinator:
         if len(reports) < len(node_indices):
             return
         logs = {index: reports[index].log for index in sorted(reports)}
-        plan = plan_recovery(len(self._nodes), logs, lost_nodes)
-        is_first_start = sum(report.can_bootstrap for report in reports.values()) == len(
-            self._nodes
-        )
+        ranking = rank_logs(logs)
+        base = (logs[ranking[0]] if ranking else None) or LogState(0, 0, 0)
+        history = select_history((reports[i].history for i in ranking), base.last_term) or {}
+        confirmation = ConfirmRecovery(recovery_id, history, base.last_term)
+        is_first_start = {i for i in reports if reports[i].can_bootstrap} == peers.voters
+        plan = plan_recovery(peers.voters, logs, lost_nodes)
         if plan is None and is_first_start:
             term = max(log.current_term if log else 0 for log in logs.values()) + 1
             plan = RecoveryPlan(tuple(logs), term)
         if plan is None:
             return
-        confirmations = await peers.collect_replies(reports, ConfirmRecovery(recovery_id), bool)
+        if number := get_timeline_number(plan.term):
+            silent_nodes = tuple(get_silent_nodes(peers.voters, reports.keys(), set()))
+            timeline = Timeline(recovery_id, base.last_term, base.last_index, silent_nodes)
+            history = history | {number: timeline}
+        confirmations = await peers.collect_replies(reports, confirmation, bool)
         if sum(confirmations.values()) < len(reports):
             return
         logger.info("etcd_recovery", logs=list(logs.items()), starting_nodes=plan.node_indices)
 
         async def start_member(index: int) -> None:
-            await peers.ask(index, StartMember(recovery_id, logs[index], plan.term), bool)
+            await peers.ask(index, StartMember(recovery_id, logs[index], plan.term, history), bool)
 
         pending_indices = sorted(plan.node_indices, key=lambda i: self._nodes[i].etcd_peer_url)
         if is_first_start:

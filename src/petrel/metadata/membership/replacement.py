@@ -8,6 +8,7 @@ import structlog
 
 from petrel.metadata.addresses import NodeAddress
 from petrel.metadata.etcd_client import EtcdError
+from petrel.metadata.etcd_errors import EtcdFailure
 from petrel.metadata.membership.etcd_admin import EtcdAdmin, get_peer_url
 from petrel.metadata.membership.etcd_process import EtcdProcess
 from petrel.metadata.membership.local_member import LocalMember
@@ -49,7 +50,7 @@ class Replacement:
                     if not await self._run_step(admin):
                         break
                 except EtcdError as error:
-                    if "in sync with leader" not in error.detail:
+                    if error.failure is not EtcdFailure.LEARNER_BEHIND:
                         logger.info("etcd_replacement_retry", cause=error.detail)
                         admin = None
                     await asyncio.sleep(POLL_INTERVAL_SECONDS)

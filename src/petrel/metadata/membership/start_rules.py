@@ -1,12 +1,17 @@
 """Pure rules for starting a member whose disk may be older than what it acknowledged.
 
 A member starts in one of two ways. After a *barrier*, a write that the other members committed
-while it was stopped, nothing depends on its disk. Without a quorum, a *recovery* stops the
+while it was stopped, no commit depends on its disk. Without a quorum, a *recovery* stops all
 members, collects their logs, and starts a set that cannot elect a leader that lacks a commit.
 """
 
 from collections.abc import Mapping, Set
 from typing import NamedTuple
+
+from petrel.metadata.membership.timelines import get_first_term, get_timeline_number
+
+# More than the candidacies that can fail in a row while one leader keeps its quorum.
+TERMS_PER_LOG_INDEX = 100
 
 
 class LogState(NamedTuple):
@@ -60,30 +65,44 @@ def get_quorum_size(node_count: int) -> int:
     return node_count // 2 + 1
 
 
-def get_required_log_count(node_count: int, has_silent_nodes: bool) -> int:
-    """A silent node may hold a commit, so one spare log must cover an undetected old disk."""
-    return get_quorum_size(node_count) + has_silent_nodes
+def get_silent_nodes(voters: Set[int], reporters: Set[int], lost_nodes: Set[int]) -> list[int]:
+    return sorted(voters - reporters - lost_nodes)
 
 
-def get_silent_nodes(node_count: int, reporters: Set[int], lost_nodes: Set[int]) -> list[int]:
-    return sorted(set(range(node_count)) - reporters - lost_nodes)
+def get_restart_term(barrier_term: int, barrier_index: int, may_have_candidate: bool) -> int:
+    """Return the lowest term in which a member may restart after its barrier.
+
+    An old disk has forgotten votes and entries. A candidate from before the barrier could count a
+    forgotten vote together with a new one, and win without a commit or as a second leader. So
+    unless every node has denied being a candidate, the member skips all terms in use, those of
+    earlier restarts included. That costs an election.
+    """
+    if not may_have_candidate:
+        return 0
+    first_term = get_first_term(get_timeline_number(barrier_term))
+    return max(barrier_term + 1, first_term + TERMS_PER_LOG_INDEX * barrier_index)
+
+
+def rank_logs(logs: Mapping[int, LogState | None]) -> list[int]:
+    """Return the nodes that have a log, from the highest log to the lowest."""
+    present_logs = {index: log for index, log in logs.items() if log is not None}
+    return sorted(present_logs, key=present_logs.__getitem__, reverse=True)
 
 
 def plan_recovery(
-    node_count: int, logs: Mapping[int, LogState | None], lost_nodes: Set[int]
+    voters: Set[int], logs: Mapping[int, LogState | None], lost_nodes: Set[int]
 ) -> RecoveryPlan | None:
     """Choose the members to start, or return None to wait. `logs` has one entry per reporter.
 
-    A commit is missing from at most f nodes, and from one more per old or empty disk. Each
-    reporter that stays stopped has one of the lowest logs and offsets one such disk. So at most f
-    running members lack the commit, and they cannot elect a leader among themselves.
+    Of the quorum that acknowledged a commit, f disks may have forgotten it, so a single silent node
+    may be its only holder. With every report, a holder has the highest log. Each member of a bare
+    quorum is needed for an election, so the leader's log is at least as high as that one.
     """
-    present_logs = {index: log for index, log in logs.items() if log is not None}
-    has_silent_nodes = bool(get_silent_nodes(node_count, logs.keys(), lost_nodes))
-    if len(present_logs) < get_required_log_count(node_count, has_silent_nodes):
+    ranking, quorum_size = rank_logs(logs), get_quorum_size(len(voters))
+    if get_silent_nodes(voters, logs.keys(), lost_nodes) or len(ranking) < quorum_size:
         return None
-    ranking = sorted(present_logs, key=present_logs.__getitem__, reverse=True)
+    highest_term = max(log.current_term for log in logs.values() if log)
     return RecoveryPlan(
-        node_indices=tuple(sorted(ranking[: get_quorum_size(node_count)])),
-        term=max(log.current_term for log in present_logs.values()) + 1,
+        node_indices=tuple(sorted(ranking[:quorum_size])),
+        term=get_first_term(get_timeline_number(highest_term) + 1),
     )

@@ -4,6 +4,7 @@ import asyncio
 import ssl
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -21,7 +22,9 @@ from petrel.metadata.membership.messages import NodeStatus, StatusRequest
 from petrel.metadata.membership.monitor import MemberMonitor
 from petrel.metadata.membership.recovery import RecoveryCoordinator
 from petrel.metadata.membership.replacement import Replacement
+from petrel.metadata.membership.resource_errors import retry_after_resource_errors
 from petrel.metadata.membership.slow_disk import SlowDiskDetector
+from petrel.metadata.membership.start_rules import get_restart_term
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 
 POLL_INTERVAL_SECONDS = 0.1
@@ -59,7 +62,7 @@ class MemberSupervisor:
         self._options = EtcdOptions(cluster_id, node_index, nodes, bind_host, certificates)
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
         self._etcd_binary = etcd_binary
-        self._peers = messages.Peers(node_index, len(nodes), send_message)
+        self._peers = messages.Peers(node_index, frozenset(range(len(nodes))), send_message)
         self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self._admins: dict[int, EtcdAdmin] = {}
@@ -76,7 +79,7 @@ class MemberSupervisor:
     def is_serving(self) -> bool:
         """Whether the member is a running voter that has caught up and verified its data."""
         monitor = self._get_live_monitor()
-        return monitor is not None and monitor.is_verified
+        return monitor is not None and monitor.is_serving
 
     @property
     def has_leader(self) -> bool:
@@ -89,8 +92,18 @@ class MemberSupervisor:
         """Whether a quorum of other nodes syncs several times faster than this one."""
         return self._slow_disk.is_slow
 
+    @property
+    def is_diverged(self) -> bool:
+        """Whether the member holds commits that the cluster lacks, and waits for an operator."""
+        return self._member is not None and self._member.divergence is not None
+
     def get_status(self) -> str:
         """Return one sentence: the state of the member, or the reason for its wait."""
+        if self._member and self._member.divergence is not None:
+            return (
+                f"This node holds commits that the cluster lacks: {self._member.divergence}. It "
+                "keeps them and serves nothing; see 'Diverged nodes' in docs/recovery.md."
+            )
         monitor = self._get_live_monitor()
         return monitor.status if monitor else self._status
 
@@ -130,8 +143,9 @@ class MemberSupervisor:
             self._status = "The node is contacting the other nodes."
             try:
                 async with asyncio.TaskGroup() as group:
-                    group.create_task(self._slow_disk.run(self._get_admin(self._peers.node_index)))
-                    await self._supervise(member)
+                    probe = partial(self._slow_disk.run, self._get_admin(self._peers.node_index))
+                    group.create_task(retry_after_resource_errors(probe))
+                    await retry_after_resource_errors(partial(self._supervise, member))
             finally:
                 self._member = self._monitor = None
                 await member.close()
@@ -141,7 +155,7 @@ class MemberSupervisor:
     async def _supervise(self, member: LocalMember) -> None:
         recovery = RecoveryCoordinator(self._options.nodes, member, self._peers, self._get_admin)
         monitored_process = None
-        while True:
+        while member.divergence is None:
             if member.process is not None and member.process is not monitored_process:
                 monitored_process = member.process
                 await self._monitor_process(member, monitored_process)
@@ -156,6 +170,7 @@ class MemberSupervisor:
                 await asyncio.sleep(1)
             if member.process is monitored_process:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        await asyncio.Event().wait()
 
     async def _monitor_process(self, member: LocalMember, process: EtcdProcess) -> None:
         admin = self._get_admin(self._peers.node_index)
@@ -184,7 +199,7 @@ class MemberSupervisor:
         if peer_index is not None:
             recovery.reset_timer()
             member.end_outage()
-            await self._start_with_quorum(member, self._get_admin(peer_index), generation)
+            await self._start_with_quorum(member, peer_index, generation)
             return
         sentence = await recovery.recover_if_due(statuses)
         self._set_status(f"{sentence[:-1]} (here, {member.damage})." if member.damage else sentence)
@@ -200,16 +215,23 @@ class MemberSupervisor:
             member.damage = self._damage_retry_time = None
 
     async def _start_with_quorum(
-        self, member: LocalMember, admin: EtcdAdmin, generation: int
+        self, member: LocalMember, peer_index: int, generation: int
     ) -> None:
         self._damage_retry_time = None
-        await admin.commit_barrier()
+        admin = self._get_admin(peer_index)
+        term = (await admin.commit_barrier()).term
+        history = await self._peers.fetch_history(peer_index, term)
+        if history is None or not await member.adopt_history(generation, history, term):
+            return
         marker = self._directory.read_marker()
-        if member.has_usable_log() and marker is not None:
+        if member.has_usable_log() and marker is not None and not member.needs_replacement:
             for voter in await admin.list_members():
                 is_own = voter.node_index == self._peers.node_index and not voter.is_learner
                 if is_own and marker.member_id in (None, voter.member_id):
-                    await member.restart_after_barrier(generation)
+                    min_term = get_restart_term(
+                        term, await admin.get_commit_index(), await self._peers.may_have_candidate()
+                    )
+                    await member.restart_after_barrier(generation, min_term)
                     return
         if not await member.discard_after_barrier(generation):
             return
@@ -235,7 +257,7 @@ class MemberSupervisor:
         Successive calls take turns, since a node that answers first may still have a slow member.
         """
         statuses = {}
-        node_indices = range(self._peers.node_count)
+        node_indices = self._peers.voters
         async with self._peers.stream_replies(node_indices, StatusRequest(), NodeStatus) as replies:
             async for index, status in replies:
                 statuses[index] = status
@@ -254,13 +276,18 @@ class MemberSupervisor:
             match request:
                 case StatusRequest():
                     return self._get_node_status(member)
+                case messages.CandidacyRequest():
+                    admin = self._get_admin(self._peers.node_index)
+                    return member.is_running and not await admin.has_leader()
+                case messages.HistoryRequest():
+                    return member.history
                 case messages.HashRequest(revision):
                     monitor = self._get_live_monitor()
                     return await monitor.answer_hash_request(revision) if monitor else None
                 case messages.JoinRecovery(recovery_id):
                     return None if self.has_leader else await member.join_recovery(recovery_id)
-                case messages.ConfirmRecovery(recovery_id):
-                    return await member.confirm_recovery(recovery_id)
+                case messages.ConfirmRecovery():
+                    return await member.confirm_recovery(request)
                 case messages.StartMember():
                     return await member.start_in_recovery(request)
         except OSError as error:
@@ -277,6 +304,7 @@ class MemberSupervisor:
             is_replacing=self._is_replacing,
             lost_nodes=member.lost_nodes,
             sync_seconds=self._slow_disk.get_sync_seconds(),
+            timeline=member.get_timeline(),
         )
 
     def _get_live_monitor(self) -> MemberMonitor | None:

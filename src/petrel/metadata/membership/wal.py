@@ -43,7 +43,11 @@ class LogTail:
 
 
 def list_segments(wal_directory: Path) -> list[Path]:
-    return sorted(wal_directory.glob("*.wal"))
+    """Raises OSError if the directory exists but cannot be listed, which `glob` would hide."""
+    try:
+        return sorted(path for path in wal_directory.iterdir() if path.suffix == ".wal")
+    except FileNotFoundError:
+        return []
 
 
 def read_log_tail(wal_directory: Path) -> LogTail | None:
