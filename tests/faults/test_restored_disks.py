@@ -1,11 +1,14 @@
 """Two of five disks return as older copies, and the only other holder of a round is silent."""
 
 import asyncio
+import subprocess
+import sys
 from contextlib import ExitStack
 
 import pytest
 
 from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
 from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
@@ -57,3 +60,55 @@ def test_cluster_waits_for_the_only_holder_of_a_round(tmp_path, silence):
     report = run_scenario(restore_two_disks, tmp_path, 5, MANUAL_ROUND_SETTINGS)
     assert not report.violations, str(report)
     assert report.counts["receipts"] == 30
+
+
+def run_petrel(*arguments):
+    command = [sys.executable, "-m", "petrel", *map(str, arguments)]
+    return asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
+
+def test_running_node_that_was_declared_lost_keeps_its_round_and_alerts(tmp_path):
+    """The operator gives up round 2, so this checks the holder's answers, not the history."""
+    cluster_directory = tmp_path / "cluster"
+    status_arguments = ("status", "--credentials", cluster_directory / "admin.toml")
+
+    async def declare_holder_lost(run):
+        holder = run.nodes[0]
+
+        async def declare_loss():
+            result = await run_petrel("node", "declare-lost", cluster_directory / "node-1", 0)
+            return result.stderr if result.returncode else None
+
+        async def check_alert():
+            operation = await run.recorder.read_latest("site-0", holder.index)
+            assert not operation.is_successful, operation
+            metrics = await run.recorder.read_as_operator(holder.index, "/metrics")
+            return None if "petrel_node_diverged 1" in str(metrics.response) else "no alert"
+
+        with ExitStack() as stack:
+            await leave_round_on_one_node(
+                run, lambda node, others: stack.enter_context(isolate_nodes([node], others))
+            )
+            await wait_until_resolved(declare_loss)
+            await wait_until_ready(run.sender, [1, 2, 3, 4])
+            # Longer than the leaderless time after which a member needs a confirmation.
+            await asyncio.sleep(8)
+            blob_paths = holder.disk.list_files("blobs")
+        for _ in range(2):
+            await wait_until_resolved(check_alert, 60)
+            status = await run_petrel(*status_arguments)
+            assert status.returncode == 1 and "commits that the cluster lacks" in status.stderr
+            kill_nodes([holder])
+            assert holder.disk.list_files("blobs") == blob_paths
+            database_path = holder.disk.data_directory / "etcd" / "member" / "snap" / "db"
+            assert b'"version":2' in database_path.read_bytes()
+            holder.start()
+
+        kill_nodes([holder])
+        holder.disk.data_directory.rename(holder.disk.data_directory.with_name("diverged"))
+        holder.start()
+        await wait_until_ready(run.sender)
+        assert (await run_petrel(*status_arguments)).returncode == 0
+
+    report = run_scenario(declare_holder_lost, tmp_path, 5, MANUAL_ROUND_SETTINGS)
+    assert "no_progress" not in report.violation_names, str(report)

@@ -29,6 +29,7 @@ class NodeStatus(msgspec.Struct):
     has_leader: bool
     is_serving: bool
     is_replacing: bool
+    is_diverged: bool
     lost_nodes: set[int]
     sync_seconds: float
     timeline: tuple[int, str]

@@ -103,7 +103,8 @@ class RecoveryCoordinator:
         if not is_grace_over and running_count >= get_quorum_size(len(voters)):
             return "The other etcd members are electing a leader."
         # The stopped node with the lowest index goes first. It may reach fewer nodes than this one.
-        rank = sum(i < self._peers.node_index and not s.is_running for i, s in statuses.items())
+        coordinators = [i for i, s in statuses.items() if not s.is_running and not s.is_diverged]
+        rank = sum(index < self._peers.node_index for index in coordinators)
         is_first = rank == 0 or waited_seconds > (1 + rank) * GRACE_PERIOD_SECONDS * backoff_factor
         if is_first and now > self._member.last_report_time + RETRY_DELAY_SECONDS * backoff_factor:
             await self._recover(list(statuses), lost_nodes)

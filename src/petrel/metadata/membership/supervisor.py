@@ -302,6 +302,7 @@ class MemberSupervisor:
             has_leader=self.has_leader,
             is_serving=self.is_serving,
             is_replacing=self._is_replacing,
+            is_diverged=self.is_diverged,
             lost_nodes=member.lost_nodes,
             sync_seconds=self._slow_disk.get_sync_seconds(),
             timeline=member.get_timeline(),

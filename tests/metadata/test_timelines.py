@@ -1,0 +1,104 @@
+"""Which logs and checksums count as another history, and what a node then does with its data."""
+
+import pytest
+
+from petrel.metadata.membership.member_directory import MemberDirectory
+from petrel.metadata.membership.messages import KeyHash
+from petrel.metadata.membership.monitor import find_hash_conflict
+from petrel.metadata.membership.timelines import (
+    LogEnd,
+    Timeline,
+    find_divergence,
+    get_first_term,
+    select_history,
+)
+from tests.metadata.member_cluster import MemberCluster
+
+TERM_1, TERM_2 = get_first_term(1), get_first_term(2)
+FIRST = Timeline("first", 3, 40, lost_nodes=())
+WITHOUT_NODE_0 = Timeline("second", TERM_1 + 1, 100, lost_nodes=(0,))
+HISTORY = {1: FIRST, 2: WITHOUT_NODE_0}
+
+
+@pytest.mark.parametrize(
+    ("node_index", "log", "own_history", "is_diverged"),
+    [
+        (0, LogEnd(TERM_2 + 1, 500, 500), HISTORY, False),
+        (0, LogEnd(TERM_1 + 1, 100, 100), {1: FIRST}, False),
+        (0, LogEnd(3, 40, 40), {}, False),
+        (0, LogEnd(TERM_1 + 1, 101, 100), {1: FIRST}, True),
+        (0, LogEnd(TERM_1 + 2, 90, 80), {}, True),
+        (1, LogEnd(TERM_1 + 1, 101, 100), {1: FIRST}, False),
+        (1, LogEnd(TERM_1 + 1, 101, 101), {1: FIRST}, True),
+        (1, LogEnd(3, 60, 60), {}, True),
+        (1, LogEnd(TERM_1 + 1, 50, 50), {1: FIRST._replace(recovery_id="other")}, True),
+        (1, LogEnd(TERM_2 + 6, 50, 50), HISTORY, True),
+    ],
+)
+def test_log_is_compared_with_the_recovery_that_followed_it(
+    node_index, log, own_history, is_diverged
+):
+    reason = find_divergence(node_index, log, own_history, HISTORY, cluster_term=TERM_2 + 5)
+    assert (reason is not None) == is_diverged
+
+
+def test_selected_history_has_no_recovery_that_wrote_nothing():
+    assert select_history([{}, HISTORY], TERM_1 + 1) == {1: FIRST}
+    assert select_history([HISTORY], 3) == {}
+    assert select_history([{1: FIRST}], TERM_2) is None
+
+
+def test_changed_history_file_reads_as_empty(tmp_path):
+    directory = MemberDirectory(tmp_path, tmp_path / "token")
+    directory.write_history(HISTORY)
+    assert directory.read_history() == HISTORY
+    path = tmp_path / "history.json"
+    path.write_bytes(path.read_bytes().replace(b"first", b"fitst"))
+    assert directory.read_history() == {}
+
+
+@pytest.mark.parametrize(
+    ("peer_hashes", "is_conflict"),
+    [
+        ([KeyHash(9, 2, 7), KeyHash(9, 2, 7)], True),
+        ([KeyHash(8, 2, 6), KeyHash(7, 0, 5)], True),
+        ([KeyHash(8, 2, 6), KeyHash(9, 2, 7)], False),
+        ([KeyHash(9, 3, 7), KeyHash(9, 3, 7)], False),
+    ],
+)
+def test_quorum_with_another_checksum_or_an_earlier_revision_is_a_conflict(
+    peer_hashes, is_conflict
+):
+    assert bool(find_hash_conflict(KeyHash(9, 2, 1), peer_hashes, quorum_size=2)) == is_conflict
+
+
+async def test_node_keeps_commits_that_the_cluster_lacks(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(2)
+        cluster.pause(1)
+        cluster.back_up_disk(1)
+        cluster.resume(1)
+        await cluster.write_receipts(0)
+        await cluster.kill(0, 1)
+        cluster.restore_disk(1)
+        cluster.start(1, 2)
+        await cluster.wait_for_status(1, "declare-lost")
+        cluster.supervisors[1].declare_lost([0])
+        await cluster.wait_until_serving()
+        member_path = cluster.get_etcd_path(0) / "member"
+        files = {path: path.stat().st_mtime_ns for path in member_path.rglob("*")}
+
+        cluster.start(0)
+        await cluster.wait_for_status(0, "holds commits that the cluster lacks")
+        await cluster.kill(0, 1, 2)
+        cluster.start(0, 1, 2)
+        await cluster.wait_until_serving(1, 2)
+        assert cluster.supervisors[0].is_diverged and cluster.find_etcd_process(0) is None
+        assert {path: path.stat().st_mtime_ns for path in member_path.rglob("*")} == files
+
+        cluster.receipts.clear()
+        await cluster.write_receipts(1)
+        await cluster.kill(0)
+        cluster.erase_disk(0)
+        cluster.start(0)
+        await cluster.check_receipts()
