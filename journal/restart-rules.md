@@ -7,7 +7,7 @@ machines get restored from snapshots, and etcd does not notice in time. Prototyp
 three members of etcd 3.4.16 and 3.4.23: 20 receipts were committed while one member was down; then
 the leader was stopped and the other holder came back with an empty or an older directory. It voted
 with the lagging member, and all 20 receipts were gone. An older copy starts exactly like a valid
-one. `test_receipts_are_lost_without_the_spare_log_rule` repeats this with one rule switched off,
+one. `test_receipts_are_lost_if_a_recovery_ignores_silent_nodes` repeats this with one rule switched off,
 and loses the receipts too.
 
 ## Options
@@ -35,10 +35,9 @@ counterexample when the part is removed.
 3. **A rolled-back disk also forgets its term.** A silent leader could then meet a second leader of
    the same term. The design replaced every silent node, but a silent node may still be running and
    never learn that. The starting members now get a term above every reported one, written into
-   their logs, and silent nodes need no special treatment.
-4. **Empty disks must not use up the margin.** "Go ahead at f + 2 reports" counted empty reports.
-   With one empty disk, one old disk and one slow node of five, that loses a commit. The rule is now
-   f + 2 *logs*.
+   their logs.
+4. **No margin is enough.** "Go ahead at f + 2 reports" counted empty reports, and its successor,
+   f + 2 *logs*, covered one old disk only. See the next section.
 5. **Serial replacement is not enough to keep f + 1 copies.** etcd's membership changes are
    unconditional, so a removal that arrives late, or a node that dies between removal and promotion,
    lets the next removal shrink the quorum to f. Refusing to serve in that state would be a check
@@ -57,15 +56,75 @@ counterexample when the part is removed.
 etcd answers nothing without a quorum, so the supervisor reads the end of the log from the files. It
 verifies the CRCs: an interrupted write that counted as an entry could outrank a real holder.
 
+## A recovery needs every node
+
+The f + 2 rule shipped, with its gap described as a limit, and the plan check skipped the states in
+that gap. A targeted test then lost a whole published round on five nodes: two disks restored, two
+nodes lagging, and the last holder stopped. The returning holder even deleted the only copy. With
+the holder cut off instead, two histories were served side by side, and `petrel status` succeeded.
+`test_restored_disks.py` fails in both ways on that release.
+
+| Option | Result |
+|---|---|
+| A quorum plus one logs | Loses a commit with two old disks. Kept as a seeded defect |
+| Count members that never stopped as intact | No gain on an odd N. Without a quorum, at least f + 1 nodes are silent or restarted, so one silent node and f old disks can be a commit's whole quorum |
+| Allow one silent node on an even N, where two holders remain | Safe for commits, but a second rule for sizes that nobody should choose |
+| All N reports, or the operator's declaration | Chosen. Five nodes with one dead no longer recover from a power cut by themselves |
+
+## Forgotten votes
+
+The barrier protects commits, and it seemed to protect elections too: a candidate that holds a
+forgotten vote lacks the barrier, so the barrier's quorum refuses it. `test_vote_model.py` showed
+two holes. Both need a candidate that stays paused during the restart, so neither was reproduced on
+real etcd, but no safety rule here may depend on timing.
+
+| Attempt | Result |
+|---|---|
+| Restart unchanged | A follower votes for C, and then accepts the barrier from D, who won the same term. The restored member votes again, now for C: two leaders |
+| Record a vote in the barrier's term before the restart | Closes that hole at no cost, and was built first. But a member of the barrier's quorum can be restored too. It then votes for C, who wins without two commits. The search found this in seven steps |
+| Refuse votes until the member has caught up | What Raft needs, but etcd has no such mode |
+| Skip all terms in use at every restart | Safe, but each restart deposes the leader |
+| The same, only if some node is a candidate or silent | Chosen. A restart in a healthy cluster costs one more round trip |
+
+The new term is 100 times the barrier's log index. A fixed increment would not exceed the term of
+an earlier restart that the leader has not heard of yet.
+
+## Noticing a fork
+
+A declared loss, or more than f faulty disks, can still leave commits on one node. Checksums cannot
+tell that from a flipped bit, whose remedy is deletion. Revisions cannot either: a flipped key can
+raise one, and a new history soon passes the old one. The log has CRCs, and only a recovery can
+fork, so each recovery records the log from which it continues, as a PostgreSQL timeline does.
+
+- The record is a file, because it must exist before the first commit. Terms are partitioned by
+  timeline, so a barrier's term shows whether a peer's file is current.
+- etcd does not sync its commit index. For a lost node, any further entry therefore counts. For a
+  node that reported, only the commit index does; otherwise a damaged leader with an uncommitted
+  entry would need an operator.
+- A running node that reconnects acknowledges the new leader's entries up to its own commit index
+  without comparing them, and a snapshot would overwrite it. Hence the check after 5 s without a
+  leader, and the detachment. The 5 s are a timing assumption, but matter only after a live node
+  was declared lost.
+
+## Which exits mean damage
+
+A list of harmless messages made every unknown exit, such as a failed `pthread_create`, count as a
+faulty disk. The list now names damage. It comes from 400 starts of etcd 3.4.16 and 3.5.30 on
+flipped, truncated or deleted files, plus known messages of old disks, and matches all 185 exits. A
+member that merely does not catch up is replaced after a barrier, but still reports its log.
+
 ## Model checking
 
-The searches call the real decision functions against an abstract Raft. They do not model messages
-inside an election; random faults on real etcd cover those.
+The searches call the real decision functions against an abstract Raft, and skip no state. The
+restart search treats an election as one step, and the vote search a barrier with its restart.
 
 | Search | States |
 |---|---|
 | 3 nodes, one recovery, barriers, 2 commits | 32,307 |
 | 3 nodes, two recoveries, 1 commit | 65,453 |
+| 5 nodes, one recovery, barriers, 1 commit, 2 faulty disks | 1,002,449 |
+| 5 nodes, 2 candidacies, 2 restarts from old disks | 126,451 |
+| The same with 3 restarts, run once | 713,519 |
 | 5 voters, two replacing nodes, 2 learners, 1 delayed request | 350,206 |
 
 Sorting the interchangeable nodes of a state, with tuples in place of dataclasses, cut the second
@@ -100,3 +159,8 @@ measured separately.
 A joining member still waits for paused peers. Writing its first log segment by hand would skip
 those requests, but relies on how etcd 3.5 and 3.6 restore an empty log, and neither was available
 to test.
+
+For the same reason, an empty member can still run under its old ID for a moment, if the first peer
+that it asks has not heard of the replacement. The barrier keeps commits safe then, but the member
+has no log in which to skip terms. If that peer is also a candidate that stayed paused throughout
+the replacement, it could get a second vote. The vote search does not model this.
