@@ -20,7 +20,7 @@ from petrel.protocol.credentials import CredentialsError
 from petrel.protocol.errors import ErrorCode, Problem
 
 T = TypeVar("T")
-Body = bytes | Iterable[bytes] | None
+Body = bytes | Iterable[memoryview] | None
 
 MAX_IDLE_SECONDS = 25
 """Middleboxes drop idle connections without a reset, so older ones are not reused."""

@@ -4,7 +4,8 @@ import os
 import random
 import time
 from collections.abc import Callable, Mapping
-from concurrent.futures import FIRST_COMPLETED, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import urlencode
@@ -26,6 +27,11 @@ UPLOAD_PROBE_FACTOR = 3
 RESPONSE_TIMEOUT_SECONDS = 120.0
 """The longest silence on a request to a node that answers its liveness probes."""
 MAX_BACKOFF_SECONDS = 5.0
+SILENT_PROBE_COUNT = 2
+"""A connection is presumed dead once its node has answered this many probes, but not its request.
+
+A VPN reconnect or a NAT flush silences open connections while new ones work.
+"""
 
 
 def order_endpoints(credentials: Credentials) -> list[str]:
@@ -105,26 +111,39 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         body: Body = None,
         probe_factor: float = 1,
+        may_duplicate: bool = False,
+        check_progress: Callable[[float], object] | None = None,
     ) -> Response:
-        """Send one request. While it is pending, probes tell a busy node from a silent one."""
-        timeout = RESPONSE_TIMEOUT_SECONDS
-        pending = run_in_background(
-            lambda: endpoint.fetch_response(
-                method,
-                path,
-                headers=headers,
-                body=body,
-                connect_timeout=timeout,
-                read_timeout=timeout,
-            )
+        """Send one request. While it is pending, probes tell a busy node from a silent one.
+
+        If only the connection seems silent, a GET or a request that `may_duplicate` is sent once
+        more on a new one, and the first answer counts. `check_progress` replaces the probe: it
+        takes a timeout, and raises TransportError to give the request up.
+        """
+        send = partial(
+            endpoint.fetch_response,
+            method,
+            path,
+            headers=headers,
+            body=body,
+            connect_timeout=RESPONSE_TIMEOUT_SECONDS,
+            read_timeout=RESPONSE_TIMEOUT_SECONDS,
         )
-        while not wait([pending], self.stall_seconds).done:
-            probe = run_in_background(lambda: self._probe_liveness(endpoint, probe_factor))
-            wait([pending, probe], return_when=FIRST_COMPLETED)
-            error = None if pending.done() else probe.exception()
-            if isinstance(error, TransportError) and not error.is_permanent:
-                raise error
-        return pending.result()
+        send_probe = check_progress or partial(_probe_liveness, endpoint)
+        pending: list[Future[Any]] = [run_in_background(send)]
+        probe_count = 0
+        while not (finished := wait(pending, self.stall_seconds, FIRST_COMPLETED).done):
+            if probe_count == SILENT_PROBE_COUNT and (may_duplicate or method == "GET"):
+                endpoint.close_connections()
+                pending.append(run_in_background(send))
+            probe = run_in_background(partial(send_probe, probe_factor * self.stall_seconds))
+            probe_count += 1
+            if wait([*pending, probe], return_when=FIRST_COMPLETED).done == {probe}:
+                error = probe.exception()
+                if isinstance(error, TransportError) and not error.is_permanent:
+                    raise error
+        response: Response = finished.pop().result()
+        return response
 
     def call_with_retries(
         self,
@@ -195,11 +214,9 @@ class Transport:
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self.endpoints = sorted(self.endpoints, key=lambda other: other is endpoint)
 
-    def _probe_liveness(self, endpoint: Endpoint, probe_factor: float) -> Response:
-        timeout = probe_factor * self.stall_seconds
-        return endpoint.fetch_response(
-            "GET", "/healthz", connect_timeout=timeout, read_timeout=timeout
-        )
+
+def _probe_liveness(endpoint: Endpoint, timeout: float) -> Response:
+    return endpoint.fetch_response("GET", "/healthz", connect_timeout=timeout, read_timeout=timeout)
 
 
 def _is_permanent(error: ProblemError | TransportError) -> bool:

@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 
+from petrel.client.chunk_sender import ChunkSender, ChunkStalledError
 from petrel.client.download import ProgressCallback
 from petrel.client.endpoint import Endpoint, Response
 from petrel.client.errors import ProblemError, TransportError
@@ -22,6 +23,7 @@ INITIAL_CHUNK_BYTES = 2**20
 MAX_CHUNK_BYTES = 2**24
 FAST_CHUNK_SECONDS = 0.5
 """A buffering proxy loses the whole chunk at a cut, so chunks grow only while they are fast."""
+COMMIT_POLL_SECONDS = 0.2
 
 
 class UploadRecord(msgspec.Struct, frozen=True):
@@ -88,6 +90,8 @@ class UploadTransfer:
             self._offset = progress.offset
             self._on_progress(progress.offset, len(self._body))
             chunk_size = min(chunk_size, self._max_chunk_size)
+            if progress.offset == len(self._body):
+                time.sleep(COMMIT_POLL_SECONDS)
             started_at = time.monotonic()
             response = self._send_chunk(endpoint, chunk_size)
             if response.status != 202:
@@ -120,20 +124,27 @@ class UploadTransfer:
             "Content-Digest": f"sha-256=:{digest}:",
         }
         path = f"/v1/rounds/{self.record.round}/uploads"
-        return self._send_once(endpoint, "POST", path, headers=headers)
+        return self._send_once(endpoint, "POST", path, headers=headers, may_duplicate=True)
 
     def _send_chunk(self, endpoint: Endpoint, chunk_size: int) -> Response:
-        chunk = self._body[self._offset : self._offset + chunk_size]
+        chunk = memoryview(self._body)[self._offset : self._offset + chunk_size]
+        sender = ChunkSender(endpoint, self._get_upload_path(), chunk)
         headers = {
             messages.UPLOAD_OFFSET_HEADER: str(self._offset),
             "Content-Type": "application/octet-stream",
+            "Content-Length": str(len(chunk)),
         }
         unresolved_round = self.record.unresolved_round
         if self._offset + len(chunk) == len(self._body):
             self.update_record(unresolved_round=self.record.round)
         try:
             return self._send_once(
-                endpoint, "PATCH", self._get_upload_path(), headers=headers, body=chunk
+                endpoint,
+                "PATCH",
+                self._get_upload_path(),
+                headers=headers,
+                body=sender.iterate_blocks(),
+                check_progress=sender.check_progress,
             )
         except ProblemError as error:
             if error.code not in (ErrorCode.OUTCOME_UNKNOWN, ErrorCode.INTERNAL_ERROR):
@@ -146,8 +157,12 @@ class UploadTransfer:
                 raise TransportError(f"{endpoint.url}: {error}") from error
             raise
         except TransportError as error:
+            # A buffering proxy on a slow link shows no progress until it has the whole chunk.
+            if error.status == 413 or isinstance(error, ChunkStalledError):
+                self._max_chunk_size = max(MIN_CHUNK_BYTES, len(chunk) // 4)
             if error.status == 413:
                 self.update_record(unresolved_round=unresolved_round)
-                self._max_chunk_size = max(MIN_CHUNK_BYTES, len(chunk) // 4)
                 error.is_permanent = len(chunk) <= MIN_CHUNK_BYTES
             raise
+        finally:
+            sender.stop_sending()

@@ -66,11 +66,15 @@ class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class UploadProgress(msgspec.Struct, frozen=True):
-    """A resumable upload. The next request must start at `offset`."""
+    """A resumable upload. The next request must start at `offset`.
+
+    `is_busy` answers a query: the node is still storing bytes that it has received.
+    """
 
     upload_id: str
     offset: int
     length: int
+    is_busy: bool = False
 
 
 class PrivacyParameters(msgspec.Struct, frozen=True, omit_defaults=True):

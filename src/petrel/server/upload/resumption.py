@@ -1,5 +1,7 @@
 """Routing the requests of a resumable upload to the one process that writes its attempt."""
 
+from msgspec.structs import replace
+
 from petrel.metadata import records
 from petrel.metadata.transaction import Snapshot
 from petrel.protocol.errors import ApiError, ErrorCode
@@ -53,6 +55,6 @@ class Resumption:
         if session is None or session.request.site_name != request.site_name or session.error:
             raise create_missing_upload_error()
         if request.offset is None:
-            return UploadOutcome(session.get_progress())
+            return UploadOutcome(replace(session.get_progress(), is_busy=session.is_busy))
         is_last = request.offset + len(chunk) == session.body.length
         return await self._gateway.append_chunk(session, request.offset, chunk, is_last)

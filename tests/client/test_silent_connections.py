@@ -1,0 +1,133 @@
+"""Open connections go silent while new ones work, as after a VPN reconnect or a NAT flush."""
+
+import socket
+import socketserver
+import threading
+import time
+from contextlib import suppress
+
+import msgspec
+import pytest
+
+from petrel import Client
+from petrel.client import transport, upload_transfer
+from petrel.client.endpoint import Endpoint
+from tests.client.network import create_predictions
+
+PREDICTIONS = create_predictions(2000)
+
+
+class RelayedConnection(socketserver.BaseRequestHandler):
+    def handle(self):
+        self.generation = self.server.generation
+        with socket.create_connection(self.server.target) as node:
+            threading.Thread(target=self.copy_bytes, args=(node, self.request), daemon=True).start()
+            self.copy_bytes(self.request, node)
+
+    def copy_bytes(self, source, destination):
+        with suppress(OSError):
+            while data := source.recv(500):
+                if self.generation == self.server.generation:
+                    destination.sendall(data)
+                    if source is self.request:
+                        self.server.on_client_bytes(len(data))
+
+
+class Relay(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+
+    def __init__(self, target):
+        super().__init__(("127.0.0.1", 0), RelayedConnection)
+        self.target = target
+        self.generation = 0
+        self.on_client_bytes = lambda byte_count: None
+
+    def silence_connections(self, after_byte_count=0):
+        def count_bytes(byte_count):
+            nonlocal after_byte_count
+            after_byte_count -= byte_count
+            if after_byte_count <= 0:
+                self.generation += 1
+                self.on_client_bytes = lambda byte_count: None
+
+        self.on_client_bytes = count_bytes
+        count_bytes(0)
+
+
+@pytest.fixture
+def relay(network):
+    with Relay(("127.0.0.1", network.cluster.addresses[0].public_port)) as relay:
+        threading.Thread(target=relay.serve_forever, args=(0.02,), daemon=True).start()
+        yield relay
+        relay.shutdown()
+
+
+@pytest.fixture
+def client(credentials, relay, monkeypatch):
+    """A read that waits for its timeout then exhausts the retries, and fails the test."""
+    monkeypatch.setattr(transport, "MIN_STALL_SECONDS", 0.5)
+    monkeypatch.setattr(transport, "RESPONSE_TIMEOUT_SECONDS", 25)
+    endpoints = [f"https://127.0.0.1:{relay.server_address[1]}"]
+    with Client(
+        msgspec.structs.replace(credentials, endpoints=endpoints), retry_seconds=20
+    ) as client:
+        yield client
+
+
+def record_requests(monkeypatch, on_request=lambda method: None):
+    """Return the list that gets the method and the offset of every request but GET."""
+    requests, fetch_response = [], Endpoint.fetch_response
+
+    def record_request(endpoint, method, path, **options):
+        if method != "GET":
+            requests.append((method, int(options["headers"].get("Upload-Offset", 0))))
+        on_request(method)
+        return fetch_response(endpoint, method, path, **options)
+
+    monkeypatch.setattr(Endpoint, "fetch_response", record_request)
+    return requests
+
+
+def test_upload_resumes_from_its_offset(client, relay, monkeypatch):
+    monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 4000)
+
+    def silence_second_chunk(method):
+        if method == "PATCH" and requests[1:] == [("PATCH", 0), ("PATCH", 4000)]:
+            relay.silence_connections(after_byte_count=1000)
+
+    requests = record_requests(monkeypatch, silence_second_chunk)
+    started_at = time.monotonic()
+    client.upload_predictions(PREDICTIONS)
+    assert time.monotonic() - started_at < transport.RESPONSE_TIMEOUT_SECONDS
+    assert requests == [("POST", 0), ("PATCH", 0), ("PATCH", 4000), ("PATCH", 4000)]
+
+
+@pytest.mark.parametrize(
+    ("silenced_method", "byte_count"),
+    [("GET", 0), ("POST", 0), ("PATCH", 0), ("PATCH", PREDICTIONS.size + 200)],
+    ids=["lookup", "creation", "body", "receipt"],
+)
+def test_upload_is_saved_whichever_request_goes_silent(
+    network, client, relay, monkeypatch, silenced_method, byte_count
+):
+    def silence_once(method):
+        if method == silenced_method and not silenced_methods:
+            silenced_methods.append(method)
+            relay.silence_connections(byte_count)
+
+    client.get_current_round()
+    silenced_methods = []
+    record_requests(monkeypatch, silence_once)
+    started_at = time.monotonic()
+    assert client.upload_predictions(PREDICTIONS).round == network.get_round_number()
+    assert time.monotonic() - started_at < transport.RESPONSE_TIMEOUT_SECONDS
+    assert relay.generation == 1
+
+
+def test_chunk_on_a_slow_link_is_sent_once(client, relay, monkeypatch):
+    """The chunk takes longer than a silent one is given, in TLS records that the node can read."""
+    monkeypatch.setattr("petrel.client.chunk_sender.BLOCK_BYTES", 400)
+    relay.on_client_bytes = lambda byte_count: time.sleep(byte_count / 2000)
+    requests = record_requests(monkeypatch)
+    client.upload_predictions(PREDICTIONS)
+    assert requests == [("POST", 0), ("PATCH", 0)]
