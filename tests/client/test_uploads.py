@@ -1,6 +1,8 @@
 """The SDK reports the exact outcome of an upload, whatever happens to its requests."""
 
 import json
+import math
+import re
 import signal
 import threading
 import time
@@ -11,7 +13,7 @@ import numpy as np
 import pytest
 
 from petrel import Client, NotSavedError, OutcomeUnknownError, PredictionError
-from petrel.client import transport, upload_transfer
+from petrel.client import transport, upload, upload_transfer
 from petrel.protocol.errors import ApiError, ErrorCode
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 
@@ -212,19 +214,46 @@ def test_concurrent_jobs_get_one_receipt(credentials):
     assert len({job.result() for job in jobs}) == 1
 
 
-def test_client_reports_or_awaits_the_next_round(network, credentials):
+def test_upload_before_the_window_is_saved_unless_it_waits(network, credentials, caplog):
     operator = network.cluster.operator
-    operator.set_settings({"round.period_seconds": 3600})
+    operator.set_settings({"round.period_seconds": 366 * 86400})
     try:
+        early_round = network.close_round() + 1
+        receipt = Client(credentials).upload_predictions(PREDICTIONS, wait_seconds=5)
+        assert (receipt.round, operator.get_current_round().state) == (early_round, "scheduled")
+        assert re.search(r"round \d+ opens at .* UTC \(in \d+ s\)", caplog.text)
         network.close_round()
-        if operator.get_current_round().state == "open":  # A setting applies from the next round.
-            network.close_round()
-        with pytest.raises(NotSavedError, match=r"round \d+ opens at .* UTC \(in \d+ s\).*--wait"):
-            Client(credentials).upload_predictions(PREDICTIONS, wait_seconds=5)
+        with ThreadPoolExecutor(1) as pool, pytest.MonkeyPatch.context() as patch:
+            patch.setattr(upload, "MAX_ROUND_POLL_SECONDS", 0.1)
+            job = pool.submit(
+                Client(credentials).upload_predictions, PREDICTIONS, wait_seconds=math.inf
+            )
+            while "Waiting" not in caplog.text and not job.done():
+                time.sleep(0.01)
+            operator.set_settings({"round.period_seconds": 0})
     finally:
         operator.set_settings({"round.period_seconds": 0})
-    receipt = Client(credentials).upload_predictions(PREDICTIONS, wait_seconds=7200)
-    assert receipt.round == network.get_round_number()
+    current = operator.get_current_round()
+    assert job.result().round == current.round == early_round + 1
+    assert job.result().saved_at >= current.opens_at
+
+
+@pytest.mark.parametrize("is_round_requested", [False, True])
+def test_pending_upload_of_an_abandoned_round_is_not_reported_as_counted(
+    network, credentials, interceptor, is_round_requested
+):
+    round_number = network.get_round_number()
+    fail_from_first_patch(interceptor, should_forward=True)
+    with pytest.raises(OutcomeUnknownError):
+        Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
+    network.cluster.operator.abandon_round(round_number)
+    with Client(credentials) as client:
+        if is_round_requested:
+            with pytest.raises(NotSavedError, match="abandoned"):
+                client.upload_predictions(PREDICTIONS, round_number=round_number)
+        receipt = client.upload_predictions(PREDICTIONS)
+        assert receipt.round == round_number + 1
+        assert receipt.idempotency_key != client.get_receipt(round_number).idempotency_key
 
 
 @pytest.mark.parametrize(

@@ -14,17 +14,20 @@ from datetime import UTC, datetime, timedelta
 import msgspec
 
 from petrel.metadata import attempts, bootstrap, enrolment, epochs, publication, records, rounds
+from petrel.metadata.schedule import EPOCH, Observation
 from petrel.metadata.store import MetadataStore
 from petrel.protocol.admin_messages import NewSite, SiteEnrolment, TokenRotation
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, PrivacyParameters
 from petrel.protocol.settings import RoundSettings, Settings
+from petrel.server.scheduling.reports import ReceivedReport, ScheduleReport, select_clock_offset
 from tests.metadata.simulated_etcd import SimulatedEtcd, UnreliableClient, VirtualTimeLoop
 
 NODE_COUNT = 3
 COPY_COUNT = 2
 MIN_UPLOADS = 2
 SITE_NAMES = ("a", "b", "c")
+BAD_SITE_NAME = "c"
 DURATION_SECONDS = 60
 RULE = rounds.RoundRule(1, 1, lambda *_: MIN_UPLOADS, lambda rosters, _: [len(rosters)])
 SETTINGS = Settings(RoundSettings(period_seconds=0, window_seconds=4, min_uploads=MIN_UPLOADS))
@@ -36,6 +39,7 @@ NEXT_STATES = {
     "published": {"published", None},
     "abandoned": {None},
 }
+"""Independent of the product's table, and with the writes that keep the state or archive it."""
 
 
 class Node:
@@ -49,6 +53,8 @@ class Node:
 
 class Simulation:
     """`violations` lists every broken invariant; `counts` shows what the run has exercised."""
+
+    settings = SETTINGS
 
     def __init__(self, seed, ignored_table=None):
         self.violations = []
@@ -84,8 +90,13 @@ class Simulation:
     def read_clock(self):
         """Every reading may be wrong by a day."""
         error = self.generator.choices([0, -86400, 86400], [30, 1, 1])[0]
-        elapsed = timedelta(seconds=asyncio.get_running_loop().time() + error)
-        return datetime(2030, 1, 1, tzinfo=UTC) + elapsed
+        return get_true_time() + timedelta(seconds=error)
+
+    def read_agreed_clock(self):
+        """Any one node's clock may be wrong."""
+        times = [self.read_clock(), *[get_true_time()] * (NODE_COUNT - 1)]
+        reports = [ReceivedReport(ScheduleReport(t.timestamp(), 0, 0, 0, None), 0) for t in times]
+        return datetime.fromtimestamp(select_clock_offset(reports, None), UTC)
 
     async def pause(self, max_seconds):
         await asyncio.sleep(max_seconds * self.generator.random() ** 2)
@@ -102,7 +113,7 @@ class Simulation:
                 steps += [(self.lose_disk, node, 30), (self.read_latest_version, node, 3)]
             for node in self.nodes[:2]:
                 steps += [(self.advance_schedule, node, 2), (self.publish_round, node, 4)]
-                steps += [(self.archive_round, node, 8)]
+                steps += [(self.archive_round, node, 8), (self.screen_uploads, node, 1)]
             actors = [group.create_task(self.repeat_step(*step)) for step in steps]
             await asyncio.sleep(DURATION_SECONDS)
             for task in stores + actors:
@@ -122,7 +133,7 @@ class Simulation:
         while self.etcd.snapshot.count_records(records.SITES) == 0:
             with suppress(ApiError):
                 await store.run_transaction(
-                    bootstrap.initialize_cluster, cluster, SETTINGS, "admin", RULE, now
+                    bootstrap.initialize_cluster, cluster, self.settings, "admin", RULE, now
                 )
                 await store.run_transaction(enrolment.enrol_sites, sites, ["finding"], "admin", now)
 
@@ -205,7 +216,20 @@ class Simulation:
             node.is_increment_due = False
 
     async def advance_schedule(self, node):
-        await node.store.run_transaction(rounds.advance_schedule, RULE, self.read_clock())
+        observation = Observation(self.read_agreed_clock())
+        await node.store.run_transaction(rounds.advance_schedule, RULE, observation)
+
+    def passes_screening(self, site_name):
+        return site_name != BAD_SITE_NAME
+
+    async def screen_uploads(self, node):
+        number = rounds.get_newest_round(await node.store.read_snapshot()).number
+        names = node.store.snapshot.get_all(records.UPLOADS.select_round(number))
+        if sum(map(self.passes_screening, names)) >= MIN_UPLOADS:
+            screening = records.Screening(number, MIN_UPLOADS)
+            await node.store.run_transaction(
+                rounds.record_screening, screening, self.read_agreed_clock()
+            )
 
     async def publish_round(self, node):
         snapshot = await node.store.read_snapshot()
@@ -264,13 +288,16 @@ class Simulation:
             case "close":
                 await store.run_transaction(rounds.close_round, number, RULE, "admin", now)
             case "abandon":
-                await store.run_transaction(rounds.abandon_round, number, "admin", now)
+                await store.run_transaction(rounds.abandon_round, number, RULE, "admin", now)
             case "rotate":
                 rotation = TokenRotation(self.generator.choice(SITE_NAMES), self.create_token())
                 await store.run_transaction(enrolment.rotate_site_token, rotation, "admin", now)
 
     def check_commit(self, changes):
         """Check a transaction against the state that it is about to change."""
+        self.is_command = any(c.key.startswith(records.AUDIT_LOG.prefix) for c in changes)
+        newest_rounds = rounds.list_rounds(self.etcd.snapshot)[-1:]
+        self.require(all(round_.is_open for round_ in newest_rounds), "no round was open")
         for change in changes:
             for table, check_change in [
                 (records.UPLOADS, self.check_upload),
@@ -317,8 +344,22 @@ class Simulation:
             self.require(int(name) == self.counts["opened"] + 1, "a round opened twice")
             self.counts["opened"] += 1
         if state == "closed":
-            upload_count = sum(number == round_.number for number, _ in self.saved)
-            self.require(upload_count >= MIN_UPLOADS, "a round closed with too few uploads")
+            names = {name for number, name in self.saved if number == round_.number}
+            self.require(len(names) >= MIN_UPLOADS, "a round closed with too few uploads")
+            if not self.is_command:
+                self.check_scheduled_close(round_, names)
+        period = timedelta(seconds=self.settings.round.period_seconds)
+        if state == "open" and round_.number > 1 and period:
+            self.require(not (round_.window_start - EPOCH) % period, "a window drifted")
+
+    def check_scheduled_close(self, round_, site_names):
+        now = get_true_time()
+        self.require(round_.has_window_begun(now), "a round closed before its window")
+        if len(site_names) < len(SITE_NAMES):
+            self.counts["deadline"] += 1
+            self.require(now >= round_.deadline, "a round closed before its deadline")
+            honest_count = len(site_names - {BAD_SITE_NAME})
+            self.require(honest_count >= MIN_UPLOADS, "a bad site's upload closed a round")
 
     def check_teacher(self, name, teacher):
         snapshot, manifest = self.etcd.snapshot, teacher.manifest
@@ -335,6 +376,10 @@ class Simulation:
         audit_names = " ".join(sorted(self.etcd.snapshot.get_all(records.AUDIT_LOG)))
         self.require(pointer.last_round == self.counts["archived"], "the archive skips a round")
         self.require(pointer.sha256 == audit_names, "an audit record was lost")
+
+
+def get_true_time():
+    return datetime(2030, 1, 1, tzinfo=UTC) + timedelta(seconds=asyncio.get_running_loop().time())
 
 
 def describe_inputs(snapshot, round_number):

@@ -8,19 +8,26 @@ import pytest
 
 from petrel.metadata import records
 from petrel.protocol.errors import ErrorCode
-from tests.metadata.protocol_simulation import Simulation
+from petrel.protocol.settings import override_settings
+from tests.metadata.protocol_simulation import SETTINGS, Simulation
 
 SEED_COUNT = int(os.environ.get("PETREL_SIMULATION_SEED_COUNT", "40"))
 MAX_DEFECT_SEED_COUNT = 200
 
 
-def test_no_seed_breaks_an_invariant():
+class PeriodicSimulation(Simulation):
+    settings = override_settings(SETTINGS, {"round.period_seconds": 6})
+
+
+@pytest.mark.parametrize("create_simulation", [Simulation, PeriodicSimulation])
+def test_no_seed_breaks_an_invariant(create_simulation):
     counts = Counter()
     for seed in range(SEED_COUNT):
-        simulation = Simulation(seed).run()
+        simulation = create_simulation(seed).run()
         assert not simulation.violations, f"seed {seed}"
         counts += simulation.counts + Counter(batch=simulation.etcd.batch_count)
     expected_events = {"receipt", "retry", "version", "archived", "deletion", "batch"} | {
+        "deadline",
         ErrorCode.OUTCOME_UNKNOWN,
         ErrorCode.ATTEMPT_ABORTED,
         ErrorCode.ALREADY_UPLOADED,
@@ -58,6 +65,15 @@ class ReadsFromTheMirror(Simulation):
         await super().read_latest_version(stale_node)
 
 
+class TrustsOneClock(Simulation):
+    read_agreed_clock = Simulation.read_clock
+
+
+class CountsEveryUpload(Simulation):
+    def passes_screening(self, site_name):
+        return True
+
+
 def ignore_conditions(table):
     return lambda seed: Simulation(seed, ignored_table=table)
 
@@ -68,6 +84,8 @@ def ignore_conditions(table):
         (TimeoutMeansNotSaved, "a refused upload was saved"),
         (ReadBeforeListing, "a needed fragment was deleted"),
         (ReadsFromTheMirror, "a reader saw an older version"),
+        (TrustsOneClock, "a round closed before its deadline"),
+        (CountsEveryUpload, "a bad site's upload closed a round"),
         (ignore_conditions(records.ROUNDS), "a round moved backwards"),
         (ignore_conditions(records.ATTEMPTS), "an aborted attempt was saved"),
         (ignore_conditions(records.EPOCHS), "a commit has too few copies"),

@@ -29,10 +29,9 @@ def round_group() -> None:
 @optional_round_argument
 @pass_operator_client
 def show_round(client: OperatorClient, round_number: int | None) -> Output:
-    """Show a round's progress and its missing sites; by default the newest round's."""
+    """Show a round's progress and its missing sites; by default the open round's."""
     if round_number is None:
-        current = client.get_current_round()
-        round_number = current.round if current.state == "open" else current.round - 1
+        round_number = client.get_current_round().round
     report = client.get_round(round_number)
     return report, format_round(report, max_listed_sites=None)
 
@@ -41,14 +40,9 @@ def show_round(client: OperatorClient, round_number: int | None) -> Output:
 @optional_round_argument
 @pass_operator_client
 def close_round(client: OperatorClient, round_number: int | None) -> Output:
-    """Close the open round now, if it has round.min_uploads uploads."""
+    """Close the open round now, even before its window, if it has round.min_uploads uploads."""
     if round_number is None:
-        current = client.get_current_round()
-        if current.state != "open":
-            raise click.ClickException(
-                f"no round is open; round {current.round} opens at {format_time(current.opens_at)}"
-            )
-        round_number = current.round
+        round_number = client.get_current_round().round
     report = client.close_round(round_number)
     return report, format_round(report)
 
@@ -70,6 +64,8 @@ def format_round(report: RoundReport, max_listed_sites: int | None = MAX_LISTED_
     uploads = str(report.upload_count)
     if report.enrolled_count is not None:
         uploads += f" of {report.enrolled_count} sites; at least {report.min_uploads} needed"
+    if report.awaits_screening:
+        uploads += ", and fewer have passed screening"
     lines = [f"Round {report.round}: {report.state}", f"  Uploads    {uploads}"]
     for label, time in (
         ("Opened", report.opened_at),

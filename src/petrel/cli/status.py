@@ -100,7 +100,7 @@ def _format_rounds(status: ClusterStatus) -> str:
     lines = [format_round(status.round)]
     if status.next_round_opens_at:
         opening_time = format_time(status.next_round_opens_at)
-        lines.append(f"Round {status.round.round + 1} opens at {opening_time}")
+        lines.append(f"Its window opens at {opening_time}")
     if status.unpublished_rounds:
         lines.append(f"Awaiting publication: {', '.join(map(str, status.unpublished_rounds))}")
     return "\n".join(lines)

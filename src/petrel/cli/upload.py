@@ -50,7 +50,12 @@ def report_failure(command: Command) -> Command:
     type=click.IntRange(min=1),
     help="Upload to this round only. Default: the open round.",
 )
-@click.option("--wait", "should_wait", is_flag=True, help="If no round is open, wait for the next.")
+@click.option(
+    "--wait",
+    "should_wait",
+    is_flag=True,
+    help="Wait for the round's window before uploading, so that its teacher follows soon.",
+)
 @report_failure
 @pass_read_options
 @pass_client()

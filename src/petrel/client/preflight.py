@@ -113,7 +113,7 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
         schedule = (
             f"is open until {current.deadline:%Y-%m-%d %H:%M:%S %Z}"
             if current.state == "open"
-            else f"opens at {current.opens_at:%Y-%m-%d %H:%M:%S %Z}"
+            else f"accepts uploads; its window opens at {current.opens_at:%Y-%m-%d %H:%M:%S %Z}"
         )
         return f"round {current.round} {schedule}; local clock offset {clock_offset:+.0f} s"
 

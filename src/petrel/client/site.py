@@ -129,7 +129,8 @@ class Client:
         """Upload an array, tensor, DataFrame, file or `Predictions`; return the verified receipt.
 
         `columns` to `allow_partial` are those of ReadOptions. The upload goes to `round_number`,
-        by default the open round, and waits up to `wait_seconds` for it to open.
+        by default the open round, at once, or when its window begins if that is within
+        `wait_seconds`.
 
         Raises NotSavedError (PredictionError for invalid input) or OutcomeUnknownError. After the
         latter, or a crash, the same call returns the original receipt if the upload was saved.

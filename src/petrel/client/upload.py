@@ -21,7 +21,6 @@ from petrel.protocol.messages import Receipt, RoundInfo, SiteInfo
 from petrel.protocol.signatures import decode_signed
 
 MAX_RECORD_COUNT = 64
-"""The server remembers the keys of as many uploads."""
 MIN_ROUND_POLL_SECONDS = 0.2
 MAX_ROUND_POLL_SECONDS = 30
 
@@ -53,7 +52,7 @@ def upload_body(
         if record is not None and record.receipt is not None and record != earlier_record:
             return record.receipt
         if record is None or record.receipt is not None or record.proxy_set != proxy_set_id:
-            record = UploadRecord(secrets.token_hex(16), proxy_set_id, sha256)
+            record = UploadRecord(_create_idempotency_key(), proxy_set_id, sha256)
         save_record = partial(state.write_record, path)
         transfer = UploadTransfer(transport, body, record, save_record, on_progress)
         try:
@@ -71,6 +70,10 @@ def upload_body(
             transfer.update_record(receipt=receipt, unresolved_round=None)
             _delete_old_records(directory)
         return receipt
+
+
+def _create_idempotency_key() -> str:
+    return secrets.token_hex(16)
 
 
 def _read_record(state: StateDirectory, path: Path) -> UploadRecord | None:
@@ -98,29 +101,42 @@ class Uploader:
         self._public_keys = transport.credentials.signing_public_keys
 
     def obtain_receipt(self, requested_round: int | None, wait_seconds: float) -> Receipt:
+        """Return a receipt that counts. An upload of an abandoned round is sent again."""
         deadline = time.monotonic() + wait_seconds
-        unresolved_round = self._transfer.record.unresolved_round
-        if unresolved_round is not None and (receipt := self._find_receipt(unresolved_round)):
+        receipt = None
+        if (unresolved_round := self._transfer.record.unresolved_round) is not None:
+            receipt = self._find_receipt(unresolved_round)
+        if receipt is not None and receipt.round_state != "abandoned":
             logger.warning("An earlier run saved these predictions in round %d.", receipt.round)
-            return receipt
-        closed_round = 0
-        while True:
-            round_number = self._wait_for_round(requested_round, closed_round, deadline)
-            try:
-                document = self._transfer.send_body(round_number)
-            except ProblemError as error:
-                if error.code not in (ErrorCode.ALREADY_UPLOADED, ErrorCode.ROUND_CLOSED):
-                    raise
-                if receipt := self._find_receipt(round_number):
-                    return receipt
-                if error.code is ErrorCode.ALREADY_UPLOADED or requested_round is not None:
-                    raise
-                closed_round = round_number
-                continue
-            receipt = decode_signed(document, Receipt, self._public_keys)
-            if not self._is_own_receipt(receipt):
-                raise VerificationError("the receipt describes another upload")
-            return receipt
+        while receipt is None or receipt.round_state == "abandoned":
+            if receipt is not None:
+                self._transfer.update_record(
+                    idempotency_key=_create_idempotency_key(), upload_id=None, unresolved_round=None
+                )
+                problem = f"{receipt.round} was abandoned, so the upload in it counts in no round"
+                if requested_round == receipt.round:
+                    raise PetrelError(f"round {problem}")
+                logger.warning("Round %s; uploading again.", problem)
+            receipt = self._send_body(requested_round, deadline)
+        return msgspec.structs.replace(receipt, round_state=None, teacher_version=None)
+
+    def _send_body(self, requested_round: int | None, deadline: float) -> Receipt | None:
+        """Return None if the round closed first, and the next one may be used."""
+        round_number = self._select_round(requested_round, deadline)
+        try:
+            document = self._transfer.send_body(round_number)
+        except ProblemError as error:
+            if error.code not in (ErrorCode.ALREADY_UPLOADED, ErrorCode.ROUND_CLOSED):
+                raise
+            if receipt := self._find_receipt(round_number):
+                return receipt
+            if error.code is ErrorCode.ALREADY_UPLOADED or requested_round is not None:
+                raise
+            return None
+        receipt = decode_signed(document, Receipt, self._public_keys)
+        if not self._is_own_receipt(receipt):
+            raise VerificationError("the receipt describes another upload")
+        return receipt
 
     def _is_own_receipt(self, receipt: Receipt) -> bool:
         record = self._transfer.record
@@ -132,38 +148,32 @@ class Uploader:
         send_get = partial(self._transport.send_request, "GET")
         lookup = look_up_receipt(send_get, round_number, self._public_keys)
         if lookup.receipt is not None and self._is_own_receipt(lookup.receipt):
-            return msgspec.structs.replace(lookup.receipt, round_state=None, teacher_version=None)
+            return lookup.receipt
         if lookup.is_final and self._transfer.record.unresolved_round == round_number:
             self._transfer.update_record(unresolved_round=None)
         return None
 
-    def _wait_for_round(
-        self, requested_round: int | None, closed_round: int, deadline: float
-    ) -> int:
-        """Return a round that has opened; raise PetrelError if none opens before `deadline`."""
+    def _select_round(self, requested_round: int | None, deadline: float) -> int:
+        """Return the round to upload to, once its window begins if it does before `deadline`."""
         announced_round = None
         while True:
             current = self._transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo)
             round_number = current.round if requested_round is None else requested_round
-            last_opened_round = current.round - (current.state != "open")
-            if closed_round < round_number <= last_opened_round:
-                return round_number
             if round_number > current.round:
                 raise PetrelError(
                     f"round {round_number} is not open; the current is {current.round}"
                 )
-            delay = (current.opens_at - current.server_time).total_seconds()
+            if round_number < current.round or current.state == "open":
+                return round_number
+            delay = max(0, (current.opens_at - current.server_time).total_seconds())
             schedule = (
-                f"round {current.round} opens at {current.opens_at:%Y-%m-%d %H:%M:%S %Z} "
-                f"(in {max(0, delay):.0f} s)"
+                f"window of round {current.round} opens at "
+                f"{current.opens_at:%Y-%m-%d %H:%M:%S %Z} (in {delay:.0f} s)"
             )
-            # A round that is due opens within moments, unless the cluster is failing over.
-            overdue_deadline = deadline + self._transport.retry_seconds
-            if time.monotonic() + max(0, delay) > (deadline if delay > 1 else overdue_deadline):
-                raise PetrelError(
-                    f"no round is open: {schedule}; wait for it with --wait (Python: wait_seconds)"
-                )
+            if time.monotonic() + delay > deadline:
+                logger.warning("Uploading early: the %s, and the teacher follows it.", schedule)
+                return round_number
             if announced_round != current.round and delay > 1:
                 announced_round = current.round
-                logger.warning("Waiting: %s.", schedule)
+                logger.warning("Waiting: the %s.", schedule)
             time.sleep(min(max(delay, MIN_ROUND_POLL_SECONDS), MAX_ROUND_POLL_SECONDS))

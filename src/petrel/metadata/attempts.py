@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
-from petrel.metadata.rounds import get_newest_round, list_backlog, list_rounds
+from petrel.metadata.rounds import get_newest_round, is_backlog_full, list_rounds
 from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.errors import ApiError, ErrorCode
 
@@ -45,8 +45,8 @@ def register_attempt(
     admission = _admit_request(transaction, request)
     if isinstance(admission, AlreadySaved):
         return admission
-    max_backlog = admission[0].settings.round.max_backlog
-    if len(list_backlog(transaction.snapshot)) >= max_backlog:
+    if is_backlog_full(transaction.snapshot):
+        max_backlog = admission[0].settings.round.max_backlog
         raise ApiError(
             ErrorCode.BACKLOG_FULL,
             f"round.max_backlog = {max_backlog} closed rounds await publication",
@@ -151,7 +151,7 @@ def _admit_request(
             ErrorCode.ALREADY_UPLOADED,
             f"this site has an upload with another idempotency key in round {number}",
         )
-    if round_ is None or round_.state != "open":
+    if round_ is None or not round_.is_open:
         raise ApiError(ErrorCode.ROUND_CLOSED, f"round {number} is closed; nothing was saved")
     if not site.is_enrolled_in(number):
         raise ApiError(ErrorCode.FORBIDDEN, f"this site is not enrolled in round {number}")

@@ -32,7 +32,7 @@ MAX_SITE_COUNT = 10_000
 def get_current_round_number(snapshot: Snapshot) -> int:
     """Return the number of the open round or, if none is open, of the next."""
     newest = get_newest_round(snapshot)
-    return newest.number if newest.state == "open" else newest.number + 1
+    return newest.number if newest.is_open else newest.number + 1
 
 
 def get_site_state(site: Site, round_number: int) -> SiteState:

@@ -61,8 +61,8 @@ def publish_teacher(
         raise ApiError(ErrorCode.CONFLICT, f"round {manifest.round} is not the next to publish")
     require_copies(transaction, acknowledgements, copy_count)
     digest = parent.state_sha256 if parent else None
-    published = replace(
-        round_, state="published", manifest_json=teacher.manifest_json, parent_state_sha256=digest
+    published = round_.change_state(
+        "published", manifest_json=teacher.manifest_json, parent_state_sha256=digest
     )
     transaction.put(records.ROUNDS, manifest.round, published)
     transaction.put(records.LATEST_TEACHER, "", teacher)
@@ -82,7 +82,7 @@ def finish_audit(
 ) -> None:
     """Replace the sealed exclusions `previous`, and release the round's fragments. Idempotent."""
     round_ = transaction.get(records.ROUNDS, round_number)
-    if round_ is None or round_.state != "published" or round_.is_audit_finished:
+    if round_ is None or not round_.awaits_audit:
         return
     if transaction.get(records.EXCLUSIONS) != previous:
         raise ApiError(ErrorCode.CONFLICT, "another audit changed the exclusions")
@@ -97,8 +97,10 @@ def find_archivable_round(snapshot: Snapshot) -> Round | None:
     The round of the latest version stays, because the site statuses come from its statistics.
     """
     oldest, *later_rounds = list_rounds(snapshot)
-    successor_states = ("published",) if oldest.manifest else ("published", "abandoned")
-    has_successor = any(round_.state in successor_states for round_ in later_rounds)
+    has_successor = any(
+        round_.is_published if oldest.is_published else round_.is_finished
+        for round_ in later_rounds
+    )
     return oldest if has_successor and not oldest.needs_fragments else None
 
 
@@ -138,7 +140,7 @@ def prune_versions(transaction: Transaction, first_kept_version: int) -> int:
 
 def _require_closed_round(transaction: Transaction, round_number: int) -> Round:
     round_ = transaction.get(records.ROUNDS, round_number)
-    if round_ is None or round_.state != "closed":
+    if round_ is None or not round_.awaits_publication:
         raise ApiError(ErrorCode.CONFLICT, f"round {round_number} does not await publication")
     return round_
 

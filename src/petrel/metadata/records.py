@@ -63,8 +63,19 @@ class ClusterKeyState(Struct, frozen=True):
     changed_sites: dict[str, ChangedSite] = {}
 
 
+ROUND_TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
+    "open": ("closed", "abandoned"),
+    "closed": ("published", "abandoned"),
+    "published": (),
+    "abandoned": (),
+}
+
+
 class Round(Struct, frozen=True, dict=True):
-    """The members up to `algorithm_version` are fixed when the round opens."""
+    """The members up to `algorithm_version` are fixed when the round opens.
+
+    Only the period and the window of `settings` may change, before the window and any receipt.
+    """
 
     number: int
     opened_at: datetime
@@ -73,8 +84,9 @@ class Round(Struct, frozen=True, dict=True):
     code_table_version: int
     algorithm_version: int
     deadline: datetime
+    scheduled_at: datetime | None = None
+    """The start of the window. Format 1 has None: its rounds opened with their window."""
     state: RoundState = "open"
-    is_extended: bool = False
     closed_at: datetime | None = None
     manifest_json: Raw = field(default=Raw(b"null"), name="manifest")
     """The bytes that were signed. Encoding `manifest` again could invalidate its signature."""
@@ -87,8 +99,53 @@ class Round(Struct, frozen=True, dict=True):
         return manifest
 
     @property
+    def window_start(self) -> datetime:
+        return self.scheduled_at or self.opened_at
+
+    @property
+    def is_open(self) -> bool:
+        """Whether it accepts uploads, which it also does before its window."""
+        return self.state == "open"
+
+    @property
+    def awaits_publication(self) -> bool:
+        return self.state == "closed"
+
+    @property
+    def is_published(self) -> bool:
+        return self.state == "published"
+
+    @property
+    def is_abandoned(self) -> bool:
+        return self.state == "abandoned"
+
+    @property
+    def is_finished(self) -> bool:
+        return not ROUND_TRANSITIONS[self.state]
+
+    @property
+    def awaits_audit(self) -> bool:
+        return self.is_published and not self.is_audit_finished
+
+    @property
     def needs_fragments(self) -> bool:
-        return self.state != "abandoned" and not self.is_audit_finished
+        return not self.is_finished or self.awaits_audit
+
+    def has_window_begun(self, now: datetime) -> bool:
+        return self.window_start <= max(now, self.opened_at)
+
+    def change_state(self, state: RoundState, **changes: Any) -> "Round":
+        """Return the round after a step of ROUND_TRANSITIONS; raise ValueError for any other."""
+        if state not in ROUND_TRANSITIONS[self.state]:
+            raise ValueError(f"round {self.number} cannot change from {self.state} to {state}")
+        return msgspec.structs.replace(self, state=state, **changes)
+
+
+class Screening(Struct, frozen=True):
+    """At least `min_uploads` uploads of the round pass screening."""
+
+    round_number: int
+    min_uploads: int
 
 
 class Closure(Struct, frozen=True):
@@ -183,6 +240,8 @@ EPOCHS = Table("epochs", int)
 """By node index: its storage epoch."""
 ROUNDS = Table("rounds", Round)
 """By round number, until the round is archived. The newest round is always present."""
+SCREENING = Table("screening", Screening)
+"""Not a member of Round, where writing it would conflict with every upload's commit."""
 CLOSURES = Table("closures", Closure)
 """By round number."""
 ATTEMPTS = Table("attempts", list[Attempt])

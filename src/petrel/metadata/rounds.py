@@ -1,17 +1,19 @@
 """The transactions that open, extend, close and abandon rounds.
 
-open -> closed -> published or abandoned. Clocks only choose when a step is taken.
+Invariant: the newest round is open, because a step that ends it opens the next. Clocks only choose
+when a step is taken.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import datetime
 
 from msgspec.structs import replace
 
-from petrel.metadata import records
+from petrel.metadata import records, schedule
 from petrel.metadata.audit_log import record_action
-from petrel.metadata.records import Closure, Round, Site
+from petrel.metadata.records import Closure, Round, Screening, Site
+from petrel.metadata.schedule import Observation
 from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION
@@ -19,8 +21,6 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.settings import Settings
 
 KEY_ID = 1
-# A recorded time further ahead than this was written by a wrong clock, and is not waited for.
-CLOCK_TOLERANCE = timedelta(seconds=30)
 
 
 @dataclass(frozen=True)
@@ -44,7 +44,7 @@ def get_newest_round(snapshot: Snapshot) -> Round:
 
 def list_backlog(snapshot: Snapshot) -> list[Round]:
     """Return the closed rounds that await publication, oldest first."""
-    return [round_ for round_ in list_rounds(snapshot) if round_.state == "closed"]
+    return [round_ for round_ in list_rounds(snapshot) if round_.awaits_publication]
 
 
 def get_settings(snapshot: Snapshot) -> Settings:
@@ -63,57 +63,88 @@ def get_min_uploads(snapshot: Snapshot, round_: Round, rule: RoundRule) -> int:
     )
 
 
-def get_next_opening_time(previous: Round, settings: Settings, now: datetime) -> datetime:
-    if previous.opened_at > now + CLOCK_TOLERANCE:
-        return now
-    return max(now, previous.opened_at + timedelta(seconds=settings.round.period_seconds))
+def get_rosters(snapshot: Snapshot, round_number: int, rule: RoundRule) -> dict[int, list[int]]:
+    """Return the approved findings of each enrolled site, by site index."""
+    return {
+        site.index: list(range(rule.finding_count)) if site.roster is None else site.roster
+        for site in get_enrolled_sites(snapshot, round_number).values()
+    }
+
+
+def is_backlog_full(snapshot: Snapshot) -> bool:
+    return len(list_backlog(snapshot)) >= get_newest_round(snapshot).settings.round.max_backlog
+
+
+def has_screened_uploads(snapshot: Snapshot, round_: Round, min_uploads: int) -> bool:
+    """Whether `min_uploads` uploads of the open round are known to pass screening."""
+    screening = snapshot.get(records.SCREENING)
+    return (
+        screening is not None
+        and screening.round_number == round_.number
+        and screening.min_uploads >= min_uploads
+    )
 
 
 def open_round(
     transaction: Transaction, number: int, settings: Settings, rule: RoundRule, now: datetime
 ) -> None:
     transaction.get(records.ROUNDS, number)
-    deadline = now + timedelta(seconds=settings.round.window_seconds)
+    previous = transaction.snapshot.get(records.ROUNDS, number - 1)
+    start, deadline = schedule.plan_window(previous, settings.round, now)
     round_ = Round(
-        number, now, settings, KEY_ID, CODE_TABLE_VERSION, rule.algorithm_version, deadline
+        number, now, settings, KEY_ID, CODE_TABLE_VERSION, rule.algorithm_version, deadline, start
     )
     transaction.put(records.ROUNDS, number, round_)
 
 
-def advance_schedule(transaction: Transaction, rule: RoundRule, now: datetime) -> None:
-    """Take the step that is due at `now`, if any."""
-    snapshot = transaction.snapshot
+def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Observation) -> None:
+    """Take the step that is due, if any."""
+    snapshot, now = transaction.snapshot, observation.now
     round_ = get_newest_round(snapshot)
     transaction.get(records.ROUNDS, round_.number)
-    if round_.state != "open":
-        _open_next_round_if_due(transaction, round_, rule, now)
+    if not round_.is_open:  # As stored by format 1 between two windows.
+        _open_next_round(transaction, round_, rule, now)
         return
-    window = timedelta(seconds=round_.settings.round.window_seconds)
-    if round_.deadline > now + window + CLOCK_TOLERANCE:
-        transaction.put(records.ROUNDS, round_.number, replace(round_, deadline=now + window))
-        return
-    uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
-    min_uploads = get_min_uploads(snapshot, round_, rule)
-    if len(uploads) < min_uploads:
-        return
-    sites = get_enrolled_sites(snapshot, round_.number)
-    if all(name in uploads or site.is_revoked for name, site in sites.items()):
+    previous = snapshot.get(records.ROUNDS, round_.number - 1)
+    uploads = records.UPLOADS.select_round(round_.number)
+    # A site with a receipt has relied on the round's signed settings.
+    settings = round_.settings if snapshot.count_records(uploads) else get_settings(snapshot)
+    updated = schedule.update_window(round_, previous, settings.round, observation)
+    if updated.settings != round_.settings:
+        transaction.get_all(uploads)
+    if updated != round_:
+        transaction.put(records.ROUNDS, round_.number, updated)
+    elif round_.has_window_begun(now) and _is_close_due(snapshot, round_, rule, observation):
         _close(transaction, round_, rule, now)
-    elif now >= round_.deadline:
-        saving_times = sorted(upload.saved_at for upload in uploads.values())
-        if saving_times[min_uploads - 1] > round_.deadline and not round_.is_extended:
-            extended = replace(round_, deadline=now + window, is_extended=True)
-            transaction.put(records.ROUNDS, round_.number, extended)
-        else:
-            _close(transaction, round_, rule, now)
+
+
+def record_screening(transaction: Transaction, screening: Screening, now: datetime) -> None:
+    """Record that enough uploads pass. Idempotent.
+
+    After the deadline that begins another window, so that the first sites to arrive late do not
+    close the round on the others.
+    """
+    round_ = transaction.get(records.ROUNDS, screening.round_number)
+    transaction.get(records.SCREENING)
+    if round_ is None or not round_.is_open:
+        return
+    if has_screened_uploads(transaction.snapshot, round_, screening.min_uploads):
+        return
+    transaction.put(records.SCREENING, "", screening)
+    if now >= round_.deadline:
+        deadline = now + schedule.get_window(round_.settings.round)
+        transaction.put(records.ROUNDS, round_.number, replace(round_, deadline=deadline))
 
 
 def close_round(
     transaction: Transaction, number: int, rule: RoundRule, actor: str, now: datetime
 ) -> None:
-    """Close by command. Idempotent. Raises TOO_FEW_UPLOADS or ROUND_NOT_OPEN."""
+    """Close by command, also before the window, and whatever screening finds. Idempotent.
+
+    Raises TOO_FEW_UPLOADS or ROUND_NOT_OPEN.
+    """
     round_ = _get_opened_round(transaction, number)
-    if round_ is None or round_.state != "open":
+    if round_ is None or not round_.is_open:
         return
     upload_count = transaction.snapshot.count_records(records.UPLOADS.select_round(number))
     min_uploads = get_min_uploads(transaction.snapshot, round_, rule)
@@ -126,16 +157,21 @@ def close_round(
     record_action(transaction, now, actor, "round.close", round=number)
 
 
-def abandon_round(transaction: Transaction, number: int, actor: str, now: datetime) -> None:
+def abandon_round(
+    transaction: Transaction, number: int, rule: RoundRule, actor: str, now: datetime
+) -> None:
     """Discard an open or closed round. Idempotent. Raises CONFLICT or ROUND_NOT_OPEN."""
     round_ = _get_opened_round(transaction, number)
-    if round_ is None or round_.state == "published":
+    if round_ is None or round_.is_published:
         raise ApiError(ErrorCode.CONFLICT, f"round {number} is finished and cannot be abandoned")
-    if round_.state != "abandoned":
-        abandoned = replace(round_, state="abandoned", closed_at=round_.closed_at or now)
-        transaction.put(records.ROUNDS, number, abandoned)
-        transaction.delete_all(records.ATTEMPTS.select_round(number))
-        record_action(transaction, now, actor, "round.abandon", round=number)
+    if round_.is_finished:
+        return
+    abandoned = round_.change_state("abandoned", closed_at=round_.closed_at or now)
+    transaction.put(records.ROUNDS, number, abandoned)
+    transaction.delete_all(records.ATTEMPTS.select_round(number))
+    record_action(transaction, now, actor, "round.abandon", round=number)
+    if round_.is_open:
+        _open_next_round(transaction, round_, rule, now)
 
 
 def _get_opened_round(transaction: Transaction, number: int) -> Round | None:
@@ -145,28 +181,41 @@ def _get_opened_round(transaction: Transaction, number: int) -> Round | None:
     return transaction.get(records.ROUNDS, number)
 
 
-def _open_next_round_if_due(
+def _is_close_due(
+    snapshot: Snapshot, round_: Round, rule: RoundRule, observation: Observation
+) -> bool:
+    uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
+    min_uploads = get_min_uploads(snapshot, round_, rule)
+    if len(uploads) < min_uploads:
+        return False
+    # With no site left to wait for, failed screening must not hold the round open for ever.
+    sites = get_enrolled_sites(snapshot, round_.number)
+    if all(name in uploads or site.is_revoked for name, site in sites.items()):
+        return True
+    if observation.now < round_.deadline or not has_screened_uploads(snapshot, round_, min_uploads):
+        return False
+    attempt_lists = snapshot.get_all(records.ATTEMPTS.select_round(round_.number)).values()
+    gateways = {attempt.gateway_index for attempts in attempt_lists for attempt in attempts}
+    return schedule.is_deadline_final(round_, observation, gateways)
+
+
+def _open_next_round(
     transaction: Transaction, previous: Round, rule: RoundRule, now: datetime
 ) -> None:
     transaction.get(records.SETTINGS)
-    settings = get_settings(transaction.snapshot)
-    if get_next_opening_time(previous, settings, now) <= now:
-        open_round(transaction, previous.number + 1, settings, rule, now)
+    open_round(transaction, previous.number + 1, get_settings(transaction.snapshot), rule, now)
 
 
 def _close(transaction: Transaction, round_: Round, rule: RoundRule, now: datetime) -> None:
     # Uploads are not a condition: they only accumulate, and each commit requires an open round.
     transaction.get_all(records.SITES)
-    rosters = {
-        site.index: list(range(rule.finding_count)) if site.roster is None else site.roster
-        for site in get_enrolled_sites(transaction.snapshot, round_.number).values()
-    }
+    rosters = get_rosters(transaction.snapshot, round_.number, rule)
     closure = Closure(
         {index: f"{sum(1 << bit for bit in set(roster)):x}" for index, roster in rosters.items()},
         rule.compute_fault_budgets(list(rosters.values()), round_.settings.aggregation),
         transaction.get(records.EXCLUSIONS),
     )
-    transaction.put(records.ROUNDS, round_.number, replace(round_, state="closed", closed_at=now))
+    transaction.put(records.ROUNDS, round_.number, round_.change_state("closed", closed_at=now))
     transaction.put(records.CLOSURES, round_.number, closure)
     transaction.delete_all(records.ATTEMPTS.select_round(round_.number))
-    _open_next_round_if_due(transaction, round_, rule, now)
+    _open_next_round(transaction, round_, rule, now)

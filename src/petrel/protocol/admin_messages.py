@@ -173,7 +173,10 @@ class RoundInputsReport(Struct, frozen=True):
 
 
 class RoundReport(Struct, frozen=True):
-    """The members from `enrolled_count` on are null once the round is archived."""
+    """The members from `enrolled_count` on are null once the round is archived.
+
+    `awaits_screening`: the open round has `min_uploads` receipts, but fewer have passed screening.
+    """
 
     round: int
     state: RoundState
@@ -187,6 +190,7 @@ class RoundReport(Struct, frozen=True):
     min_uploads: int | None = None
     missing_sites: list[str] | None = None
     inputs: RoundInputsReport | None = None
+    awaits_screening: bool | None = None
 
 
 class FindingReport(Struct, frozen=True):
@@ -220,7 +224,7 @@ class NodeReport(Struct, frozen=True):
 
 
 class ClusterStatus(Struct, frozen=True):
-    """`round` is the newest round; `next_round_opens_at` is set while it is not open."""
+    """`round` is the newest round; `next_round_opens_at` is set until its window begins."""
 
     cluster_id: str
     server_time: datetime

@@ -1,7 +1,6 @@
 """The services of one node, wired together. It is all that a request handler can reach."""
 
 import ssl
-from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -13,6 +12,7 @@ from petrel.metadata.etcd_client import EtcdClient
 from petrel.metadata.membership import MemberSupervisor
 from petrel.metadata.publication import get_latest_version
 from petrel.metadata.quota import QuotaKeeper
+from petrel.metadata.rounds import is_backlog_full
 from petrel.metadata.store import MetadataStore
 from petrel.protocol.errors import ApiError
 from petrel.server.concurrency import run_on_disk
@@ -38,6 +38,8 @@ from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
 from petrel.server.publishing.worker import Worker
 from petrel.server.round_plans import RoundPlanner
+from petrel.server.scheduling.monitor import ScheduleMonitor
+from petrel.server.scheduling.scheduler import Scheduler
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.pipeline import PipelineResources
 from petrel.server.upload.resumption import Resumption
@@ -103,7 +105,9 @@ class NodeContext:
         self.assembly = TeacherAssembly(peers, store, planner, blobs, epoch, data.temporary_path)
         publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key)
         auditor = Auditor(peers, store, planner, blobs, keyring)
-        self.coordinator = Coordinator(peers, store, planner.rule, publisher, auditor, archive)
+        self.schedule_monitor = ScheduleMonitor(peers, self.gateway.sessions, self._accepts_uploads)
+        scheduler = Scheduler(store, self.schedule_monitor, planner, reader)
+        self.coordinator = Coordinator(peers, store, scheduler, publisher, auditor, archive)
         self._quorum_error: str | None = "The node is starting."
         self._has_caught_up = False
         self._usable_bytes = 0
@@ -159,10 +163,14 @@ class NodeContext:
             self.directory.settings,
             config.admin_token_sha256,
             self.planner.rule,
-            datetime.now(UTC),
+            self.schedule_monitor.get_time(),
         )
         if stored not in (expected, replace(expected, format_version=1)):
             raise ConfigError(f"etcd holds {stored}, but this node is configured for {expected}")
+
+    def _accepts_uploads(self) -> bool:
+        """Full disks are no outage: only a close and its publication would free them."""
+        return self.get_unready_reason() is None and not is_backlog_full(self.store.snapshot)
 
     def _get_outage_reason(self) -> str | None:
         if not self.supervisor.is_serving:

@@ -77,10 +77,16 @@ class RoundPlanner:
     def _compute_fault_budgets(
         self, rosters: list[list[int]], settings: AggregationSettings
     ) -> list[int]:
-        is_approved = np.zeros((len(rosters), self.rule.finding_count), np.bool_)
-        for row, roster in zip(is_approved, rosters, strict=True):
-            row[roster] = True
+        is_approved = build_roster_matrix(rosters, self.rule.finding_count)
         return aggregation.compute_fault_budgets(is_approved, settings)
+
+
+def build_roster_matrix(rosters: list[list[int]], finding_count: int) -> NDArray[np.bool_]:
+    """Return [site, finding]: whether the site's roster has the finding."""
+    is_approved = np.zeros((len(rosters), finding_count), np.bool_)
+    for row, roster in zip(is_approved, rosters, strict=True):
+        row[roster] = True
+    return is_approved
 
 
 @lru_cache(maxsize=8)

@@ -3,7 +3,6 @@
 import inspect
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
-from datetime import UTC, datetime
 from typing import Any, TypeVar
 
 import msgspec
@@ -41,7 +40,7 @@ class Call:
 
     async def run_action(self, decide: Callable[..., Result], *arguments: Any) -> Result:
         """Run a transaction whose last parameters are the actor and the time, if authorized."""
-        now = datetime.now(UTC)
+        now = self.context.schedule_monitor.get_time()
 
         def decide_and_authorize(transaction: Transaction) -> Result:
             result = decide(transaction, *arguments, self.actor, now)

@@ -1,6 +1,5 @@
 """The operator API. A handler's annotations and docstring also give its OpenAPI description."""
 
-from datetime import UTC, datetime
 from typing import Annotated
 
 from msgspec import Meta
@@ -27,16 +26,16 @@ async def get_status(call: Call) -> messages.ClusterStatus:
     await context.store.read_snapshot()
     nodes = await call.node_reporter.collect_reports()
     publication = await call.publications.read_latest()
-    snapshot, now, rule = context.store.snapshot, datetime.now(UTC), context.planner.rule
+    snapshot, rule = context.store.snapshot, context.planner.rule
+    now = context.schedule_monitor.get_time()
     newest = rounds.get_newest_round(snapshot)
-    opening_time = rounds.get_next_opening_time(newest, rounds.get_settings(snapshot), now)
     return messages.ClusterStatus(
         cluster_id=context.directory.config.cluster_id,
         server_time=now,
         fault_tolerance=context.peers.fault_tolerance,
         nodes=nodes,
         round=reports.describe_round(snapshot, newest, rule),
-        next_round_opens_at=None if newest.state == "open" else opening_time,
+        next_round_opens_at=None if newest.has_window_begun(now) else newest.window_start,
         unpublished_rounds=[round_.number for round_ in rounds.list_backlog(snapshot)],
         latest_version=publication.manifest.version if publication else None,
         latest_teacher=publication.manifest if publication else None,
@@ -82,7 +81,7 @@ async def close_round(call: Call, round: Ordinal) -> RoundReport:
 @route("POST", "rounds/{round}/abandon")
 async def abandon_round(call: Call, round: Ordinal) -> RoundReport:
     """Discard an unpublished round and its uploads."""
-    await call.run_action(rounds.abandon_round, round)
+    await call.run_action(rounds.abandon_round, round, call.context.planner.rule)
     return await get_round(call, round)
 
 

@@ -1,7 +1,7 @@
 """Prometheus metrics. None is labelled by site or derived from an unpublished vote."""
 
 from collections.abc import Iterator
-from datetime import UTC, datetime
+from datetime import datetime
 
 from prometheus_client import REGISTRY, CollectorRegistry, generate_latest
 from prometheus_client.core import GaugeMetricFamily
@@ -62,14 +62,16 @@ class _NodeCollector(Collector):
         )
 
     def _collect_round_metrics(self, snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
-        now, newest = datetime.now(UTC), rounds.get_newest_round(snapshot)
+        now, newest = self._context.schedule_monitor.get_time(), rounds.get_newest_round(snapshot)
         report = reports.describe_round(snapshot, newest, self._context.planner.rule)
         yield _create_gauge("round", "Number of the newest round.", report.round)
-        yield _create_gauge("round_open", "1 if the newest round is open.", report.state == "open")
+        yield _create_gauge(
+            "round_open", "1 once its window has begun.", newest.has_window_begun(now)
+        )
         yield _create_gauge("round_uploads", "Receipts in the newest round.", report.upload_count)
         yield _create_gauge("round_min_uploads", "Receipts needed to close.", report.min_uploads)
         yield _create_gauge("round_enrolled_sites", "Sites enrolled in it.", report.enrolled_count)
-        overdue_seconds = (now - report.deadline).total_seconds() if report.state == "open" else 0
+        overdue_seconds = (now - report.deadline).total_seconds()
         yield _create_gauge(
             "round_overdue_seconds", "Time past the open round's deadline.", max(0, overdue_seconds)
         )

@@ -13,7 +13,14 @@ from petrel.aggregation import get_quorum
 from petrel.metadata import records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state
 from petrel.metadata.records import Closure, Round
-from petrel.metadata.rounds import RoundRule, get_enrolled_sites, get_min_uploads, get_newest_round
+from petrel.metadata.rounds import (
+    RoundRule,
+    get_enrolled_sites,
+    get_min_uploads,
+    get_newest_round,
+    get_rosters,
+    has_screened_uploads,
+)
 from petrel.metadata.transaction import Snapshot
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 
@@ -60,10 +67,13 @@ def describe_round(snapshot: Snapshot, round_: Round, rule: RoundRule) -> RoundR
     uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
     sites = get_enrolled_sites(snapshot, round_.number)
     missing = [name for name, site in sites.items() if name not in uploads and not site.is_revoked]
+    min_uploads = get_min_uploads(snapshot, round_, rule)
+    is_screened = not round_.is_open or has_screened_uploads(snapshot, round_, min_uploads)
     return replace(
         describe_archived_round(round_, len(uploads)),
         enrolled_count=len(sites),
-        min_uploads=get_min_uploads(snapshot, round_, rule),
+        min_uploads=min_uploads,
+        awaits_screening=len(uploads) >= min_uploads and not is_screened,
         missing_sites=sorted(missing),
     )
 
@@ -93,10 +103,7 @@ def describe_unpublished_findings(
 ) -> list[FindingReport]:
     """Predict the gaps from the rosters alone, as if every vote of the newest round counted."""
     round_ = get_newest_round(snapshot)
-    rosters = [
-        list(range(len(findings))) if site.roster is None else site.roster
-        for site in get_enrolled_sites(snapshot, round_.number).values()
-    ]
+    rosters = list(get_rosters(snapshot, round_.number, rule).values())
     sizes = Counter(index for roster in rosters for index in roster)
     budgets = rule.compute_fault_budgets(rosters, round_.settings.aggregation)
     return [

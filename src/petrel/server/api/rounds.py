@@ -1,13 +1,14 @@
 """The routes that describe the proxy set, the caller, the current round and receipts."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import datetime
+from typing import Literal
 
 import msgspec
 from aiohttp import web
 
 from petrel.metadata import records, rounds
 from petrel.metadata.transaction import Snapshot
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.protocol.messages import ROUND_STATE_HEADER, ProxySetInfo, RoundInfo, SiteInfo
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.protocol.signatures import sign_document
@@ -62,20 +63,17 @@ async def get_site(request: web.Request, caller: Caller) -> web.Response:
 
 async def get_current_round(request: web.Request, _: Caller) -> web.Response:
     context = request.app[CONTEXT]
-    current = _describe_current_round(context.store.snapshot, datetime.now(UTC))
+    current = _describe_current_round(context.store.snapshot, context.schedule_monitor.get_time())
     return create_json_response(sign_document(current, context.signing_key))
 
 
 def _describe_current_round(snapshot: Snapshot, now: datetime) -> RoundInfo:
     newest = rounds.get_newest_round(snapshot)
-    if newest.state == "open":
-        privacy = get_privacy_settings(newest.settings)
-        return RoundInfo(newest.number, "open", newest.opened_at, newest.deadline, now, privacy)
-    settings = rounds.get_settings(snapshot)
-    opens_at = rounds.get_next_opening_time(newest, settings, now)
-    deadline = opens_at + timedelta(seconds=settings.round.window_seconds)
-    privacy = get_privacy_settings(settings)
-    return RoundInfo(newest.number + 1, "scheduled", opens_at, deadline, now, privacy)
+    if not newest.is_open:
+        raise UnavailableError(f"round {newest.number + 1} is about to open")
+    state: Literal["open", "scheduled"] = "open" if newest.has_window_begun(now) else "scheduled"
+    privacy = get_privacy_settings(newest.settings)
+    return RoundInfo(newest.number, state, newest.window_start, newest.deadline, now, privacy)
 
 
 async def get_receipt(request: web.Request, caller: Caller) -> web.Response:
@@ -91,11 +89,16 @@ async def find_receipt(request: web.Request, caller: Caller) -> web.Response:
 
 
 async def _respond_with_receipt(request: web.Request, caller: Caller, number: int) -> web.Response:
-    round_, receipt = await request.app[CONTEXT].receipts.find_receipt(caller.name, number)
+    context = request.app[CONTEXT]
+    round_, receipt = await context.receipts.find_receipt(caller.name, number)
     if receipt is not None:
         response = create_json_response(msgspec.Raw(receipt.encode_with_state()))
     else:
         error = ApiError(ErrorCode.NO_RECEIPT, f"this site has no receipt in round {number}")
         response = create_problem_response(error)
-    response.headers[ROUND_STATE_HEADER] = "scheduled" if round_ is None else round_.state
+    now = context.schedule_monitor.get_time()
+    if round_ is None or (round_.is_open and not round_.has_window_begun(now)):
+        response.headers[ROUND_STATE_HEADER] = "scheduled"
+    else:
+        response.headers[ROUND_STATE_HEADER] = round_.state
     return response

@@ -74,7 +74,7 @@ class FragmentKeeper:
         for upload in uploads:
             round_ = self._store.snapshot.get(records.ROUNDS, upload.name.round_number)
             try:
-                if round_ is not None and round_.state in ("open", "closed"):
+                if round_ is not None and not round_.is_finished:
                     await self._repair_file(upload)
                 self.repair_backlog -= upload.name in pending_names
             except ApiError as error:
@@ -93,7 +93,7 @@ class FragmentKeeper:
         return [
             self._planner.describe_upload(round_, upload)
             for round_ in list_rounds(snapshot)
-            if round_.state in ("open", "closed")
+            if not round_.is_finished
             for upload in snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
             if self._node_index in upload.holders
             and FileName(round_.number, upload.attempt_id) not in skipped

@@ -80,6 +80,13 @@ class FragmentReader:
             if outcome is not None:
                 raise outcome
 
+    async def read_samples(self, uploads: list[StoredUpload]) -> NDArray[np.uint8]:
+        """Return the sampled votes [upload, finding, image] of one round, or raise ApiError."""
+        geometry = uploads[0].layout.geometry
+        rows = np.empty((len(uploads), geometry.sample_size), np.uint8)
+        await self.read_slices(uploads, geometry.shard_count, rows)
+        return rows.reshape(len(rows), geometry.finding_count, -1)
+
     async def complete_reads(self, reads: list[FragmentRead], is_urgent: bool = True) -> None:
         """Fetch until `get_fragment` works for each read; raise UnavailableError.
 

@@ -27,7 +27,7 @@ MAX_MEMORY_FRACTION = 0.5
 
 def is_close_near(snapshot: Snapshot, round_: Round, now: datetime) -> bool:
     """Return whether the deadline, or the last site's receipt, may soon close the round."""
-    if round_.state != "open":
+    if not round_.is_open or now < round_.window_start - LEAD_TIME:
         return False
     upload_count = snapshot.count_records(records.UPLOADS.select_round(round_.number))
     site_count = len(get_enrolled_sites(snapshot, round_.number))

@@ -38,7 +38,7 @@ class StoredReceipt:
 
     def encode_for_retry(self) -> bytes:
         """Return the original document; if the upload counts in no round, also say so."""
-        return self.encode_with_state() if self.round.state == "abandoned" else self.document
+        return self.encode_with_state() if self.round.is_abandoned else self.document
 
 
 def compute_key_digest(keyring: Keyring, site_name: str, idempotency_key: str) -> str:

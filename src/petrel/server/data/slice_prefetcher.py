@@ -78,7 +78,7 @@ class SlicePrefetcher:
     def _release_caches(self) -> None:
         for number in list(self._reader.caches):
             round_ = self._store.snapshot.get(records.ROUNDS, number)
-            is_finished = round_ is None or round_.state not in ("open", "closed")
+            is_finished = round_ is None or round_.is_finished
             if is_finished or self._get_usable_bytes() == 0:
                 del self._reader.caches[number]
                 self._assignment = None
@@ -88,7 +88,7 @@ class SlicePrefetcher:
         snapshot, live_nodes = self._store.snapshot, self._peers.list_operational_nodes()
         newest, cache = get_newest_round(snapshot), self._reader.caches.get(round_.number)
         return (
-            newest.state == "open"
+            newest.is_open
             and not list_backlog(snapshot)
             and (newest.number, live_nodes) == self._assignment
             and self._peers.node_index in live_nodes

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from petrel.protocol.admin_messages import NodeReport
 from petrel.protocol.messages import UploadProgress
+from petrel.server.scheduling.reports import ScheduleReport
 from petrel.storage.blob_store import BlobName
 from petrel.storage.fragment_store import Extent, FileName
 
@@ -121,6 +122,7 @@ SEAL_TEACHER = Method(13, RoundTask, SealOutcome, 120)
 SUMMARIZE_SHARDS = Method(20, RoundTask, Empty, 300)
 READ_SUMMARIES = Method(21, RoundTask, list[int], 60, is_bulk=True)
 """Replies with the sizes of the sealed audit summaries in the payload."""
+GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
 DESCRIBE_NODE = Method(30, Empty, NodeReport, 2)
 DECLARE_LOST = Method(31, list[int], str, 10)
 """Sent by an operator's command. Replies with the state of the etcd member."""

@@ -3,17 +3,17 @@
 Invariant: every step ends in a conditional transaction, so any number of nodes may take it.
 """
 
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 from petrel.metadata import publication, rounds
 from petrel.metadata.retention import find_first_kept_version
-from petrel.metadata.rounds import RoundRule
 from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Snapshot, Transaction
+from petrel.metadata.transaction import Snapshot
 from petrel.server.data.archive import Archive
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.auditor import Auditor
 from petrel.server.publishing.publisher import Publisher
+from petrel.server.scheduling.scheduler import Scheduler
 
 
 class Coordinator:
@@ -23,14 +23,14 @@ class Coordinator:
         self,
         peers: Peers,
         store: MetadataStore,
-        rule: RoundRule,
+        scheduler: Scheduler,
         publisher: Publisher,
         auditor: Auditor,
         archive: Archive,
     ) -> None:
         self._peers = peers
         self._store = store
-        self._rule = rule
+        self._scheduler = scheduler
         self._publisher = publisher
         self._auditor = auditor
         self._archive = archive
@@ -40,12 +40,12 @@ class Coordinator:
         return self._peers.get_coordinator() == self._peers.node_index
 
     async def advance_schedule(self) -> None:
-        if not self.is_active:
-            return
-        now, trial = datetime.now(UTC), Transaction(self._store.snapshot)
-        rounds.advance_schedule(trial, self._rule, now)
-        if trial.has_writes:
-            await self._store.run_transaction(rounds.advance_schedule, self._rule, now)
+        if self.is_active:
+            await self._scheduler.advance_schedule()
+
+    async def screen_uploads(self) -> None:
+        if self.is_active:
+            await self._scheduler.screen_uploads()
 
     async def publish_backlog(self) -> None:
         while self.is_active and rounds.list_backlog(self._store.snapshot):
@@ -55,7 +55,7 @@ class Coordinator:
 
     async def audit_published_rounds(self) -> None:
         for round_ in rounds.list_rounds(self._store.snapshot):
-            if self.is_active and round_.state == "published" and not round_.is_audit_finished:
+            if self.is_active and round_.awaits_audit:
                 await self._auditor.audit_round(round_.number)
 
     async def archive_finished_rounds(self) -> None:

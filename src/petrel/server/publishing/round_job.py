@@ -35,7 +35,9 @@ class RoundJob:
     async def get_sample(self) -> Codes:
         """Return the sampled votes [site, finding, image]."""
         if self._sample is None:
-            self._sample = await self._sample_read.run(None, self._read_sample)
+            self._sample = await self._sample_read.run(
+                None, lambda: self._reader.read_samples(self._uploads)
+            )
         return self._sample
 
     @asynccontextmanager
@@ -53,8 +55,3 @@ class RoundJob:
             await self._reader.read_slices(self._uploads, shard_index, tile.reshape(shape[0], -1))
             yield tile
             self._free_buffers.append(buffer)
-
-    async def _read_sample(self) -> Codes:
-        rows = np.empty((len(self._uploads), self.geometry.sample_size), np.uint8)
-        await self._reader.read_slices(self._uploads, self.geometry.shard_count, rows)
-        return rows.reshape(len(rows), self.geometry.finding_count, -1)

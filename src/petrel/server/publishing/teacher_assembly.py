@@ -60,7 +60,7 @@ class TeacherAssembly:
         """Forget the builds of finished rounds. A seal in progress still completes."""
         for build_id, build in list(self._builds.items()):
             round_ = self._store.snapshot.get(records.ROUNDS, build.round_number)
-            if round_ is None or round_.state != "closed":
+            if round_ is None or not round_.awaits_publication:
                 del self._builds[build_id]
 
     async def _store_slice(
@@ -100,7 +100,7 @@ class TeacherAssembly:
             await self._store.read_snapshot()
         if task.build_id not in self._builds:
             round_ = self._store.snapshot.get(records.ROUNDS, task.round_number)
-            if round_ is None or round_.state != "closed":
+            if round_ is None or not round_.awaits_publication:
                 raise ApiError(ErrorCode.CONFLICT, f"round {task.round_number} is not closed")
             geometry = self._planner.get_plan(round_).geometry
             builder = TeacherBuilder(

@@ -46,7 +46,7 @@ function formatOffset(time, now) {
 }
 
 function describeSchedule({ round, next_round_opens_at: opensAt, server_time: now }) {
-  if (opensAt) return createText("muted", `The next opens ${formatOffset(opensAt, now)}`);
+  if (opensAt) return createText("muted", `Its window opens ${formatOffset(opensAt, now)}`);
   const isLate = new Date(round.deadline) < new Date(now);
   return createText(isLate ? "warning" : "muted", `Deadline ${formatOffset(round.deadline, now)}`);
 }

@@ -1,0 +1,1 @@
+"""What the coordinator observes before it extends or closes the open round."""

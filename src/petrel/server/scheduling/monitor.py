@@ -1,0 +1,126 @@
+"""Exchanges schedule reports with the other nodes, and keeps the clock that they agree on."""
+
+import asyncio
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from datetime import UTC, datetime
+
+from petrel.metadata.schedule import ARRIVAL_GRACE, Observation
+from petrel.protocol.errors import UnavailableError
+from petrel.server.concurrency import FanOut
+from petrel.server.peer.methods import GET_SCHEDULE_REPORT, Empty
+from petrel.server.peer.peers import Peers
+from petrel.server.scheduling.reports import (
+    MIN_OUTAGE_SECONDS,
+    UNKNOWN_SECONDS,
+    ReceivedReport,
+    ScheduleReport,
+    ServiceHistory,
+    merge_reports,
+    select_clock_offset,
+)
+from petrel.server.upload.session import UploadSession
+
+SAMPLE_INTERVAL_SECONDS = 0.25
+MAX_LOOP_LAG_SECONDS = 0.05
+"""With a longer lag, the event loop limits the uploads, and their sessions cannot measure that."""
+MAX_SENDER_PAUSE_SECONDS = 5.0
+COORDINATOR_POLL_SECONDS = 1.0
+POLL_SECONDS = 5.0
+LATE_REPORT_SECONDS = 0.25
+
+
+class ScheduleMonitor:
+    def __init__(
+        self, peers: Peers, sessions: Mapping[str, UploadSession], is_serving: Callable[[], bool]
+    ) -> None:
+        self._peers = peers
+        self._sessions = sessions
+        self._is_serving = is_serving
+        self._history = ServiceHistory()
+        self._overloaded_until = 0.0
+        self._reports: dict[int, ReceivedReport] = {}
+        self._polled_at = -UNKNOWN_SECONDS
+        self._clock_offset: float | None = None
+        self._clock_jumped_at: float | None = None
+        peers.register_call(GET_SCHEDULE_REPORT, self._create_report)
+
+    def get_time(self) -> datetime:
+        """Return the agreed time: this node's own, unless the others contradict it."""
+        now = time.time()
+        if self._clock_offset is not None:
+            agreed = time.monotonic() + self._clock_offset
+            now = now if abs(now - agreed) < ARRIVAL_GRACE.total_seconds() else agreed
+        return datetime.fromtimestamp(now, UTC)
+
+    async def run(self) -> None:
+        await asyncio.gather(self._sample_service(), self._poll_nodes())
+
+    def estimate_observation(self) -> Observation | None:
+        """Extrapolate the last reports. That shows which step may be due, but justifies none."""
+        return self._merge_reports(time.monotonic()) if self._reports else None
+
+    async def observe_cluster(self) -> Observation:
+        """Ask every node. Raises UnavailableError unless a majority answers."""
+        peers, started_at = self._peers, time.monotonic()
+        calls = FanOut({index: self._request_report(index) for index in peers.statuses})
+        if not await calls.wait_until(lambda: len(calls.results) > peers.node_count / 2):
+            raise UnavailableError("fewer than a majority of the nodes report their clocks")
+        await calls.wait_for_all(LATE_REPORT_SECONDS)
+        self._reports, self._polled_at = dict(calls.results), started_at
+        previous = self._clock_offset
+        self._clock_offset = select_clock_offset(self._reports.values(), previous)
+        if previous is not None and abs(self._clock_offset - previous) > MIN_OUTAGE_SECONDS:
+            self._clock_jumped_at = started_at
+        return self._merge_reports(started_at)
+
+    def _merge_reports(self, now: float) -> Observation:
+        assert self._clock_offset is not None
+        silent_nodes = frozenset(range(self._peers.node_count)).difference(self._reports)
+        return merge_reports(
+            self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
+        )
+
+    async def _poll_nodes(self) -> None:
+        while True:
+            is_coordinator = self._peers.get_coordinator() == self._peers.node_index
+            interval_seconds = COORDINATOR_POLL_SECONDS if is_coordinator else POLL_SECONDS
+            if time.monotonic() - self._polled_at >= interval_seconds:
+                with suppress(UnavailableError):
+                    await self.observe_cluster()
+            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+
+    async def _sample_service(self) -> None:
+        while True:
+            due_at = time.monotonic() + SAMPLE_INTERVAL_SECONDS
+            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            now = time.monotonic()
+            if now - due_at > MAX_LOOP_LAG_SECONDS:
+                self._overloaded_until = now + 4 * SAMPLE_INTERVAL_SECONDS
+            if self._is_serving():
+                self._history.record_service(now)
+
+    async def _request_report(self, node_index: int) -> ReceivedReport:
+        report = await self._peers.call(node_index, GET_SCHEDULE_REPORT, Empty())
+        return ReceivedReport(report, time.monotonic())
+
+    async def _create_report(self, _: Empty) -> ScheduleReport:
+        now, history = time.monotonic(), self._history
+        if is_serving := self._is_serving():
+            history.record_service(now)
+        sessions = [
+            session
+            for session in self._sessions.values()
+            if session.error is None
+            and (session.is_busy or now - session.active_at < MAX_SENDER_PAUSE_SECONDS)
+        ]
+        delay_seconds = max((session.get_wait_seconds(now) for session in sessions), default=0.0)
+        body_ages = [now - session.received_at for session in sessions if session.received_at]
+        return ScheduleReport(
+            time.time(),
+            now - history.recovered_at if is_serving else None,
+            history.outage_seconds,
+            UNKNOWN_SECONDS if sessions and now < self._overloaded_until else delay_seconds,
+            max(body_ages, default=None),
+        )

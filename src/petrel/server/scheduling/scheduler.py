@@ -1,0 +1,97 @@
+"""The coordinator's steps for the open round: screening its uploads, extending and closing it."""
+
+import asyncio
+import time
+
+import structlog
+
+from petrel import aggregation
+from petrel.metadata import records, rounds
+from petrel.metadata.records import Round, SavedUpload, Screening
+from petrel.metadata.store import MetadataStore
+from petrel.metadata.transaction import Transaction
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.data.fragment_reader import FragmentReader
+from petrel.server.round_plans import RoundPlanner, build_roster_matrix
+from petrel.server.scheduling.monitor import ScheduleMonitor
+
+SCREENING_PAUSE_FACTOR = 4
+"""Failing uploads that keep arriving then occupy a fifth of a core at most."""
+
+logger = structlog.get_logger()
+
+
+class Scheduler:
+    def __init__(
+        self,
+        store: MetadataStore,
+        monitor: ScheduleMonitor,
+        planner: RoundPlanner,
+        reader: FragmentReader,
+    ) -> None:
+        self._store = store
+        self._monitor = monitor
+        self._planner = planner
+        self._reader = reader
+        self._failed_inputs: tuple[int, int, int] | None = None
+        """The round number, upload count and min_uploads of the last insufficient screening."""
+
+    async def advance_schedule(self) -> None:
+        estimate, rule = self._monitor.estimate_observation(), self._planner.rule
+        if estimate is None:
+            return
+        trial = Transaction(self._store.snapshot)
+        rounds.advance_schedule(trial, rule, estimate)
+        if trial.has_writes:
+            observation = await self._monitor.observe_cluster()
+            await self._store.run_transaction(rounds.advance_schedule, rule, observation)
+
+    async def screen_uploads(self) -> None:
+        """Record once that `round.min_uploads` uploads pass. Which ones do is never stored."""
+        snapshot, rule = self._store.snapshot, self._planner.rule
+        round_ = rounds.get_newest_round(snapshot)
+        table = records.UPLOADS.select_round(round_.number)
+        upload_count = snapshot.count_records(table)
+        if not upload_count or not round_.is_open:
+            return
+        min_uploads = rounds.get_min_uploads(snapshot, round_, rule)
+        inputs = (round_.number, upload_count, min_uploads)
+        if (
+            upload_count < min_uploads
+            or inputs == self._failed_inputs
+            or rounds.has_screened_uploads(snapshot, round_, min_uploads)
+        ):
+            return
+        started_at = time.monotonic()
+        if round_.settings.aggregation.enable_screening:
+            rosters = rounds.get_rosters(snapshot, round_.number, rule)
+            uploads = list(snapshot.get_all(table).values())
+            if await self._count_passing(round_, uploads, rosters, min_uploads) < min_uploads:
+                self._failed_inputs = inputs
+                logger.info("too few uploads pass screening", round=round_.number)
+                await asyncio.sleep(SCREENING_PAUSE_FACTOR * (time.monotonic() - started_at))
+                return
+        await self._store.run_transaction(
+            rounds.record_screening, Screening(round_.number, min_uploads), self._monitor.get_time()
+        )
+
+    async def _count_passing(
+        self,
+        round_: Round,
+        uploads: list[SavedUpload],
+        rosters: dict[int, list[int]],
+        min_uploads: int,
+    ) -> int:
+        planner, rule = self._planner, self._planner.rule
+        samples = await self._reader.read_samples(
+            [planner.describe_upload(round_, upload) for upload in uploads]
+        )
+        may_vote = build_roster_matrix([rosters[u.site_index] for u in uploads], rule.finding_count)
+
+        def count_passing() -> int:
+            budgets = rule.compute_fault_budgets([*rosters.values()], round_.settings.aggregation)
+            # An upload that agrees with a fault budget of others agrees with an honest one.
+            min_peer_counts = [min(budget, min_uploads - 1) for budget in budgets]
+            return int(aggregation.screen_uploads(samples, may_vote, min_peer_counts).sum())
+
+        return await run_on_cpu(count_passing)

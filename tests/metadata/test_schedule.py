@@ -1,0 +1,144 @@
+"""The schedule's decisions, with every clock passed in."""
+
+import random
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+import pytest
+
+from petrel.metadata import schedule
+from petrel.metadata.records import ROUND_TRANSITIONS, Round
+from petrel.metadata.schedule import Observation
+from petrel.protocol.settings import RoundSettings, Settings
+from petrel.server.scheduling.reports import (
+    ReceivedReport,
+    ScheduleReport,
+    ServiceHistory,
+    merge_reports,
+    select_clock_offset,
+)
+
+TEN_O_CLOCK = datetime(2030, 1, 1, 10, tzinfo=UTC)
+HOURLY = RoundSettings()
+
+
+def get_time(minutes):
+    return TEN_O_CLOCK + timedelta(minutes=minutes)
+
+
+def create_round(start_minutes=0):
+    start, opened_at = get_time(start_minutes), get_time(start_minutes - 50)
+    return Round(2, opened_at, Settings(), 1, 1, 1, start + timedelta(minutes=10), start)
+
+
+@pytest.mark.parametrize(
+    ("previous_start", "closed_at", "expected_start"),
+    [
+        (0, 2, 60),
+        (0, 10, 60),
+        (17, 27, 60),  # The first round, or one of format 1.
+        (0, 63, 60),
+        (0, 66, 120),
+        (0, 1000, 1020),
+        (60, 3, 60),  # Closed or abandoned by command before its window.
+    ],
+)
+def test_window_is_anchored_to_the_hour(previous_start, closed_at, expected_start):
+    window = schedule.plan_window(create_round(previous_start), HOURLY, get_time(closed_at))
+    assert window == (get_time(expected_start), get_time(expected_start + 10))
+
+
+def test_first_window_and_every_window_without_a_period_begin_at_once():
+    expected = (get_time(17), get_time(27))
+    assert schedule.plan_window(None, HOURLY, get_time(17)) == expected
+    assert schedule.plan_window(create_round(), RoundSettings(0), get_time(17)) == expected
+
+
+def test_windows_as_long_as_the_period_neither_drift_nor_skip():
+    round_, settings = create_round(), RoundSettings(period_seconds=600)
+    for index in range(1, 100):
+        start, deadline = schedule.plan_window(round_, settings, round_.deadline + timedelta(0, 3))
+        assert start == get_time(10 * index)
+        round_ = msgspec.structs.replace(round_, scheduled_at=start, deadline=deadline)
+
+
+@pytest.mark.parametrize(
+    ("began_at", "recovered_at", "expected_deadline"),
+    [(-30, -1, 10), (-30, 2, 12), (1, 4, 13), (9.5, 9.75, 10.75), (9, 13, 17), (9, 200, 210)],
+)
+def test_outage_extends_the_deadline_once(began_at, recovered_at, expected_deadline):
+    duration = timedelta(minutes=recovered_at - began_at)
+    observation = Observation(get_time(recovered_at), get_time(recovered_at), duration)
+    extended = schedule.update_window(create_round(), None, HOURLY, observation)
+    assert (extended.window_start, extended.deadline) == (get_time(0), get_time(expected_deadline))
+    assert schedule.update_window(extended, None, HOURLY, observation) == extended
+
+
+def test_new_period_applies_only_before_the_window():
+    round_, previous, settings = create_round(), create_round(-60), RoundSettings(0, 60)
+    early = schedule.update_window(round_, previous, settings, Observation(get_time(-20)))
+    assert (early.window_start, early.deadline) == (get_time(-20), get_time(-19))
+    assert schedule.update_window(round_, previous, settings, Observation(get_time(1))) == round_
+
+
+def test_window_that_a_wrong_clock_planned_is_planned_again():
+    round_ = create_round(start_minutes=1440)
+    repaired = schedule.update_window(round_, create_round(), HOURLY, Observation(get_time(20)))
+    assert (repaired.window_start, repaired.deadline) == (get_time(60), get_time(70))
+
+
+@pytest.mark.parametrize(
+    ("conditions", "expected_close"),
+    [
+        ({}, 10),
+        ({"upload_delay": timedelta(minutes=3)}, 13),
+        ({"upload_delay": timedelta(days=1)}, 20),
+        ({"silent_nodes": frozenset({1})}, 11),
+        ({"silent_nodes": frozenset({2})}, 10),
+        ({"oldest_body_at": get_time(10.1)}, 10),
+        ({"oldest_body_at": get_time(10)}, None),
+        ({"recovered_at": None}, None),
+    ],
+)
+def test_deadline_is_final_after_the_delay_that_the_cluster_caused(conditions, expected_close):
+    def is_final(minutes):
+        observation = Observation(get_time(minutes) + schedule.ARRIVAL_GRACE, **conditions)
+        return schedule.is_deadline_final(create_round(), observation, gateways={0, 1})
+
+    assert next(filter(is_final, range(60)), None) == expected_close
+
+
+def test_finished_round_has_no_transition():
+    published = create_round().change_state("closed").change_state("published")
+    for state in ROUND_TRANSITIONS:
+        with pytest.raises(ValueError, match="cannot change from published"):
+            published.change_state(state)
+
+
+def receive_report(unix_time=0, serving_seconds=None, outage_seconds=0):
+    return ReceivedReport(ScheduleReport(unix_time, serving_seconds, outage_seconds, 0, None), 0)
+
+
+@pytest.mark.parametrize("report_count", range(2, 10))
+def test_one_clock_never_moves_the_agreed_time(report_count):
+    generator = random.Random(report_count)
+    for _ in range(100):
+        errors = [generator.uniform(-0.1, 0.1) for _ in range(report_count - 1)]
+        reports = [receive_report(error) for error in [*errors, generator.uniform(-1e5, 1e5)]]
+        assert abs(select_clock_offset(reports, previous=0)) <= 0.1
+        assert select_clock_offset(reports, previous=None) <= 0.1
+
+
+def test_restart_of_a_minority_is_no_outage():
+    reports = [receive_report(0, 1, 999), receive_report(0, 500, 7), receive_report(0, None)]
+    observation = merge_reports(reports, frozenset(), 0, None, 0)
+    assert observation.now - observation.recovered_at == timedelta(seconds=500)
+    assert observation.outage_duration == timedelta(seconds=7)
+    assert merge_reports(reports[2:], frozenset(), 0, None, 0).recovered_at is None
+
+
+def test_time_without_service_is_an_outage():
+    history = ServiceHistory()
+    for now in (0, 1, 2, 10, 11, 12.5):
+        history.record_service(now)
+    assert (history.recovered_at, history.outage_seconds) == (10, 8)
