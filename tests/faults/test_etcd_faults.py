@@ -38,7 +38,7 @@ def delay_log_writes(cluster, delay_milliseconds):
             while not all(f"TracerPid:\t{tracer.pid}\n" in path.read_text() for path in statuses):
                 assert tracer.poll() is None, "strace did not attach"
                 time.sleep(0.01)
-            yield
+            yield etcd
         finally:
             tracer.terminate()
 
@@ -47,8 +47,9 @@ def delay_log_writes(cluster, delay_milliseconds):
 def test_receipt_of_a_single_node_survives_a_kill_during_slow_log_writes(cluster, tmp_path):
     credentials, _ = cluster.add_sites(["uploader", "absent"])
     with Client(credentials, state_directory=tmp_path / "state") as client:
-        with delay_log_writes(cluster, 300):
+        with delay_log_writes(cluster, 700) as etcd:
             receipt = client.upload_predictions(create_predictions(0))
+            etcd.kill()
             cluster.kill_node(0)
         cluster.start_node(0)
         cluster.wait_until_ready()

@@ -14,6 +14,7 @@ from petrel.metadata.etcd_errors import EtcdError, EtcdFailure
 MARKER_KEY = encode_key("/compaction/marker")
 # A mirror that lags by more than this may have to load all keys again.
 RETAINED_REVISION_COUNT = 1000
+FULL_COMPACTION_TIMEOUT_SECONDS = 120.0
 
 
 async def compact_history(client: EtcdClient) -> None:
@@ -41,7 +42,8 @@ async def compact_all_history(client: EtcdClient) -> None:
     with _suppress_compacted():
         while await read_keys(revision - 1) - await read_keys(revision):
             revision -= 1
-        await client.call("kv/compaction", {"revision": revision})
+        request = {"revision": revision, "physical": True}
+        await client.call("kv/compaction", request, FULL_COMPACTION_TIMEOUT_SECONDS)
 
 
 @contextmanager

@@ -3,6 +3,7 @@
 The alarm makes every member refuse writes. It survives restarts, and etcd never clears it.
 """
 
+import time
 from contextlib import suppress
 
 import structlog
@@ -13,6 +14,8 @@ from petrel.metadata.etcd_client import EtcdClient, EtcdError
 BACKEND_QUOTA_BYTES = 8 * 2**30
 MAX_USED_FRACTION = 0.8
 DEFRAGMENT_TIMEOUT_SECONDS = 120.0
+MAX_BLOCKED_FRACTION = 0.1
+"""Of the time: a member answers nothing while it defragments."""
 
 logger = structlog.get_logger()
 
@@ -23,27 +26,32 @@ class QuotaKeeper:
         """Why etcd refuses writes, and the remedy; None without an alarm."""
         self.alarm_count = 0
         self._client = client
+        self._next_defragmentation_at = 0.0
 
     async def check_quota(self) -> None:
         """Free space if the database is nearly full, and clear the alarm once there is enough."""
         # The member may be stopped, which its supervisor reports.
         with suppress(EtcdError):
-            size_bytes, _ = await self._read_status()
-            max_size_bytes = MAX_USED_FRACTION * BACKEND_QUOTA_BYTES
-            if size_bytes > max_size_bytes:
+            size_bytes = await self._read_status()
+            if size_bytes > MAX_USED_FRACTION * BACKEND_QUOTA_BYTES:
                 await compact_all_history(self._client)
-                size_bytes, used_bytes = await self._read_status()
-                # Defragmentation blocks the member, so it runs only if it will suffice.
-                if used_bytes <= max_size_bytes:
-                    await self._client.call(
-                        "maintenance/defragment", {}, DEFRAGMENT_TIMEOUT_SECONDS
-                    )
-                    logger.warning("etcd_defragmented", previous_size_bytes=size_bytes)
+                await self._defragment_if_due(size_bytes)
             elif self.alarm_reason:
                 await self._clear_alarms()
 
-    async def _read_status(self) -> tuple[int, int]:
-        """Update the alarm; return the size of the database file, and of its pages in use."""
+    async def _defragment_if_due(self, size_bytes: int) -> None:
+        """Whether it will free anything is unknown: `dbSizeInUse` can stay high without writes."""
+        if (started_at := time.monotonic()) < self._next_defragmentation_at:
+            return
+        try:
+            await self._client.call("maintenance/defragment", {}, DEFRAGMENT_TIMEOUT_SECONDS)
+        finally:
+            duration_seconds = time.monotonic() - started_at
+            self._next_defragmentation_at = started_at + duration_seconds / MAX_BLOCKED_FRACTION
+        logger.warning("etcd_defragmented", previous_size_bytes=size_bytes)
+
+    async def _read_status(self) -> int:
+        """Update the alarm, and return the size of the database file."""
         status = await self._client.call("maintenance/status", {}, requires_leader=False)
         size_bytes = int(status["dbSize"])
         has_alarm = any("NOSPACE" in error for error in status.get("errors", []))
@@ -57,7 +65,7 @@ class QuotaKeeper:
                 f"{BACKEND_QUOTA_BYTES} bytes used. The node compacts and defragments the "
                 "database, which needs free disk space for a copy, and then clears the alarm."
             )
-        return size_bytes, int(status["dbSizeInUse"])
+        return size_bytes
 
     async def _clear_alarms(self) -> None:
         """Also those of other members, which may be down. One that is still full raises it anew."""
