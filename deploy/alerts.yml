@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: A round closed over 2 minutes ago and is not published.
 
+      - alert: PetrelTeacherFork
+        expr: max(petrel_teacher_fork) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A site saw a teacher version that the cluster has lost. Publication has stopped.
+
       - alert: PetrelNodeDown
         expr: up{job="petrel"} == 0 or petrel_node_ready == 0
         for: 5m

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from petrel.client.errors import (
+        HistoryForkError,
         NotSavedError,
         OutcomeUnknownError,
         PredictionError,
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 __all__ = [
     "Client",
+    "HistoryForkError",
     "NotSavedError",
     "OutcomeUnknownError",
     "PetrelError",

@@ -21,7 +21,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "config": ("config:config", "Read or change the cluster's settings."),
     "operator": ("operator:operator", "Add, list and revoke operator tokens."),
     "audit": ("audit:audit", "Export the record of operator actions and publications."),
-    "teacher": ("teacher:teacher", "List teacher versions, or delete old ones."),
+    "teacher": ("teacher:teacher", "List or delete teacher versions, or acknowledge a fork."),
     "privacy": ("privacy:privacy", "Report the privacy loss of the published versions."),
 }
 """Command name -> (`module:attribute` under `petrel.cli`, summary)."""

@@ -36,6 +36,12 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
             f"some nodes are not ready or still have repairs after {wait_seconds} s\n"
             f"{_format_nodes(status.nodes)}"
         )
+    if status.fork and not click.get_current_context().params["as_json"]:
+        raise click.ClickException(
+            f"publication has stopped: {status.fork.reporter} saw a version "
+            f"{status.fork.manifest.version} that the cluster lacks; see `petrel teacher "
+            f"acknowledge-fork --help`\n{_format_nodes(status.nodes)}"
+        )
     sections = [
         _format_nodes(status.nodes),
         _format_rounds(status),

@@ -59,6 +59,10 @@ class RoundAbandonedError(PetrelError):
     """An operator abandoned the round, so it has no teacher version."""
 
 
+class HistoryForkError(PetrelError):
+    """The cluster has lost a teacher version that this site saw, and has no newer one to offer."""
+
+
 class TeacherTimeoutError(PetrelError, TimeoutError):
     """No teacher version of the round was published within the timeout."""
 

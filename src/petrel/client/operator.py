@@ -175,7 +175,29 @@ class OperatorClient:
 
     def list_teachers(self, count: int = 48) -> list[Manifest]:
         """Return the manifests of the last `count` versions, oldest first."""
-        return self._get(f"teachers?count={count}", list[Manifest])
+        manifests: list[Manifest] = []
+        while page_size := min(count - len(manifests), messages.MAX_LISTED_VERSIONS):
+            query = f"count={page_size}" + (f"&before={manifests[0].version}" if manifests else "")
+            page = self._get(f"teachers?{query}", list[Manifest])
+            manifests[:0] = page
+            if len(page) < page_size:
+                break
+        return manifests
+
+    def get_fork_report(
+        self, last_lost_version: int | None = None, last_common_version: int | None = None
+    ) -> messages.ForkReport | None:
+        """Return the fork that stops publication, and what its acknowledgement would record."""
+        values = {
+            "last_lost_version": last_lost_version,
+            "last_common_version": last_common_version,
+        }
+        query = {name: value for name, value in values.items() if value is not None}
+        response = self.transport.send_request("GET", "/v1/admin/fork", query=query)
+        return None if response.body == b"null" else response.decode(messages.ForkReport)
+
+    def acknowledge_fork(self, request: messages.ForkAcknowledgement) -> messages.LostHistory:
+        return self._post("fork/acknowledge", request, messages.LostHistory)
 
     def prune_teachers(self, first_kept_version: int) -> messages.PruneResult:
         request = messages.PruneRequest(first_kept_version)

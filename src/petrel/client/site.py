@@ -5,6 +5,7 @@ import math
 import os
 import re
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
@@ -12,7 +13,15 @@ from typing import Any, Self
 import msgspec
 
 from petrel.client.download import ProgressCallback, ignore_progress
-from petrel.client.errors import NotSavedError, PredictionError, ProblemError, TransportError
+from petrel.client.errors import (
+    HistoryForkError,
+    NotSavedError,
+    PredictionError,
+    ProblemError,
+    StateError,
+    TransportError,
+)
+from petrel.client.history import HistoryChecker
 from petrel.client.predictions import InputScale, Predictions, ReadOptions, load_predictions
 from petrel.client.proxy_set import ProxySet, load_proxy_set
 from petrel.client.receipts import look_up_receipt
@@ -68,6 +77,7 @@ class Client:
         self.state = StateDirectory(Path(state_directory) if state_directory else None)
         self._enrolment_path = self.state.get_token_path(credentials.token)
         self._teachers = TeacherStore(self.transport, self.state)
+        self._history = HistoryChecker(self.transport, self.state)
         self._proxy_set: ProxySet | None = None
 
     @classmethod
@@ -149,6 +159,12 @@ class Client:
             predictions = load_predictions(predictions, proxy_set, options)
         for warning in predictions.list_warnings(enrolment.site.findings):
             logger.warning("%s", warning)
+        # Evidence of a fork must arrive before the round closes. The upload is saved regardless.
+        try:
+            with suppress(ProblemError, TransportError, StateError):
+                self._history.present_newest(enrolment.site.cluster_id, retry_seconds=0)
+        except HistoryForkError as error:
+            logger.warning("%s", error)
         return upload_body(
             self.transport,
             self.state,
@@ -174,6 +190,9 @@ class Client:
         warnings = loaded.list_warnings(enrolment.site.findings if enrolment.site else None)
         try:
             teacher = self.get_latest_teacher()
+        except HistoryForkError as error:
+            warnings.append(f"Cannot get the latest teacher: {error}")
+            teacher = None
         except (ProblemError, TransportError) as error:
             warnings.append(f"Cannot get the latest teacher: {error}")
             newest = self._read_newest_manifest(enrolment)
@@ -184,16 +203,21 @@ class Client:
     def get_latest_teacher(
         self, *, on_progress: ProgressCallback = ignore_progress
     ) -> Teacher | None:
-        """Return the latest version, never older than one seen, or None before the first."""
+        """Return the latest version, never older than one seen, or None before the first.
+
+        Raises HistoryForkError if the cluster has lost the newest version that this site saw.
+        """
         try:
             response = self.transport.send_request("GET", "/v1/teachers/latest")
         except ProblemError as error:
             if error.code is not ErrorCode.NO_TEACHER:
                 raise
             newest = self._read_newest_manifest(self._refresh_enrolment())
+            self._require_usable_answer(None)
             return self._fetch_teacher(newest, on_progress) if newest else None
         manifest = decode_signed(response.body, Manifest, self._public_keys)
-        return self._fetch_teacher(manifest, on_progress)
+        self._require_usable_answer(manifest)
+        return self._fetch_teacher(self.state.record_manifest(manifest, response.body), on_progress)
 
     def wait_for_teacher(
         self,
@@ -205,16 +229,36 @@ class Client:
         """Return the verified teacher of `round_number` or a later round.
 
         Waits through outages for up to `timeout` seconds, not counting the download, and then
-        raises TeacherTimeoutError. Raises RoundAbandonedError if the round will have no teacher.
+        raises TeacherTimeoutError. Raises RoundAbandonedError if the round will have no teacher,
+        and HistoryForkError if the cluster has lost a version and no operator has acknowledged it.
         """
         # Whatever does not depend on the new version is loaded before the wait.
         if (enrolment := self.state.read_record(self._enrolment_path, Enrolment)) is not None:
             self._load_proxy_set(enrolment.proxy_set)
             if (newest := self._read_newest_manifest(enrolment)) is not None:
                 self._teachers.load_cache(newest.cluster_id)
-        waiter = ManifestWaiter(self.transport, round_number)
-        manifest = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
+        waiter = ManifestWaiter(
+            self.transport, round_number, lambda latest: self._get_lost_version(latest, 0) is None
+        )
+        served = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
+        manifest = self.state.record_manifest(served.manifest, served.document)
         return self._fetch_teacher(manifest, on_progress)
+
+    def _get_lost_version(
+        self, latest: Manifest | None, retry_seconds: float | None = None
+    ) -> int | None:
+        """See HistoryChecker.get_lost_version."""
+        enrolment = None if latest else self.state.read_record(self._enrolment_path, Enrolment)
+        if (source := latest or (enrolment.site if enrolment else None)) is None:
+            return None
+        return self._history.get_lost_version(source.cluster_id, latest, retry_seconds)
+
+    def _require_usable_answer(self, latest: Manifest | None) -> None:
+        if version := self._get_lost_version(latest):
+            raise HistoryForkError(
+                f"the cluster has lost version {version}, which this site saw, and has not "
+                "published a later one yet; wait for it with --wait-for-round or wait_for_teacher"
+            )
 
     def _read_newest_manifest(self, enrolment: Enrolment) -> Manifest | None:
         return (
@@ -222,7 +266,6 @@ class Client:
         )
 
     def _fetch_teacher(self, manifest: Manifest, on_progress: ProgressCallback) -> Teacher:
-        manifest = self.state.record_manifest(manifest)
         codes = self._teachers.fetch_codes(manifest, on_progress)
         proxy_set = self._proxy_set
         if proxy_set is None or proxy_set.id != manifest.proxy_set:

@@ -2,7 +2,7 @@
 
     v1/tokens/<token hash>.json                 the site and proxy set last reported for a token
     v1/proxy-sets/<id>                          cached image IDs
-    v1/clusters/<id>/newest.json                the newest manifest seen
+    v1/clusters/<id>/newest.json                the newest manifest seen, as it was served
     v1/clusters/<id>/<version>.codes            the cached teacher
     v1/clusters/<id>/uploads/<site>/<sha256>    the idempotency key and progress of one upload
 
@@ -16,7 +16,7 @@ import os
 import secrets
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
@@ -38,8 +38,13 @@ logger = logging.getLogger(__name__)
 
 
 @contextmanager
-def replace_atomically(path: Path, *, should_sync: bool = True) -> Iterator[BinaryIO]:
-    """Yield a temporary file that replaces `path` if the block succeeds."""
+def replace_atomically(
+    path: Path,
+    *,
+    should_sync: bool = True,
+    rename_guard: AbstractContextManager[None] | None = None,
+) -> Iterator[BinaryIO]:
+    """Yield a temporary file that replaces `path`, inside `rename_guard`, if the block succeeds."""
     temporary_path = path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
     try:
         with temporary_path.open("xb") as file:
@@ -47,7 +52,8 @@ def replace_atomically(path: Path, *, should_sync: bool = True) -> Iterator[Bina
             file.flush()
             if should_sync:
                 os.fsync(file.fileno())
-        temporary_path.replace(path)
+        with rename_guard or nullcontext():
+            temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
     if should_sync:
@@ -84,7 +90,7 @@ class StateDirectory:
             except msgspec.DecodeError as error:
                 raise StateError(f"{path} is damaged ({error}); delete it to go on") from error
 
-    def write_record(self, path: Path, record: msgspec.Struct) -> None:
+    def write_record(self, path: Path, record: msgspec.Struct | msgspec.Raw) -> None:
         with self._translate_errors():
             create_directory(path.parent)
             with replace_atomically(path) as file:
@@ -124,18 +130,23 @@ class StateDirectory:
                     fcntl.flock(file, fcntl.LOCK_EX)
             yield
 
-    def record_manifest(self, manifest: Manifest) -> Manifest:
-        """Durably record `manifest` unless a newer one was seen; return the newest."""
+    def record_manifest(self, manifest: Manifest, document: bytes) -> Manifest:
+        """Durably record the signed `document` unless a newer one was seen; return the newest."""
         directory = self._get_cluster_directory(manifest.cluster_id)
         with self.lock_directory(directory):
             newest = self.read_newest_manifest(manifest.cluster_id)
             if newest is not None and newest.version >= manifest.version:
                 return newest
-            self.write_record(directory / "newest.json", manifest)
+            self.write_record(directory / "newest.json", msgspec.Raw(document))
             return manifest
 
     def read_newest_manifest(self, cluster_id: str) -> Manifest | None:
         return self.read_record(self._get_cluster_directory(cluster_id) / "newest.json", Manifest)
+
+    def read_newest_document(self, cluster_id: str) -> msgspec.Raw | None:
+        return self.read_record(
+            self._get_cluster_directory(cluster_id) / "newest.json", msgspec.Raw
+        )
 
     def read_teacher_codes(self, cluster_id: str) -> tuple[int, bytes] | None:
         """Return the newest cached version and its unverified codes."""

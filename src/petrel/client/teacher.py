@@ -3,6 +3,7 @@
 import hashlib
 import os
 from collections.abc import Iterable
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -76,11 +77,16 @@ class Teacher:
         codes = self.codes[self.proxy_set.get_row_indices(image_ids)]
         return decode_codes(codes).astype(np.float32), codes != NAN_CODE
 
-    def save(self, path: str | os.PathLike[str]) -> None:
-        """Atomically write a `.npy`, `.csv` or `.parquet` file. Tables include the image IDs."""
+    def save(
+        self, path: str | os.PathLike[str], rename_guard: AbstractContextManager[None] | None = None
+    ) -> None:
+        """Atomically write a `.npy`, `.csv` or `.parquet` file. Tables include the image IDs.
+
+        The complete file replaces `path` inside `rename_guard`, which may raise to prevent that.
+        """
         path = Path(path)
         try:
-            with replace_atomically(path) as file:
+            with replace_atomically(path, rename_guard=rename_guard) as file:
                 if path.suffix.lower() in (".csv", ".parquet"):
                     from petrel.client.teacher_table import write_teacher_table
 

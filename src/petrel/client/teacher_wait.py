@@ -6,8 +6,10 @@ Two nodes are polled at once, so one that goes silent delays nothing and needs n
 import math
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 
 from petrel.client.endpoint import Endpoint, Response, run_in_background
@@ -34,21 +36,33 @@ MIN_ANSWER_SECONDS = 5.0
 """A shorter timeout still lets the cluster answer once."""
 
 
-class ManifestWaiter:
-    """One wait for a manifest of `min_round` or a later round."""
+@dataclass(frozen=True)
+class ServedManifest:
+    manifest: Manifest
+    document: bytes
 
-    def __init__(self, transport: Transport, min_round: int) -> None:
+
+class ManifestWaiter:
+    """One wait for a manifest of `min_round` or a later round.
+
+    `is_usable` sees every answer, None for "no version yet". It may raise to end the wait.
+    """
+
+    def __init__(
+        self, transport: Transport, min_round: int, is_usable: Callable[[Manifest | None], bool]
+    ) -> None:
+        self._is_usable = is_usable
         self._transport = transport
         self._public_keys = transport.credentials.signing_public_keys
         self._min_round = min_round
-        self._polls: dict[Endpoint, Future[Manifest | None]] = {}
+        self._polls: dict[Endpoint, Future[ServedManifest | None]] = {}
         self._after_version: int | None = None
         """None until a node has reported its latest version."""
         self._started_at: dict[Endpoint, float] = {}
         self._failure_counts: Counter[Endpoint] = Counter()
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
 
-    def wait_for_manifest(self, timeout: float) -> Manifest:
+    def wait_for_manifest(self, timeout: float) -> ServedManifest:
         """Return the manifest, and make the transport prefer a node that reported it."""
         deadline = time.monotonic() + timeout
         first_answer_deadline = max(deadline, time.monotonic() + MIN_ANSWER_SECONDS)
@@ -65,8 +79,8 @@ class ManifestWaiter:
                 time.sleep(wait_seconds)
                 continue
             wait(self._polls.values(), min(wait_seconds, 3600), FIRST_COMPLETED)
-            if (manifest := self._collect_polls()) is not None:
-                return manifest
+            if (served := self._collect_polls()) is not None:
+                return served
 
     def _start_polls(self, deadline: float) -> float:
         """Start the missing polls; return when the backoff of another endpoint ends."""
@@ -85,24 +99,26 @@ class ManifestWaiter:
             self._polls[endpoint] = run_in_background(poll)
         return math.inf if len(self._polls) == POLL_COUNT else next_start_at
 
-    def _collect_polls(self) -> Manifest | None:
+    def _collect_polls(self) -> ServedManifest | None:
         preferred = next(filter(self._polls.__contains__, self._transport.endpoints))
         for endpoint in [endpoint for endpoint, poll in self._polls.items() if poll.done()]:
             try:
-                manifest = self._polls.pop(endpoint).result()
+                served = self._polls.pop(endpoint).result()
+                manifest = served.manifest if served else None
+                is_usable = self._is_usable(manifest)
             except (ProblemError, TransportError) as error:
                 self._record_failure(endpoint, error)
                 continue
             self._errors.pop(endpoint, None)
             endpoint.failure_count = self._failure_counts[endpoint] = 0
             self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)
-            if manifest is not None and manifest.round >= self._min_round:
+            if is_usable and manifest is not None and manifest.round >= self._min_round:
                 if (poll := self._polls.get(preferred)) is not None:
                     wait([poll], PREFERRED_NODE_GRACE_SECONDS)
                     if poll.done() and poll.exception() is None:
                         endpoint = preferred
                 self._transport.record_success(endpoint)
-                return manifest
+                return served
         return None
 
     def _record_failure(self, endpoint: Endpoint, error: ProblemError | TransportError) -> None:
@@ -121,7 +137,7 @@ class ManifestWaiter:
 
     def _poll_node(
         self, endpoint: Endpoint, after_version: int | None, poll_seconds: int
-    ) -> Manifest | None:
+    ) -> ServedManifest | None:
         """Runs in a background thread."""
         timeout = self._transport.stall_seconds * 2 ** min(1 + self._failure_counts[endpoint], 3)
 
@@ -146,4 +162,6 @@ class ManifestWaiter:
             if error.code is ErrorCode.NO_TEACHER:
                 return None
             raise
-        return decode_signed(response.body, Manifest, self._public_keys)
+        return ServedManifest(
+            decode_signed(response.body, Manifest, self._public_keys), response.body
+        )

@@ -26,7 +26,10 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.privacy_settings import list_weakened_settings
 
 MAX_CHANGED_FRACTION = 0.15
-PROTECTED_TABLES: dict[str, Table[Any]] = {"the proxy set": records.CLUSTER}
+PROTECTED_TABLES: dict[str, Table[Any]] = {
+    "the proxy set": records.CLUSTER,
+    "the record of lost histories": records.LOST_HISTORIES,
+}
 """Once an upload has been saved, every write to these needs the key."""
 
 

@@ -3,6 +3,8 @@
 Each one that refers to blobs requires them to be synced on `copy_count` nodes, which is f + 1.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from petrel.metadata import records
@@ -11,7 +13,9 @@ from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.records import ArchivePointer, KeyRun, LatestTeacher, Round
 from petrel.metadata.rounds import list_backlog, list_rounds
 from petrel.metadata.transaction import Snapshot, Transaction
+from petrel.protocol.admin_messages import LostHistory
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.messages import PrivacyParameters
 
 ROUNDS_PER_ARCHIVE_PAGE = 128
 
@@ -19,6 +23,30 @@ ROUNDS_PER_ARCHIVE_PAGE = 128
 def get_latest_version(snapshot: Snapshot) -> int:
     latest = snapshot.get(records.LATEST_TEACHER)
     return 0 if latest is None else latest.manifest.version
+
+
+def get_next_version(snapshot: Snapshot) -> int:
+    """Return the first number that neither this history nor a lost one has used."""
+    lost_versions = [
+        lost.last_version for lost in snapshot.get_all(records.LOST_HISTORIES).values()
+    ]
+    return max([get_latest_version(snapshot), *lost_versions]) + 1
+
+
+def find_lost_history(snapshot: Snapshot, version: int) -> LostHistory | None:
+    for lost in snapshot.get_all(records.LOST_HISTORIES).values():
+        if lost.first_version <= version <= lost.last_version:
+            return lost
+    return None
+
+
+def add_lost_privacy(snapshot: Snapshot, privacy: PrivacyParameters) -> PrivacyParameters:
+    """Add the loss of lost histories that the latest version does not include yet."""
+    latest = snapshot.get(records.LATEST_TEACHER)
+    included_rho = latest.manifest.privacy.lost_history_rho if latest else 0.0
+    lost_rho = math.fsum(lost.rho for lost in snapshot.get_all(records.LOST_HISTORIES).values())
+    cumulative_rho = privacy.cumulative_rho + (lost_rho - included_rho)
+    return replace(privacy, cumulative_rho=cumulative_rho, lost_history_rho=lost_rho)
 
 
 def get_first_kept_version(snapshot: Snapshot) -> int:
@@ -45,6 +73,15 @@ def record_statistics(
     return sha256
 
 
+def require_single_history(transaction: Transaction) -> None:
+    if fork := transaction.get(records.FORK):
+        raise ApiError(
+            ErrorCode.HISTORY_FORKED,
+            f"publication has stopped: {fork.reporter} saw a version {fork.manifest.version} that "
+            "the cluster lacks; see `petrel teacher acknowledge-fork --help`",
+        )
+
+
 def publish_teacher(
     transaction: Transaction,
     teacher: LatestTeacher,
@@ -56,8 +93,14 @@ def publish_teacher(
     if (parent := transaction.get(records.LATEST_TEACHER)) == teacher:
         return
     round_ = _require_closed_round(transaction, manifest.round)
-    is_oldest = list_backlog(transaction.snapshot)[0].number == manifest.round
-    if not is_oldest or get_latest_version(transaction.snapshot) != manifest.version - 1:
+    require_single_history(transaction)
+    transaction.get_all(records.LOST_HISTORIES)
+    snapshot = transaction.snapshot
+    if (
+        list_backlog(snapshot)[0].number != manifest.round
+        or get_latest_version(snapshot) != (manifest.parent_version or 0)
+        or get_next_version(snapshot) != manifest.version
+    ):
         raise ApiError(ErrorCode.CONFLICT, f"round {manifest.round} is not the next to publish")
     require_copies(transaction, acknowledgements, copy_count)
     digest = parent.state_sha256 if parent else None

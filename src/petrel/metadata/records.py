@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Raw, Struct, field
 
 from petrel.metadata.transaction import Table
+from petrel.protocol.admin_messages import Fork, LostHistory
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.settings import Settings
 
@@ -255,6 +256,10 @@ EXCLUSIONS = Table("exclusions", bytes)
 LATEST_TEACHER = Table("latest-teacher", LatestTeacher)
 FIRST_KEPT_VERSION = Table("first-kept-version", int)
 """The files of earlier versions are pruned. It never decreases or passes the latest version."""
+FORK = Table("fork", Fork)
+"""Evidence of a lost history. Nothing is published until an operator acknowledges it."""
+LOST_HISTORIES = Table("lost-histories", LostHistory)
+"""By range of versions. They are never deleted."""
 AUDIT_LOG = Table("audit-log", AuditRecord)
 """By zero-padded revision, until archived."""
 ARCHIVE = Table("archive", ArchivePointer)

@@ -21,6 +21,7 @@ Name = Annotated[str, Meta(min_length=1, max_length=MAX_NAME_BYTES)]
 Names = Annotated[list[Name], Meta(min_length=1, max_length=MAX_SITES_PER_REQUEST)]
 Sha256 = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
 Ordinal = Annotated[int, Meta(ge=1, le=2**31)]
+VersionOrZero = Annotated[int, Meta(ge=0, le=2**31)]
 Roster = Annotated[list[str], Meta(max_length=MAX_FINDING_COUNT)]
 OperatorRole = Literal["operator", "read-only"]
 SiteState = Literal["active", "scheduled", "departed", "revoked"]
@@ -223,6 +224,42 @@ class NodeReport(Struct, frozen=True):
     release: str | None = None
 
 
+class Fork(Struct, frozen=True):
+    """The newest manifest that the cluster signed and lacks. `reporter` presented it."""
+
+    manifest: Manifest
+    reporter: str
+    detected_at: datetime
+
+
+class LostHistory(Struct, frozen=True):
+    """The numbers that a lost history may have used, and the zCDP loss `rho` that it added.
+
+    `diverged_after` and `common_rho` are the publication time and the cumulative loss of the last
+    version that both histories have.
+    """
+
+    first_version: int
+    last_version: int
+    last_round: int
+    diverged_after: datetime | None
+    common_rho: float
+    rho: float
+
+
+class ForkReport(Struct, frozen=True):
+    fork: Fork
+    lost_history: LostHistory
+
+
+class ForkAcknowledgement(Request, frozen=True):
+    """`seen_version` is that of the fork's manifest. The other members replace estimates."""
+
+    seen_version: Ordinal
+    last_lost_version: Ordinal | None = None
+    last_common_version: VersionOrZero | None = None
+
+
 class ClusterStatus(Struct, frozen=True):
     """`round` is the newest round; `next_round_opens_at` is set until its window begins."""
 
@@ -236,6 +273,7 @@ class ClusterStatus(Struct, frozen=True):
     latest_version: int | None
     latest_teacher: Manifest | None
     findings: list[FindingReport]
+    fork: Fork | None = None
 
 
 class SiteCategories(Struct, frozen=True):

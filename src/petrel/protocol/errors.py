@@ -39,6 +39,7 @@ class ErrorCode(StrEnum):
     TOO_FEW_UPLOADS = "too_few_uploads", 409
     STALE_CHALLENGE = "stale_challenge", 409
     CONFLICT = "conflict", 409
+    HISTORY_FORKED = "history_forked", 409
     ROUND_CLOSED = "round_closed", 410
     TEACHER_PRUNED = "teacher_pruned", 410
     BODY_TOO_LARGE = "body_too_large", 413
@@ -48,6 +49,7 @@ class ErrorCode(StrEnum):
     INVALID_SHAPE = "invalid_shape", 422
     INVALID_VALUE = "invalid_value", 422
     INVALID_SETTING = "invalid_setting", 422
+    INVALID_SIGNATURE = "invalid_signature", 422
     IDEMPOTENCY_KEY_REUSED = "idempotency_key_reused", 422
     RATE_LIMITED = "rate_limited", 429
     INTERNAL_ERROR = "internal_error", 500

@@ -80,13 +80,15 @@ class UploadProgress(msgspec.Struct, frozen=True):
 class PrivacyParameters(msgspec.Struct, frozen=True, omit_defaults=True):
     """The noise mechanism of one version, and the worst-case zCDP loss of one site's value.
 
-    `rho` is the loss of this version; `cumulative_rho` includes all earlier versions.
+    `rho` is the loss of this version; `cumulative_rho` includes all earlier versions, and
+    `lost_history_rho` is its part from versions that the cluster has lost.
     """
 
     mechanism: str
     parameters: dict[str, float]
     rho: float
     cumulative_rho: float
+    lost_history_rho: float = 0.0
 
 
 class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -94,7 +96,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
 
     `sha256` covers `labels.npy`, `codes_sha256` covers `codes`, and `delta_sha256` covers `delta`,
     the difference from `parent_version`. `coverage` is the published share of each finding.
-    `privacy_settings` are those of the round, by dotted name.
+    `privacy_settings` are those of the round, by dotted name. Version numbers can have gaps;
+    `parent_signature` identifies the parent even if a lost history used its number too.
     """
 
     cluster_id: str
@@ -110,5 +113,13 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     coverage: list[float]
     privacy: PrivacyParameters
     published_at: datetime
+    parent_signature: str | None = None
     privacy_settings: dict[str, Any] = {}
     signature: str = ""
+
+
+class SeenVersion(msgspec.Struct, frozen=True):
+    """A version that a site presented: in the cluster's history, or acknowledged as lost."""
+
+    version: int
+    is_lost: bool

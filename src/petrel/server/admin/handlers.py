@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from petrel.aggregation.accounting import PrivacyReport, build_privacy_report
 from petrel.metadata import administration, enrolment, records, rounds
-from petrel.metadata.publication import get_latest_version
+from petrel.metadata.publication import add_lost_privacy, get_latest_version
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.admin_messages import Ordinal, RoundReport, SiteDetails
 from petrel.protocol.errors import ApiError, ErrorCode
@@ -39,6 +39,7 @@ async def get_status(call: Call) -> messages.ClusterStatus:
         unpublished_rounds=[round_.number for round_ in rounds.list_backlog(snapshot)],
         latest_version=publication.manifest.version if publication else None,
         latest_teacher=publication.manifest if publication else None,
+        fork=snapshot.get(records.FORK),
         findings=(
             publication.findings
             if publication
@@ -178,12 +179,17 @@ async def set_settings(call: Call, body: messages.SettingsChange) -> messages.Se
 
 @route("GET", "teachers")
 async def list_teachers(
-    call: Call, count: Annotated[int, Meta(ge=1, le=messages.MAX_LISTED_VERSIONS)] = 24
+    call: Call,
+    count: Annotated[int, Meta(ge=1, le=messages.MAX_LISTED_VERSIONS)] = 24,
+    before: Ordinal | None = None,
 ) -> list[Manifest]:
-    """The manifests of the last `count` versions, oldest first."""
+    """The manifests of the last `count` versions, or of those before `before`, oldest first."""
     snapshot = await call.context.store.read_snapshot()
-    first_version = max(1, get_latest_version(snapshot) - count + 1)
-    return await call.context.archive.list_manifests(snapshot, first_version)
+    lost_histories = snapshot.get_all(records.LOST_HISTORIES).values()
+    max_gap = sum(lost.last_version - lost.first_version + 1 for lost in lost_histories)
+    end = min(before or 2**31, get_latest_version(snapshot) + 1)
+    manifests = await call.context.archive.list_manifests(snapshot, max(1, end - count - max_gap))
+    return [manifest for manifest in manifests if manifest.version < end][-count:]
 
 
 @route("POST", "teachers/prune")
@@ -196,8 +202,10 @@ async def prune_teachers(call: Call, body: messages.PruneRequest) -> messages.Pr
 @route("GET", "privacy")
 async def get_privacy_report(call: Call) -> PrivacyReport | None:
     """The privacy loss of one value up to the latest version; null before the first."""
-    latest = (await call.context.store.read_snapshot()).get(records.LATEST_TEACHER)
-    return None if latest is None else build_privacy_report(latest.manifest.privacy)
+    snapshot = await call.context.store.read_snapshot()
+    if (latest := snapshot.get(records.LATEST_TEACHER)) is None:
+        return None
+    return build_privacy_report(add_lost_privacy(snapshot, latest.manifest.privacy))
 
 
 @route("GET", "audit")

@@ -36,6 +36,8 @@ class _NodeCollector(Collector):
     def collect(self) -> Iterator[GaugeMetricFamily]:
         yield from self._collect_node_metrics()
         snapshot = self._context.store.snapshot
+        has_fork = snapshot.get(records.FORK) is not None
+        yield _create_gauge("teacher_fork", "1 if a site saw a version that is lost.", has_fork)
         if self._report.state == "ready":
             yield from self._collect_round_metrics(snapshot)
             yield from _collect_teacher_metrics(snapshot)

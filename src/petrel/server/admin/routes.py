@@ -13,7 +13,7 @@ from petrel.protocol.cluster_key import (
     StaleChallengeError,
     verify_proof,
 )
-from petrel.server.admin import handlers  # noqa: F401  (importing it fills ROUTES)
+from petrel.server.admin import fork_handlers, handlers  # noqa: F401  (importing them fills ROUTES)
 from petrel.server.admin.calls import ROUTES, Call, Route
 from petrel.server.admin.dashboard import MEDIA_TYPES, get_dashboard_file
 from petrel.server.admin.metrics import render_metrics

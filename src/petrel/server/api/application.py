@@ -5,7 +5,7 @@ from aiohttp.typedefs import Handler
 
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.admin.routes import add_admin_routes
-from petrel.server.api import rounds, teachers, uploads
+from petrel.server.api import rounds, seen_versions, teachers, uploads
 from petrel.server.api.access import ALL_ROLES, LIMITS, SITES, Limits, require_role
 from petrel.server.api.block_cache import BlockCache
 from petrel.server.api.messages import CONTEXT, create_json_response, create_problem_response
@@ -38,6 +38,9 @@ def create_application(context: NodeContext) -> web.Application:
             web.patch(upload_path, require_role(SITES, uploads.continue_upload)),
             web.get(upload_path, require_role(SITES, uploads.get_progress)),
             web.get("/v1/teachers/latest", require_role(ALL_ROLES, teachers.get_latest_manifest)),
+            web.post(
+                "/v1/teachers/seen", require_role(ALL_ROLES, seen_versions.check_seen_version)
+            ),
             web.get("/v1/teachers/{version}", require_role(ALL_ROLES, teachers.get_manifest)),
             web.get(
                 "/v1/teachers/{version}/labels.npy", require_role(ALL_ROLES, teachers.get_labels)

@@ -183,6 +183,16 @@ SITE_OPERATIONS = [
         {200: Content("The signed manifest.", Manifest)},
         [VERSION],
     ),
+    Operation(
+        "POST",
+        "/v1/teachers/seen",
+        "check_seen_version",
+        "site",
+        "Present the newest manifest seen. If the cluster signed it and lacks it, the answer is "
+        "`history_forked`, and publication stops.",
+        {200: Content("The cluster has it, or knows that it is lost.", messages.SeenVersion)},
+        request=Content("The manifest, as it was served.", Manifest),
+    ),
     _describe_teacher_file("labels.npy", "float16 probabilities; NaN is a withheld label."),
     _describe_teacher_file("codes", "The same labels as 8-bit codes [image, finding]."),
     _describe_teacher_file("delta", "The compressed difference from the parent version's codes."),

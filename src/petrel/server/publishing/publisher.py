@@ -14,7 +14,7 @@ from petrel.metadata import publication, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import LatestTeacher
 from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Snapshot
+from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
@@ -61,6 +61,7 @@ class Publisher:
 
     async def publish_round(self, snapshot: Snapshot, number: int) -> None:
         """Publish the oldest closed round of `snapshot`. After an ApiError it can be repeated."""
+        publication.require_single_history(Transaction(snapshot))
         started_at = time.monotonic()
         closed = load_closed_round(snapshot, number, self._keyring)
         parent = snapshot.get(records.LATEST_TEACHER)
@@ -134,9 +135,11 @@ class Publisher:
         self, closed: ClosedRound, parent: Manifest | None, digests: TeacherDigests
     ) -> Manifest:
         proxy_set, inputs = self._config.proxy_set, closed.inputs
+        snapshot = self._store.snapshot
+        privacy = aggregation.describe_privacy(inputs.settings, parent.privacy if parent else None)
         return Manifest(
             cluster_id=self._config.cluster_id,
-            version=parent.version + 1 if parent else 1,
+            version=publication.get_next_version(snapshot),
             round=closed.round.number,
             parent_version=parent.version if parent else None,
             proxy_set=proxy_set.id,
@@ -146,9 +149,8 @@ class Publisher:
             codes_sha256=digests.codes_sha256,
             delta_sha256=digests.delta_sha256,
             coverage=[count / proxy_set.image_count for count in digests.published_counts],
-            privacy=aggregation.describe_privacy(
-                inputs.settings, parent.privacy if parent else None
-            ),
+            privacy=publication.add_lost_privacy(snapshot, privacy),
+            parent_signature=parent.signature if parent else None,
             published_at=datetime.now(UTC),
             privacy_settings=get_privacy_settings(closed.round.settings),
         )

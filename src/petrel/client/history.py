@@ -1,0 +1,48 @@
+"""Checking that the cluster still has the newest version that this site saw."""
+
+from petrel.client.errors import HistoryForkError, ProblemError
+from petrel.client.state import StateDirectory
+from petrel.client.transport import Transport
+from petrel.protocol.errors import ErrorCode
+from petrel.protocol.messages import Manifest, SeenVersion
+
+
+class HistoryChecker:
+    def __init__(self, transport: Transport, state: StateDirectory) -> None:
+        self._transport = transport
+        self._state = state
+        self._lost_signature: str | None = None
+
+    def get_lost_version(
+        self, cluster_id: str, latest: Manifest | None, retry_seconds: float | None = None
+    ) -> int | None:
+        """Return the newest version seen if it is acknowledged as lost, and `latest` is no newer.
+
+        `latest` is the cluster's answer, if it has any version. Raises HistoryForkError if the
+        cluster lacks the version seen, and no operator has acknowledged that.
+        """
+        seen = self._state.read_newest_manifest(cluster_id)
+        if seen is None or (
+            latest and seen.signature in (latest.signature, latest.parent_signature)
+        ):
+            return None
+        if seen.signature != self._lost_signature and not self.present_newest(
+            cluster_id, retry_seconds
+        ):
+            return None
+        self._lost_signature = seen.signature
+        return None if latest and latest.version > seen.version else seen.version
+
+    def present_newest(self, cluster_id: str, retry_seconds: float | None = None) -> bool:
+        """Return whether the newest version seen is acknowledged as lost; see get_lost_version."""
+        if (document := self._state.read_newest_document(cluster_id)) is None:
+            return False
+        try:
+            response = self._transport.send_request(
+                "POST", "/v1/teachers/seen", json=document, retry_seconds=retry_seconds
+            )
+        except ProblemError as error:
+            if error.code in (ErrorCode.HISTORY_FORKED, ErrorCode.INVALID_SIGNATURE):
+                raise HistoryForkError(error.detail) from error
+            raise
+        return response.decode(SeenVersion).is_lost

@@ -1,0 +1,139 @@
+"""Every data directory is restored from a copy, after sites have seen later versions."""
+
+import json
+import shutil
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from petrel import Client, PetrelError
+from petrel.client.errors import ProblemError
+from petrel.client.operator import OperatorClient
+from petrel.protocol.admin_messages import ForkAcknowledgement
+from petrel.simulation.local_cluster import LocalCluster
+from tests.client.network import (
+    FINDING_COUNT,
+    IMAGE_COUNT,
+    SETTINGS,
+    Network,
+    SiteShell,
+    create_predictions,
+)
+from tests.metadata.member_cluster import copy_sparse_file
+
+COMMON_VERSION, LAST_LOST_VERSION = 2, 5
+
+
+def copy_while_stopped(cluster, list_paths):
+    for index in range(cluster.node_count):
+        cluster.kill_node(index)
+    for index in range(cluster.node_count):
+        source, destination = list_paths(cluster.get_data_directory(index))
+        shutil.rmtree(destination, ignore_errors=True)
+        shutil.copytree(source, destination, copy_function=copy_sparse_file)
+        cluster.start_node(index)
+    cluster.wait_until_ready()
+
+
+@pytest.fixture
+def rollback(tmp_path):
+    """`shells[version]` is a site whose newest version is `version`. The voters forget theirs."""
+    with LocalCluster(tmp_path / "cluster", 3, IMAGE_COUNT, FINDING_COUNT, SETTINGS) as cluster:
+        network, shells, lost = Network(cluster, tmp_path), {}, {}
+        for version in range(1, LAST_LOST_VERSION + 1):
+            (directory := tmp_path / f"saw-{version}").mkdir()
+            shells[version] = SiteShell(directory, network.add_site())
+        for version, shell in shells.items():
+            lost[version] = network.publish_round()
+            assert create_client(shell).get_latest_teacher().version == version
+            if version == COMMON_VERSION:
+                copy_while_stopped(cluster, lambda data: (data, data.with_name("copy")))
+        copy_while_stopped(cluster, lambda data: (data.with_name("copy"), data))
+        shutil.rmtree(tmp_path / "voters")
+        yield SimpleNamespace(cluster=cluster, network=network, shells=shells, lost=lost)
+
+
+def create_client(shell):
+    directory = shell.directory
+    return Client.from_credentials(directory / "site.toml", state_directory=directory / "state")
+
+
+def run_operator_command(rollback, *arguments):
+    credentials_path = rollback.cluster.admin_credentials_path
+    return rollback.shells[1].run_petrel(*arguments, "--credentials", credentials_path)
+
+
+def assert_round_stays_unpublished(rollback, round_number):
+    with pytest.raises(TimeoutError):
+        create_client(rollback.shells[1]).wait_for_teacher(round_number, timeout=5)
+
+
+def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monkeypatch):
+    network, shells, operator = rollback.network, rollback.shells, rollback.cluster.operator
+    shell = shells[LAST_LOST_VERSION]
+    result = shell.run_petrel("download", "--output=t.npy", "--wait-for-round=2", "--timeout=10")
+    assert result.returncode == 1 and "version 5, which the cluster has lost" in result.stderr
+    assert not (shell.directory / "t.npy").exists()
+    assert create_client(shells[COMMON_VERSION]).get_latest_teacher().version == COMMON_VERSION
+
+    held_round = network.close_round()
+    assert_round_stays_unpublished(rollback, held_round)
+    status = run_operator_command(rollback, "status")
+    assert status.returncode == 1 and "publication has stopped" in status.stderr
+    assert b"petrel_teacher_fork 1" in operator.transport.send_request("GET", "/metrics").body
+    preview = run_operator_command(rollback, "teacher", "acknowledge-fork", "--dry-run")
+    assert "versions 3 to 5" in preview.stdout and "tokens" in preview.stdout
+    assert operator.get_status().fork is not None
+
+    with pytest.raises(ProblemError, match="needs the cluster key"):
+        OperatorClient(rollback.cluster.admin_credentials).acknowledge_fork(ForkAcknowledgement(5))
+    assert run_operator_command(rollback, "teacher", "acknowledge-fork").returncode == 0
+    resumed = create_client(shell).wait_for_teacher(held_round, timeout=120)
+    assert (resumed.version, resumed.manifest.parent_version) == (6, COMMON_VERSION)
+    lost_privacy, privacy = rollback.lost[5].manifest.privacy, resumed.manifest.privacy
+    assert privacy.cumulative_rho == pytest.approx(lost_privacy.cumulative_rho + privacy.rho)
+
+    teachers = [network.publish_round() for _ in range(4)]
+    assert [teacher.version for teacher in teachers] == [7, 8, 9, 10]
+    assert teachers[0].round > rollback.lost[5].round + 1
+    expected_rho = privacy.cumulative_rho + 4 * privacy.rho
+    assert teachers[-1].manifest.privacy.cumulative_rho == pytest.approx(expected_rho)
+    for shell in shells.values():
+        assert np.array_equal(create_client(shell).get_latest_teacher().codes, teachers[-1].codes)
+    assert operator.get_status().fork is None
+    monkeypatch.setattr("petrel.protocol.admin_messages.MAX_LISTED_VERSIONS", 4)
+    assert [manifest.version for manifest in operator.list_teachers(6)] == [2, 6, 7, 8, 9, 10]
+    with pytest.raises(ProblemError, match="version 4 is not published"):
+        operator.transport.send_request("GET", "/v1/teachers/4")
+    actions = [entry.action for entry in operator.iterate_audit_entries()]
+    assert [a for a in actions if "fork" in a] == ["fork.report", "fork.acknowledge"]
+    pruned = run_operator_command(rollback, "teacher", "prune", "--keep=6", "--json")
+    assert json.loads(pruned.stdout) == {"first_kept_version": 2}
+
+
+def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
+    network, shells = rollback.network, rollback.shells
+    assert [network.publish_round().version for _ in range(2)] == [3, 4]
+    for version in (3, 4):
+        with pytest.raises(PetrelError, match=f"version {version}, which the cluster has lost"):
+            create_client(shells[version]).get_latest_teacher()
+
+    acknowledge = ("teacher", "acknowledge-fork")
+    refused = run_operator_command(rollback, *acknowledge, "--last-lost-version=3")
+    assert refused.returncode == 1 and "a site holds version 4" in refused.stderr
+    assert run_operator_command(rollback, *acknowledge, "--last-lost-version=7").returncode == 0
+    with pytest.raises(PetrelError, match="has not published a later one yet"):
+        create_client(shells[5]).get_latest_teacher()
+    expected = network.publish_round()
+    assert (expected.version, expected.round) == (8, 9)
+    assert create_client(shells[5]).get_latest_teacher().version == 8
+    # Versions 1 to 7 of the lost history, and 3, 4 and 8 of this one.
+    first_privacy, privacy = rollback.lost[1].manifest.privacy, expected.manifest.privacy
+    assert privacy.cumulative_rho == pytest.approx(first_privacy.cumulative_rho + 9 * privacy.rho)
+
+
+def test_upload_presents_the_lost_version_and_is_saved(rollback):
+    receipt = create_client(rollback.shells[4]).upload_predictions(create_predictions(99))
+    assert rollback.network.close_round() == receipt.round
+    assert_round_stays_unpublished(rollback, receipt.round)
