@@ -15,7 +15,7 @@ and loses the receipts too.
 | Option | Why not, or why |
 |---|---|
 | Forbid restoring a disk | A rule in a runbook protects nothing by default |
-| Replace the member at every restart | Simple, and covers old disks and damaged databases at once. But a joining etcd contacts every member in turn: with 3 of 9 paused, a replacement took 67 s and a restart 0.3 s. Replacements are also serial: 8.4 s for 13 nodes |
+| Replace the member at every restart | Simple, and covers old disks and damaged databases at once. But it copies the whole database, and replacements are serial: 8.4 s for 13 nodes |
 | `--force-new-cluster` on the highest log | Not tried. It drops entries above the stored commit index, which on a follower can be behind acknowledged commits |
 | A barrier before each restart, and a comparison of logs when there is no quorum | Chosen |
 
@@ -48,7 +48,8 @@ counterexample when the part is removed.
    wait for the member to catch up. The JSON gateway of 3.4 has no usable route to HashKV, so the
    request goes to the peer port.
 7. **An empty member takes its ID from any peer's member list**, and a lagging peer still lists the
-   old ID. The barrier makes this safe, and the supervisor checks the ID before it serves.
+   old ID. The barrier keeps commits safe, but under that ID the member could vote a second time.
+   The node now writes the first log segment itself, with the new ID, so etcd asks nobody.
 8. **A token deleted at the start can strand a cluster** that loses power before its first commit.
    The token is now deleted at the first commit, and no node serves before f others have deleted
    theirs.
@@ -137,6 +138,7 @@ in 100 s.
 |---|---|---|
 | Start the founding member with the lowest URL first. Each founder otherwise waits 1 s for every peer that is starting too | first start of 9 nodes 8.5 s, of 27 nodes 27.6 s | 1.4 s, 8.5 s |
 | Keep the connection for hash requests, share recent hashes, and back off | 27 members in one process: first start 8.5 s, and a series of restarts did not finish in 2 minutes | 2.1 s; all restart in 2 to 7 s |
+| Write a joining member's log, so that it does not wait for each paused peer in turn | a replacement with 3 of 9 paused 67 s | PAUSED_TIME |
 | Do not help an active owner with its removal. Raft drops the second change, and its sender waits 2 s | 13 of 27 replaced in 9 to 23 s | 8.3 to 8.5 s |
 
 The machine was shared, with a load average between 3 and 60.
@@ -153,14 +155,3 @@ second, and hands over etcd's leadership and the coordinator role when it is slo
 relative to a quorum, because a burst slows all disks alike. Afterwards, seven such faults on 5
 nodes lasted 5 to 11 s each, with 17 rounds published during them. The two handovers were not
 measured separately.
-
-## Left as it is
-
-A joining member still waits for paused peers. Writing its first log segment by hand would skip
-those requests, but relies on how etcd 3.5 and 3.6 restore an empty log, and neither was available
-to test.
-
-For the same reason, an empty member can still run under its old ID for a moment, if the first peer
-that it asks has not heard of the replacement. The barrier keeps commits safe then, but the member
-has no log in which to skip terms. If that peer is also a candidate that stayed paused throughout
-the replacement, it could get a second vote. The vote search does not model this.

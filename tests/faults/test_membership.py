@@ -103,6 +103,20 @@ async def test_four_of_nine_destroyed_nodes_rejoin(tmp_path, destroyed_indices):
         assert sorted(await cluster.get_voter_ids(0)) == list(range(9))
 
 
+async def test_empty_node_rejoins_while_three_of_nine_are_paused(tmp_path):
+    async with MemberCluster(tmp_path, 9) as cluster:
+        first_ids = await cluster.get_voter_ids(4)
+        await cluster.kill(8)
+        cluster.erase_disk(8)
+        cluster.pause(0, 1, 2)
+        await cluster.write_receipts(4)
+        cluster.start(8)
+        await cluster.wait_until_serving(8)
+        assert (await cluster.get_voter_ids(4))[8] != first_ids[8]
+        cluster.resume(0, 1, 2)
+        await cluster.check_receipts()
+
+
 async def test_node_rejoins_although_another_died_during_its_replacement(tmp_path, monkeypatch):
     async with MemberCluster(tmp_path, 5) as cluster:
         await cluster.write_receipts(0)

@@ -33,6 +33,6 @@ async def test_member_is_discarded_only_if_its_data_is_at_fault(tmp_path, line, 
     await process.wait()
     damages = []
     member = SimpleNamespace(record_damage=damages.append, get_timeline=lambda: (0, ""))
-    MemberMonitor(member, process, None, None, None).classify_exit()
+    MemberMonitor(member, process, None, None).classify_exit()
     assert process.get_exit_cause().endswith(cause)
     assert bool(damages) == is_damage

@@ -30,13 +30,6 @@ class Barrier(NamedTuple):
     term: int
 
 
-def get_peer_url(member: Member, nodes: list[NodeAddress]) -> str:
-    if member.node_index is not None:
-        return nodes[member.node_index].etcd_peer_url
-    # etcd requires a unique URL for a detached voter too. Nothing can listen on port 0.
-    return f"https://{IPv4Address('127.0.0.0') + member.member_id % 2**24}:0"
-
-
 class EtcdAdmin:
     """A connection to the member of one node."""
 
@@ -103,7 +96,8 @@ class EtcdAdmin:
         await self._client.call("cluster/member/remove", {"ID": str(member_id)})
 
     async def detach_member(self, member_id: int) -> None:
-        url = get_peer_url(Member(member_id, None, is_learner=False), self._nodes)
+        # etcd requires a unique URL for a detached voter too. Nothing can listen on port 0.
+        url = f"https://{IPv4Address('127.0.0.0') + member_id % 2**24}:0"
         await self._client.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [url]})
 
     async def detach_lost_voters(self, timeline_number: int, lost_nodes: Collection[int]) -> None:
@@ -126,9 +120,11 @@ class EtcdAdmin:
             if error.failure is not EtcdFailure.NO_SPACE:
                 raise
 
-    async def add_learner(self, node_index: int) -> int:
+    async def add_learner(self, node_index: int) -> tuple[int, int]:
+        """Return the IDs of the cluster and of the new member."""
         request = {"peerURLs": [self._nodes[node_index].etcd_peer_url], "isLearner": True}
-        return int((await self._client.call("cluster/member/add", request))["member"]["ID"])
+        response = await self._client.call("cluster/member/add", request)
+        return int(response["header"]["cluster_id"]), int(response["member"]["ID"])
 
     async def promote_member(self, member_id: int) -> None:
         """etcd refuses until the learner has caught up."""

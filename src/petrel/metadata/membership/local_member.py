@@ -97,11 +97,15 @@ class LocalMember:
             self.damage, self.needs_replacement = None, False
             return True
 
-    async def start_learner(self, generation: int, peer_urls: list[str]) -> EtcdProcess | None:
+    async def start_learner(
+        self, generation: int, cluster_id: int, member_id: int
+    ) -> EtcdProcess | None:
+        """Without a log, etcd would ask any peer for its ID, and a lagging one has the old ID."""
         async with self._lock:
             if not self._is_barrier_valid(generation):
                 return None
-            await self._start_process(peer_urls)
+            await asyncio.to_thread(self.directory.create_member, cluster_id, member_id)
+            await self._start_process()
             return self.process
 
     async def record_commit(self, process: EtcdProcess, member_id: int) -> None:
@@ -147,8 +151,7 @@ class LocalMember:
                 await asyncio.to_thread(self.directory.discard_member)
                 await asyncio.to_thread(self.directory.write_marker, VoterMarker(None))
                 self.damage = None
-                peer_urls = [node.etcd_peer_url for node in self._options.nodes]
-                await self._start_process(peer_urls, is_new_cluster=True)
+                await self._start_process(is_new_cluster=True)
             return True
 
     def _is_barrier_valid(self, generation: int) -> bool:
@@ -186,14 +189,13 @@ class LocalMember:
             self.record_damage(str(error))
             return None
 
-    async def _start_process(
-        self, peer_urls: list[str] | None = None, is_new_cluster: bool = False
-    ) -> None:
+    async def _start_process(self, is_new_cluster: bool = False) -> None:
         assert not self.is_running
         if self._is_closed:
             return
+        peer_urls = [node.etcd_peer_url for node in self._options.nodes] if is_new_cluster else []
         arguments = await asyncio.to_thread(
-            self._options.format_arguments, self.directory.path, peer_urls or [], is_new_cluster
+            self._options.format_arguments, self.directory.path, peer_urls, is_new_cluster
         )
         self.process = await EtcdProcess.start(
             self._binary, arguments, self._lock_descriptor, len(self._options.nodes)

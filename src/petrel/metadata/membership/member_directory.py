@@ -132,6 +132,9 @@ class MemberDirectory:
             self._token_path.unlink()
             sync_directory(self._token_path.parent)
 
+    def create_member(self, cluster_id: int, member_id: int) -> None:
+        wal.create_empty_log(self._wal_directory, cluster_id, member_id)
+
     def discard_member(self) -> None:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._marker_path.unlink(missing_ok=True)

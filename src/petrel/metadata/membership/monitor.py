@@ -59,7 +59,6 @@ class MemberMonitor:
         process: EtcdProcess,
         admin: EtcdAdmin,
         peers: Peers,
-        expected_member_id: int | None,
     ) -> None:
         self.process = process
         self.has_leader = False
@@ -69,7 +68,6 @@ class MemberMonitor:
         self._member = member
         self._admin = admin
         self._peers = peers
-        self._expected_member_id = expected_member_id
         self._hash_lock = asyncio.Lock()
         self._last_hash: KeyHash | None = None
         self._last_hash_time = 0.0
@@ -179,9 +177,6 @@ class MemberMonitor:
             return
         # The write also makes the voter's promotion durable on the node with the highest log.
         member_id = (await self._admin.commit_barrier()).member_id
-        if self._expected_member_id not in (None, member_id):
-            # An empty member takes its ID from any peer, and a lagging one knows only the old ID.
-            await self._reject_data(f"etcd started under the outdated member ID {member_id}")
         number, _ = self._member.get_timeline()
         if number and (lost_nodes := self._member.history[number].lost_nodes):
             await self._admin.detach_lost_voters(number, lost_nodes)

@@ -6,10 +6,9 @@ from collections.abc import Awaitable, Callable
 
 import structlog
 
-from petrel.metadata.addresses import NodeAddress
 from petrel.metadata.etcd_client import EtcdError
 from petrel.metadata.etcd_errors import EtcdFailure
-from petrel.metadata.membership.etcd_admin import EtcdAdmin, get_peer_url
+from petrel.metadata.membership.etcd_admin import EtcdAdmin
 from petrel.metadata.membership.etcd_process import EtcdProcess
 from petrel.metadata.membership.local_member import LocalMember
 from petrel.metadata.membership.messages import NodeStatus, Peers, StatusRequest
@@ -25,11 +24,8 @@ logger = structlog.get_logger()
 class Replacement:
     """One attempt. Whatever it leaves behind, the next attempt of any node cleans up."""
 
-    def __init__(
-        self, nodes: list[NodeAddress], member: LocalMember, peers: Peers, generation: int
-    ) -> None:
+    def __init__(self, member: LocalMember, peers: Peers, generation: int) -> None:
         """`generation` is that of the barrier after which the data was discarded."""
-        self._nodes = nodes
         self._member = member
         self._peers = peers
         self._generation = generation
@@ -37,8 +33,8 @@ class Replacement:
         self._process: EtcdProcess | None = None
         self._is_finished = False
 
-    async def run(self, find_serving_peer: Callable[[], Awaitable[EtcdAdmin | None]]) -> int | None:
-        """Return the ID of the running voter, or None with the member stopped."""
+    async def run(self, find_serving_peer: Callable[[], Awaitable[EtcdAdmin | None]]) -> None:
+        """Return with the member running as a voter, or else stopped."""
         deadline = time.monotonic() + REPLACEMENT_TIMEOUT_SECONDS
         admin = None
         try:
@@ -57,7 +53,6 @@ class Replacement:
         finally:
             if self._process is not None and not self._is_finished:
                 await self._process.kill()
-        return self._member_id if self._is_finished else None
 
     def _is_interrupted(self) -> bool:
         if self._process is not None:
@@ -74,7 +69,7 @@ class Replacement:
             owner = await self._peers.ask(record.owner_index, StatusRequest(), NodeStatus)
         is_owner_active = owner is not None and owner.is_replacing
         step = plan_replacement_step(
-            len(self._nodes), node_index, self._member_id, record, members, is_owner_active
+            self._peers.node_count, node_index, self._member_id, record, members, is_owner_active
         )
         if step.action not in (Action.WAIT, Action.PROMOTE):
             logger.info("etcd_replacement", action=step.action.name, member_id=step.member_id)
@@ -91,9 +86,10 @@ class Replacement:
             case Action.PROMOTE, int(member_id), _:
                 await admin.promote_member(member_id)
             case Action.ADD_LEARNER, _, _:
-                self._member_id = await admin.add_learner(node_index)
-                peer_urls = [get_peer_url(member, self._nodes) for member in members]
-                self._process = await self._member.start_learner(self._generation, peer_urls)
+                cluster_id, self._member_id = await admin.add_learner(node_index)
+                self._process = await self._member.start_learner(
+                    self._generation, cluster_id, self._member_id
+                )
             case _:
                 return False
         return not self._is_finished

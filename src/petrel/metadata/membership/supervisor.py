@@ -70,7 +70,6 @@ class MemberSupervisor:
         self._monitor: MemberMonitor | None = None
         self._used_peer_indices: set[int] = set()
         self._is_replacing = False
-        self._new_member_id: int | None = None
         self._restart_delay_seconds = 0.0
         self._damage_retry_time: float | None = None
         self._status = "The node is locating the etcd executable."
@@ -174,8 +173,7 @@ class MemberSupervisor:
 
     async def _monitor_process(self, member: LocalMember, process: EtcdProcess) -> None:
         admin = self._get_admin(self._peers.node_index)
-        monitor = MemberMonitor(member, process, admin, self._peers, self._new_member_id)
-        self._monitor, self._new_member_id = monitor, None
+        self._monitor = monitor = MemberMonitor(member, process, admin, self._peers)
         await monitor.run()
         if process is member.process:
             monitor.classify_exit()
@@ -240,8 +238,7 @@ class MemberSupervisor:
         self._set_status("The node is joining the etcd cluster as a new member.")
         self._is_replacing = True
         try:
-            replacement = Replacement(self._options.nodes, member, self._peers, generation)
-            self._new_member_id = await replacement.run(self._find_serving_peer)
+            await Replacement(member, self._peers, generation).run(self._find_serving_peer)
         finally:
             self._is_replacing = False
 

@@ -1,4 +1,4 @@
-"""Reading the end of a stopped member's write-ahead log, and raising its term.
+"""Reading the end of a stopped member's write-ahead log, raising its term, and creating one.
 
 etcd answers no request without a quorum, so a recovery has to read the files. A segment is a
 sequence of frames: a little-endian 64-bit header, a protobuf record (type, CRC, data), and padding
@@ -14,13 +14,17 @@ from pathlib import Path
 import google_crc32c
 
 from petrel.metadata.membership.start_rules import LogState
+from petrel.protocol.directories import create_directory, sync_directory
 from petrel.protocol.errors import PetrelError
 
 FRAME_HEADER_BYTES = 8
 SECTOR_BYTES = 512
+SEGMENT_BYTES = 64_000_000
+FIRST_SEGMENT_NAME = f"{0:016x}-{0:016x}.wal"
 
 
 class RecordType(IntEnum):
+    METADATA = 1
     ENTRY = 2
     HARD_STATE = 3
     CRC = 4
@@ -88,21 +92,46 @@ def read_log_tail(wal_directory: Path) -> LogTail | None:
 def raise_term(tail: LogTail, term: int) -> None:
     """Append the hard state that Raft writes when it learns of `term`: no vote, same commit."""
     assert term > tail.state.current_term
-    data = b"\x08" + _encode_varint(term) + b"\x10\x00\x18" + _encode_varint(tail.commit_index)
-    crc = google_crc32c.extend(tail.crc, data)
-    record = bytes([0x08, RecordType.HARD_STATE, 0x10]) + _encode_varint(crc)
-    record += bytes([0x1A, len(data)]) + data
-    padding_size = -len(record) % 8
-    header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
+    frame, _ = _encode_frame(RecordType.HARD_STATE, (term, 0, tail.commit_index), tail.crc)
     with tail.path.open("r+b") as file:
         # Like etcd, zero the remains of an interrupted write.
         file_size = file.seek(0, os.SEEK_END)
         file.truncate(tail.end_offset)
         file.truncate(file_size)
         file.seek(tail.end_offset)
-        file.write(header.to_bytes(FRAME_HEADER_BYTES, "little") + record + bytes(padding_size))
+        file.write(frame)
         file.flush()
         os.fsync(file.fileno())
+
+
+def create_empty_log(wal_directory: Path, cluster_id: int, member_id: int) -> None:
+    """Write the log with which etcd starts a new member, so that it asks no peer for its ID."""
+    create_directory(wal_directory)
+    records = {
+        RecordType.CRC: (),
+        RecordType.METADATA: (member_id, cluster_id),
+        RecordType.SNAPSHOT: (0, 0),
+    }
+    crc = 0
+    with (wal_directory / FIRST_SEGMENT_NAME).open("xb") as file:
+        for record_type, fields in records.items():
+            frame, crc = _encode_frame(record_type, fields, crc)
+            file.write(frame)
+        # As in etcd's own segments, an interrupted write then leaves zeros, not a shorter file.
+        file.flush()
+        os.posix_fallocate(file.fileno(), 0, SEGMENT_BYTES)
+        os.fsync(file.fileno())
+    sync_directory(wal_directory)
+
+
+def _encode_frame(record_type: RecordType, fields: tuple[int, ...], crc: int) -> tuple[bytes, int]:
+    """Return the frame of a message with integer `fields` numbered from 1, and the CRC after it."""
+    data = _encode_message(fields)
+    crc = google_crc32c.extend(crc, data)
+    record = _encode_message((record_type, crc)) + bytes([0x1A, len(data)]) + data
+    padding_size = -len(record) % 8
+    header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
+    return header.to_bytes(FRAME_HEADER_BYTES, "little") + record + bytes(padding_size), crc
 
 
 def _read_records(path: Path) -> Iterator[tuple[int, bytes, int, int]]:
@@ -157,6 +186,10 @@ def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
             data = message[offset : offset + value]
             offset += value
     return fields, data
+
+
+def _encode_message(fields: tuple[int, ...]) -> bytes:
+    return b"".join(bytes([n << 3]) + _encode_varint(value) for n, value in enumerate(fields, 1))
 
 
 def _encode_varint(value: int) -> bytes:
