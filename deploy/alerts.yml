@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: No node is ready.
 
+      - alert: PetrelNodeDiverged
+        expr: petrel_node_diverged == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds commits that the cluster lacks."
+
       # A node usually clears the alarm between two scrapes.
       - alert: PetrelMetadataFull
         expr: max(petrel_etcd_space_alarm) > 0 or max(delta(petrel_etcd_space_alarms[1h])) > 0

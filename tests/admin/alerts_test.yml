@@ -37,6 +37,7 @@ tests:
       - {series: petrel_publication_delay_seconds, values: 3x60 60+60x59}
       - {series: petrel_etcd_space_alarms, values: 0x70 1x49}
       - {series: petrel_teacher_fork, values: 0x70 1x49}
+      - {series: petrel_node_diverged, values: 0x70 1x49}
       - {series: petrel_pending_repairs, values: 0x50 7x69}
       - {series: 'petrel_certificate_expiry_timestamp_seconds{certificate="peer"}', values: 2597000x120}
     promql_expr_test:
@@ -48,6 +49,7 @@ tests:
           - {labels: '{alertname="PetrelPublicationLate"}', value: 1}
           - {labels: '{alertname="PetrelMetadataFull"}', value: 1}
           - {labels: '{alertname="PetrelTeacherFork"}', value: 1}
+          - {labels: '{alertname="PetrelNodeDiverged"}', value: 1}
           - {labels: '{alertname="PetrelRepairStalled"}', value: 1}
           - {labels: '{alertname="PetrelCertificateExpiry"}', value: 1}
 

@@ -35,8 +35,8 @@ def run(node_directory: Path, data_directory: Path | None) -> None:
 def declare_lost(node_directory: Path, node_indices: tuple[int, ...]) -> None:
     """Let a recovery go ahead without silent nodes that are gone for good.
 
-    NODE_DIRECTORY is that of a running node. This can lose commits if a surviving node's disk was
-    restored from an older copy; see docs/recovery.md.
+    NODE_DIRECTORY is that of a running node. The lost nodes, and those whose disk was erased or
+    restored from an older copy, must together be a minority; see docs/recovery.md.
     """
     from petrel.server.admin.loss_declaration import send_loss_declaration
 

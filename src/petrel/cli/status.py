@@ -5,6 +5,7 @@ import time
 import click
 
 from petrel.cli.operator_support import Output, format_table, format_time, pass_operator_client
+from petrel.cli.options import print_json
 from petrel.cli.round import format_round
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.operator import OperatorClient
@@ -34,6 +35,13 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
     if wait_seconds is not None and not _is_healthy(status):
         raise click.ClickException(
             f"some nodes are not ready or still have repairs after {wait_seconds} s\n"
+            f"{_format_nodes(status.nodes)}"
+        )
+    if diverged_nodes := [node.index for node in status.nodes if node.is_diverged]:
+        if click.get_current_context().params["as_json"]:
+            print_json(status)
+        raise click.ClickException(
+            f"nodes {diverged_nodes} hold commits that the cluster lacks\n"
             f"{_format_nodes(status.nodes)}"
         )
     if status.fork and not click.get_current_context().params["as_json"]:

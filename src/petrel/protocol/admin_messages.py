@@ -210,7 +210,10 @@ class FindingReport(Struct, frozen=True):
 
 
 class NodeReport(Struct, frozen=True):
-    """The members from `latest_version` on are null if the node did not answer."""
+    """The members from `latest_version` on are null if the node did not answer.
+
+    `is_diverged`: the node holds commits that the cluster lacks, and waits for an operator.
+    """
 
     index: int
     endpoint: str
@@ -222,6 +225,7 @@ class NodeReport(Struct, frozen=True):
     disk_total_bytes: int | None = None
     certificate_expires_at: datetime | None = None
     release: str | None = None
+    is_diverged: bool | None = None
 
 
 class Fork(Struct, frozen=True):

@@ -45,6 +45,7 @@ class _NodeCollector(Collector):
     def _collect_node_metrics(self) -> Iterator[GaugeMetricFamily]:
         report, peers = self._report, self._context.peers
         yield _create_gauge("node_ready", "1 if /readyz succeeds.", report.state == "ready")
+        yield _create_gauge("node_diverged", "1 if it has another history.", report.is_diverged)
         yield _create_gauge("nodes", "Nodes in the cluster.", peers.node_count)
         yield _create_gauge("fault_tolerance", "Nodes that may fail.", peers.fault_tolerance)
         operational_count = len(peers.list_operational_nodes())

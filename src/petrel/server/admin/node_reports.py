@@ -45,6 +45,7 @@ class NodeReporter:
             usage.total,
             min(self.certificate_expiries.values()),
             release=self._release,
+            is_diverged=context.supervisor.is_diverged,
         )
 
     async def _fetch_report(self, index: int) -> NodeReport:
