@@ -7,7 +7,6 @@
 
 import io
 from dataclasses import dataclass
-from tokenize import TokenError
 from typing import Any
 
 import numpy as np
@@ -67,8 +66,9 @@ def read_npy_header(stream: io.BytesIO) -> tuple[tuple[int, ...], bool, np.dtype
         if npy_format.read_magic(stream) == (1, 0):
             return npy_format.read_array_header_1_0(stream)
         return npy_format.read_array_header_2_0(stream)
-    except (ValueError, TypeError, SyntaxError, TokenError, RecursionError, MemoryError):
-        # NumPy's message quotes the content, which must not reach a response or a log.
+    except Exception:
+        # NumPy evaluates the header, so any type of exception can result. Its message quotes the
+        # content, which must not reach a response or a log.
         raise ValueError("the .npy header is invalid") from None
 
 

@@ -64,9 +64,9 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         asyncio.get_running_loop().add_signal_handler(stop_signal, request_stop, stop_signal)
     tasks: list[asyncio.Task[Any]] = []
     try:
-        await listener.start()
+        loops = [*await listener.start(), is_stopping.wait(), *_list_loops(context)]
         logger.info("node started", endpoint=address.endpoint)
-        tasks = [asyncio.create_task(loop) for loop in [is_stopping.wait(), *_list_loops(context)]]
+        tasks = [asyncio.create_task(loop) for loop in loops]
         finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         for task in finished:
             if error := task.exception():

@@ -1,7 +1,8 @@
 """Immutable, content-addressed files: teachers, smoothing states, statistics and archives.
 
 A blob is hashed whole before its first use in a process. That pass leaves a checksum per block in
-memory, so each later read is verified too. All methods block.
+memory, so each later read is verified too. All methods block. A lack of descriptors or memory
+raises UnavailableError, never BlobMissingError.
 """
 
 import hashlib
@@ -15,7 +16,7 @@ import xxhash
 
 from petrel.protocol.directories import create_directory, open_descriptor, sync_directory
 from petrel.protocol.errors import UnavailableError
-from petrel.storage.disk import translate_disk_errors
+from petrel.storage.disk import raise_if_exhausted, translate_disk_errors
 
 BLOCK_SIZE = 2**18
 
@@ -126,6 +127,7 @@ class BlobStore:
                 while block := file.read(BLOCK_SIZE):
                     digests.update(block)
         except OSError as error:
+            raise_if_exhausted(error)
             raise self._report_missing(name) from error
         if digests.sha256.hexdigest() != name.sha256:
             raise self._report_missing(name)
@@ -140,6 +142,7 @@ class BlobStore:
             with open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
                 blocks = [os.pread(descriptor, BLOCK_SIZE, index * BLOCK_SIZE) for index in indices]
         except OSError as error:
+            raise_if_exhausted(error)
             raise self._report_missing(name) from error
         if not all(map(digests.matches_block, indices, blocks)):
             raise self._report_missing(name)

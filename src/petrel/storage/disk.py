@@ -9,6 +9,13 @@ from pathlib import Path
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 
 MAX_RESERVE_BYTES = 2**30
+EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN}
+
+
+def raise_if_exhausted(error: OSError) -> None:
+    """Raise UnavailableError for a lack of descriptors or memory, which says nothing of a file."""
+    if error.errno in EXHAUSTION_ERRNOS:
+        raise UnavailableError(f"a node is out of resources: {error.strerror}") from error
 
 
 @contextmanager
@@ -17,6 +24,7 @@ def translate_disk_errors() -> Iterator[None]:
     try:
         yield
     except OSError as error:
+        raise_if_exhausted(error)
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             raise ApiError(ErrorCode.INSUFFICIENT_STORAGE, "a node's disk is full") from error
         raise UnavailableError(f"a node's disk failed: {error.strerror}") from error

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import xxhash
 
 from petrel.protocol.directories import create_directory, open_descriptor, sync_directory
-from petrel.storage.disk import get_usable_bytes, translate_disk_errors
+from petrel.storage.disk import get_usable_bytes, raise_if_exhausted, translate_disk_errors
 
 FORMAT_VERSION = 1
 RECORD_HEADER = struct.Struct("<QQ")
@@ -52,11 +52,15 @@ class FragmentStore:
                 self._write_record(name, offset, fragment)
 
     def read_fragment(self, name: FileName, extent: Extent) -> memoryview | None:
-        """Return None if the fragment is missing, unreadable or corrupt."""
+        """Return None if the fragment is missing, unreadable or corrupt.
+
+        Raises UnavailableError if the process lacks descriptors or memory.
+        """
         try:
             with open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
                 return _read_record(descriptor, name, extent)
-        except OSError:
+        except OSError as error:
+            raise_if_exhausted(error)
             return None
 
     def read_fragments(
@@ -93,9 +97,9 @@ class FragmentStore:
             except FileNotFoundError:
                 return extents
             except OSError as error:
+                raise_if_exhausted(error)
                 # A failed sync marks its pages clean, so a second sync would falsely succeed.
-                if error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
-                    path.unlink(missing_ok=True)
+                path.unlink(missing_ok=True)
                 raise
         return []
 

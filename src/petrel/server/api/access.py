@@ -1,6 +1,5 @@
 """Authentication, roles and per-token limits."""
 
-import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Hashable
 from dataclasses import dataclass
@@ -11,8 +10,9 @@ from aiohttp.typedefs import Handler
 from petrel.metadata import migrations, records
 from petrel.metadata.records import Principal, Role
 from petrel.metadata.rounds import get_newest_round
-from petrel.protocol.credentials import hash_token
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.server.admission.token_bucket import TokenBucket
+from petrel.server.api.admission import TOKEN_SHA256, accept_body, get_connection
 from petrel.server.api.messages import CONTEXT
 
 SITES: tuple[Role, ...] = ("site",)
@@ -36,17 +36,17 @@ class RateLimiter:
     def __init__(self, setting_name: str, period_seconds: float) -> None:
         self._setting_name = setting_name
         self._period_seconds = period_seconds
-        self._buckets: dict[str, tuple[Hashable, float, float]] = {}
+        self._buckets: dict[str, tuple[Hashable, TokenBucket]] = {}
 
     def consume(self, key: str, limit: int, epoch: Hashable = None) -> None:
         """Raises RATE_LIMITED."""
-        now = time.monotonic()
-        bucket_epoch, level, updated_at = self._buckets.get(key, (epoch, limit, now))
-        refill = (now - updated_at) * limit / self._period_seconds
-        level = min(limit, level + refill) if bucket_epoch == epoch else limit
-        if level < 1:
+        parameters, bucket = self._buckets.get(key, (None, None))
+        if bucket is None or parameters != (epoch, limit):
+            bucket = TokenBucket(limit, limit / self._period_seconds)
+            self._buckets[key] = ((epoch, limit), bucket)
+        if bucket.get_level() < 1:
             raise ApiError(ErrorCode.RATE_LIMITED, f"{self._setting_name} = {limit} is exceeded")
-        self._buckets[key] = (epoch, level - 1, now)
+        bucket.charge(1)
 
 
 class Limits:
@@ -60,24 +60,30 @@ LIMITS = web.AppKey("limits", Limits)
 
 
 def require_role(
-    roles: Collection[Role], handler: AuthorizedHandler, *, needs_quorum: bool = True
+    roles: Collection[Role],
+    handler: AuthorizedHandler,
+    *,
+    needs_quorum: bool = True,
+    accepts_body: bool = True,
 ) -> Handler:
-    """Wrap `handler`. With `needs_quorum`, it starts after a linearizable read of the metadata."""
+    """Wrap `handler`. With `needs_quorum`, it starts after a linearizable read of the metadata.
+
+    Without `accepts_body`, the handler calls `accept_body` itself, after its own checks.
+    """
 
     async def authorize_request(request: web.Request) -> web.StreamResponse:
         context, limits = request.app[CONTEXT], request.app[LIMITS]
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer":
+        if (digest := request.get(TOKEN_SHA256)) is None:
             raise ApiError(
                 ErrorCode.INVALID_TOKEN, "expected the header Authorization: Bearer TOKEN"
             )
-        digest = hash_token(token.strip())
         if needs_quorum or context.store.snapshot.get(records.TOKENS, digest) is None:
             await context.store.read_snapshot()
         snapshot = context.store.snapshot
         if not migrations.is_current(snapshot):
             raise UnavailableError("the cluster is starting, or migrating its stored data")
         principal = _check_role(snapshot.get(records.TOKENS, digest), roles)
+        get_connection(request).assign_client(digest)
         settings = get_newest_round(snapshot).settings.limits
         limits.requests.consume(digest, settings.requests_per_second)
         if limits.active_requests[digest] >= settings.concurrent_requests:
@@ -85,6 +91,8 @@ def require_role(
                 ErrorCode.RATE_LIMITED,
                 f"limits.concurrent_requests = {settings.concurrent_requests} is exceeded",
             )
+        if accepts_body:
+            accept_body(request)
         limits.active_requests[digest] += 1
         try:
             return await handler(request, Caller(principal.name, digest))

@@ -1,5 +1,7 @@
 """The routes of the public port, and the translation of errors to problem documents."""
 
+from functools import partial
+
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -7,9 +9,11 @@ from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.admin.routes import add_admin_routes
 from petrel.server.api import rounds, seen_versions, teachers, uploads
 from petrel.server.api.access import ALL_ROLES, LIMITS, SITES, Limits, require_role
+from petrel.server.api.admission import admit_request
 from petrel.server.api.block_cache import BlockCache
 from petrel.server.api.messages import CONTEXT, create_json_response, create_problem_response
 from petrel.server.context import NodeContext
+from petrel.server.upload.attempt_budget import AttemptBudget
 
 HTTP_ERROR_CODES = {
     404: ErrorCode.NOT_FOUND,
@@ -19,9 +23,13 @@ HTTP_ERROR_CODES = {
 
 
 def create_application(context: NodeContext) -> web.Application:
-    application = web.Application(middlewares=[_translate_errors])
+    application = web.Application(middlewares=[admit_request, _translate_errors])
     application[CONTEXT], application[LIMITS] = context, Limits()
     application[teachers.BLOCK_CACHE] = BlockCache()
+    proxy_set = context.directory.config.proxy_set
+    cell_count = proxy_set.image_count * len(proxy_set.findings)
+    application[uploads.ATTEMPT_BUDGET] = AttemptBudget(context.store, cell_count)
+    require_uploader = partial(require_role, SITES, accepts_body=False)
     upload_path = "/v1/rounds/{round}/uploads/{upload_id}"
     application.add_routes(
         [
@@ -33,9 +41,9 @@ def create_application(context: NodeContext) -> web.Application:
             web.get("/v1/rounds/current", require_role(ALL_ROLES, rounds.get_current_round)),
             web.get("/v1/rounds/{round}/receipt", require_role(SITES, rounds.get_receipt)),
             web.get("/v1/receipt", require_role(SITES, rounds.find_receipt)),
-            web.put("/v1/rounds/{round}/upload", require_role(SITES, uploads.put_upload)),
+            web.put("/v1/rounds/{round}/upload", require_uploader(uploads.put_upload)),
             web.post("/v1/rounds/{round}/uploads", require_role(SITES, uploads.create_upload)),
-            web.patch(upload_path, require_role(SITES, uploads.continue_upload)),
+            web.patch(upload_path, require_uploader(uploads.continue_upload)),
             web.get(upload_path, require_role(SITES, uploads.get_progress)),
             web.get("/v1/teachers/latest", require_role(ALL_ROLES, teachers.get_latest_manifest)),
             web.post(

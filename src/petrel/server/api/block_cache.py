@@ -25,19 +25,19 @@ class BlockCache:
         block_size: int,
         load_block: Callable[[int], Coroutine[Any, Any, bytes]],
         offset: int,
-    ) -> bytes:
+    ) -> memoryview:
         """Return the bytes from `offset` to the end of its block; `load_block` takes an index."""
         index, start = divmod(offset, block_size)
         key = (file_key, index)
         self._evict_blocks()
         if entry := self._blocks.get(key):
-            return entry[1][start:]
+            return memoryview(entry[1])[start:]
         block = await self._loads.run(key, lambda: load_block(index))
         if key not in self._blocks:
             self._blocks[key] = (time.monotonic() + LIFETIME_SECONDS, block)
             self._size += len(block)
             asyncio.get_running_loop().call_later(LIFETIME_SECONDS + 1, self._evict_blocks)
-        return block[start:]
+        return memoryview(block)[start:]
 
     def _evict_blocks(self) -> None:
         while self._blocks:

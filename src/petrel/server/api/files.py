@@ -1,15 +1,18 @@
 """Streaming an immutable file, with ETag and Range."""
 
 import asyncio
+import re
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.server.admission.connection import BULK_WRITE_BYTES
+from petrel.server.api.admission import get_connection
 from petrel.server.api.messages import CONTEXT, create_problem_response
 
-RangeReader = Callable[[int], Awaitable[bytes]]
+RangeReader = Callable[[int], Awaitable[bytes | memoryview]]
 """Returns the bytes from an offset to the end of its block; at least one."""
 
 
@@ -40,11 +43,16 @@ async def send_file(
     response = web.StreamResponse(status=206 if requested else 200, headers=headers)
     response.content_type, response.content_length = media_type, stop - offset
     limits = get_newest_round(request.app[CONTEXT].store.snapshot).settings.limits
+    connection = get_connection(request)
     try:
         while offset < stop and request.method == "GET":
-            block = (await read_block(offset))[: stop - offset]
+            write_size = min(connection.get_write_size(), stop - offset)
+            await connection.get_account().acquire_response_bytes(write_size)
+            block = (await read_block(offset))[:write_size]
             if not block:
                 raise UnavailableError("a file is shorter than expected")
+            if write_size < BULK_WRITE_BYTES:
+                block = bytes(block)  # A view would keep its whole block in memory.
             # A reader that stops would otherwise hold its buffers and request slot for ever.
             async with asyncio.timeout(limits.idle_timeout_seconds):
                 await response.prepare(request)
@@ -60,8 +68,11 @@ async def send_file(
 
 def _get_range(request: web.Request, etag: str) -> slice | None:
     """Return None, which selects the whole file, for an absent, stale or unsupported range."""
-    if "Range" not in request.headers or request.headers.get("If-Range", etag) != etag:
+    header = request.headers.get("Range")
+    if header is None or request.method != "GET" or request.headers.get("If-Range", etag) != etag:
         return None
+    if re.fullmatch(r"bytes=-0+", header):  # aiohttp reads an empty suffix as the whole file.
+        return slice(0, 0)
     try:
         return request.http_range
     except ValueError:

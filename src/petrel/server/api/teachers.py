@@ -76,7 +76,7 @@ async def get_labels(request: web.Request, _: Caller) -> web.StreamResponse:
         codes = np.frombuffer(await _read_blob_block(request, name, index), np.uint8)
         return (await run_on_cpu(decode_codes, codes)).tobytes()
 
-    async def read_block(offset: int) -> bytes:
+    async def read_block(offset: int) -> bytes | memoryview:
         if offset < len(header):
             return header[offset:]
         return await request.app[BLOCK_CACHE].read_block(

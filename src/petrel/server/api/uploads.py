@@ -1,8 +1,8 @@
 """The routes that receive uploads, in one request or in several."""
 
 import asyncio
-import base64
-import re
+import hashlib
+import secrets
 from collections.abc import Coroutine, Mapping
 from typing import Any
 
@@ -14,18 +14,25 @@ from petrel.metadata.attempts import UploadRequest
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol import messages
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.upload_body import CODES_MEDIA_TYPE
+from petrel.server.api import digests
 from petrel.server.api.access import LIMITS, Caller
+from petrel.server.api.admission import accept_body
 from petrel.server.api.messages import CONTEXT, create_json_response, get_integer, get_required
 from petrel.server.concurrency import spawn_task
 from petrel.server.data.receipts import compute_key_digest
 from petrel.server.peer.methods import ResumeRequest, UploadOutcome
+from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.session import BodyDescription, UploadSession
+
+ATTEMPT_BUDGET = web.AppKey("attempt_budget", AttemptBudget)
 
 
 async def put_upload(request: web.Request, caller: Caller) -> web.Response:
     gateway = request.app[CONTEXT].gateway
     session = await _start_upload(request, caller, request.content_length)
     try:
+        accept_body(request, is_stored=session.pipeline is not None)
         while chunk := await _read_chunk(request):
             await gateway.append_chunk(session, session.offset, chunk, is_last=False)
         commit = gateway.append_chunk(session, session.offset, b"", is_last=True)
@@ -56,6 +63,12 @@ async def get_progress(request: web.Request, caller: Caller) -> web.Response:
 async def continue_upload(request: web.Request, caller: Caller) -> web.Response:
     resumption, upload_id = request.app[CONTEXT].resumption, request.match_info["upload_id"]
     offset = get_integer(request.headers, messages.UPLOAD_OFFSET_HEADER)
+    declared_sha256 = digests.parse_digest(request.headers, digests.CONTENT_DIGEST)
+    if digests.REPR_DIGEST in request.headers:
+        raise ApiError(
+            ErrorCode.INVALID_REQUEST,
+            f"{digests.REPR_DIGEST} belongs on the POST; a PATCH takes {digests.CONTENT_DIGEST}",
+        )
     gateway_index = _find_gateway(request, caller)
     outcome = await resumption.resume_upload(
         gateway_index, ResumeRequest(caller.name, upload_id, None)
@@ -67,16 +80,25 @@ async def continue_upload(request: web.Request, caller: Caller) -> web.Response:
         )
     if offset + (request.content_length or 0) > length:
         raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body goes past Upload-Length = {length}")
-    while chunk := await _read_chunk(request):
+    accept_body(request, is_stored=True)
+    content_id = None if declared_sha256 is None else secrets.token_hex(8)
+    content_hash, is_complete = hashlib.sha256(), False
+    while not is_complete:
+        chunk = await _read_chunk(request)
         if offset + len(chunk) == length:
             chunk += await _read_chunk(request)  # Surplus bytes must prevent the commit.
-        step = resumption.resume_upload(
-            gateway_index, ResumeRequest(caller.name, upload_id, offset), chunk
-        )
-        outcome = await _shield_from_disconnect(step)
-        offset += len(chunk)
-        if outcome.receipt is not None:
+        is_complete = not chunk or request.content.at_eof() or offset + len(chunk) == length
+        if declared_sha256 is not None:
+            content_hash.update(chunk)
+            if is_complete:
+                digests.check_content_digest(declared_sha256, content_hash.hexdigest())
+        elif not chunk:
             break
+        step = ResumeRequest(caller.name, upload_id, offset, content_id, is_complete)
+        outcome = await _shield_from_disconnect(
+            resumption.resume_upload(gateway_index, step, chunk)
+        )
+        offset += len(chunk)
     return _create_outcome_response(outcome)
 
 
@@ -100,21 +122,26 @@ async def _start_upload(request: web.Request, caller: Caller, length: int | None
             ErrorCode.PROXY_SET_MISMATCH,
             f"{messages.PROXY_SET_HEADER} differs; expected {proxy_set_id}",
         )
-    body = BodyDescription(request.content_type, length, _parse_content_digest(request))
+    sha256 = digests.get_upload_digest(request.headers, has_content=request.method == "PUT")
+    body = BodyDescription(request.content_type, length, sha256)
     newest = get_newest_round(context.store.snapshot)
     limit = newest.settings.limits.attempts_per_minute
     request.app[LIMITS].attempts.consume(caller.token_sha256, limit, newest.number)
     key_digest = compute_key_digest(context.keyring, caller.name, key)
     upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digest)
-    return await context.gateway.start_upload(upload, body)
-
-
-def _parse_content_digest(request: web.Request) -> str | None:
-    if (header := request.headers.get("Content-Digest")) is None:
-        return None
-    if (match := re.search(r"\bsha-256=:([A-Za-z0-9+/]{43}=):", header)) is None:
-        raise ApiError(ErrorCode.INVALID_REQUEST, "Content-Digest must contain sha-256=:BASE64:")
-    return base64.b64decode(match[1]).hex()
+    budget = request.app[ATTEMPT_BUDGET]
+    # A .npy body cannot be smaller than its cells, even if its length is unknown.
+    is_codes = body.media_type == CODES_MEDIA_TYPE
+    body_length = length or (0 if is_codes else context.gateway.max_body_size)
+    budget.check_attempt(caller.name, body_length, None)
+    session = await context.gateway.start_upload(upload, body)
+    try:
+        if session.pipeline is not None:
+            budget.check_attempt(caller.name, body_length, session.attempt_id)
+    except ApiError:
+        session.end()
+        raise
+    return session
 
 
 def _find_gateway(request: web.Request, caller: Caller) -> int:

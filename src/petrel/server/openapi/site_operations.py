@@ -19,10 +19,14 @@ ROUND = Parameter("round", "path", Ordinal, "The round number, from 1.")
 VERSION = Parameter("version", "path", Ordinal, "The teacher version, from 1.")
 UPLOAD_ID = Parameter("upload_id", "path", str, "`upload_id` of the resumable upload.")
 RANGE = Parameter("Range", "header", str, "One byte range.", is_required=False)
+CONTENT_DIGEST = Parameter(
+    "Content-Digest", "header", str, "`sha-256=:BASE64:` of this request's content.", False
+)
 UPLOAD_HEADERS = [
     Parameter(messages.IDEMPOTENCY_KEY_HEADER, "header", IdempotencyKey, "Equal in each retry."),
     Parameter(messages.PROXY_SET_HEADER, "header", str, "The proxy set's `id`."),
-    Parameter("Content-Digest", "header", str, "`sha-256=:BASE64:` of the whole body.", False),
+    Parameter("Repr-Digest", "header", str, "`sha-256=:BASE64:` of the whole upload.", False),
+    CONTENT_DIGEST,
 ]
 RECEIPTS = {
     200: Content("A retry; the original receipt.", Receipt),
@@ -131,6 +135,7 @@ SITE_OPERATIONS = [
             ROUND,
             UPLOAD_ID,
             Parameter(messages.UPLOAD_OFFSET_HEADER, "header", Count, "The first byte's offset."),
+            CONTENT_DIGEST,
         ],
         Content("The next bytes of the body.", media_types=[BINARY_MEDIA_TYPE]),
     ),

@@ -60,6 +60,9 @@ class ResumeRequest(Struct, frozen=True):
     site_name: str
     upload_id: str
     offset: int | None
+    content_id: str | None = None
+    """Identifies an HTTP request with a Content-Digest, which is checked after its last bytes."""
+    is_content_complete: bool = True
 
 
 class UploadOutcome(Struct, frozen=True):

@@ -56,5 +56,6 @@ class Resumption:
             raise create_missing_upload_error()
         if request.offset is None:
             return UploadOutcome(replace(session.get_progress(), is_busy=session.is_busy))
+        session.track_content(request.content_id, request.is_content_complete)
         is_last = request.offset + len(chunk) == session.body.length
         return await self._gateway.append_chunk(session, request.offset, chunk, is_last)

@@ -39,6 +39,7 @@ class UploadSession:
         self.received_at: float | None = None
         """When the body was complete."""
         self._wait_seconds = 0.0
+        self._unverified_content_id: str | None = None
         self._sha256 = hashlib.sha256()
         self._lock = asyncio.Lock()
 
@@ -52,6 +53,16 @@ class UploadSession:
     def get_wait_seconds(self, now: float) -> float:
         """Return for how long the cluster, and not the sender, has delayed this upload."""
         return self._wait_seconds + (now - self.active_at if self.is_busy else 0)
+
+    def track_content(self, content_id: str | None, is_complete: bool) -> None:
+        """Call it before each chunk of a resumable upload. Raises UPLOAD_NOT_FOUND.
+
+        Stored bytes cannot be taken back, so no request may continue after bytes whose
+        Content-Digest was wrong or could not be checked.
+        """
+        if self._unverified_content_id not in (None, content_id):
+            raise create_missing_upload_error()
+        self._unverified_content_id = None if is_complete else content_id
 
     @asynccontextmanager
     async def continue_at(self, offset: int) -> AsyncIterator[None]:
@@ -92,7 +103,8 @@ class UploadSession:
         if self.body.sha256 not in (None, sha256):
             raise ApiError(
                 ErrorCode.DIGEST_MISMATCH,
-                f"the body's SHA-256 is {sha256}; Content-Digest gives {self.body.sha256}",
+                f"the body's SHA-256 is {sha256}; Repr-Digest or Content-Digest gives "
+                f"{self.body.sha256}",
             )
         return sha256
 

@@ -1,0 +1,88 @@
+"""A bound on the cells that a site's repeated attempts make the cluster encode and store.
+
+An attempt costs as much as its proxy set has cells, however small or wrong its body is. Every node
+counts the attempts of all gateways in its mirror, so a site gains nothing by changing nodes.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from petrel.metadata import migrations, records
+from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.store import MetadataStore
+from petrel.metadata.transaction import Table
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.admission.token_bucket import TokenBucket
+
+# The second is for the retry after a node's failure, which many sites need at once.
+FREE_ATTEMPT_COUNT = 2
+# A body with more cells per byte gets one free attempt, because it is so cheap to send.
+MAX_CELLS_PER_BYTE = 4
+FREE_ATTEMPT_INTERVAL_SECONDS = 120
+# For the further attempts of all sites on this node: about a tenth of one core.
+SHARED_CELLS_PER_SECOND = 4_000_000
+SHARED_BURST_CELLS = 20_000_000
+OBSERVATION_INTERVAL_SECONDS = 0.1
+
+
+@dataclass
+class _History:
+    attempt_ids: set[str] = field(default_factory=set)
+    started_at: float = field(default_factory=time.monotonic)
+
+
+class AttemptBudget:
+    def __init__(self, store: MetadataStore, cell_count: int) -> None:
+        self._store = store
+        self._cell_count = cell_count
+        self._shared_cells = TokenBucket(SHARED_BURST_CELLS, SHARED_CELLS_PER_SECOND)
+        self._round_number = 0
+        self._histories = defaultdict[str, _History](_History)
+
+    async def run(self) -> None:
+        """Record the attempts of other gateways, which the mirror holds only while they live."""
+        while True:
+            snapshot, revision = self._store.snapshot, self._store.snapshot.revision
+            if migrations.is_current(snapshot):
+                for site_name, live_attempts in snapshot.get_all(self._select_attempts()).items():
+                    self._histories[site_name].attempt_ids.update(a.id for a in live_attempts)
+            await asyncio.sleep(OBSERVATION_INTERVAL_SECONDS)
+            if self._store.snapshot.revision == revision:
+                await self._store.wait_for_change(FREE_ATTEMPT_INTERVAL_SECONDS)
+
+    def check_attempt(self, site_name: str, body_length: int, attempt_id: str | None) -> None:
+        """Raise RATE_LIMITED, or admit the attempt.
+
+        Call it without `attempt_id` before the registration, to spare etcd, and with it
+        afterwards, when the mirror also has the attempts that started at the same time.
+        """
+        live_attempts = self._store.snapshot.get(self._select_attempts(), site_name) or []
+        history = self._histories[site_name]
+        history.attempt_ids.update(attempt.id for attempt in live_attempts)
+        is_sparse = body_length * MAX_CELLS_PER_BYTE < self._cell_count
+        free_count = (1 if is_sparse else FREE_ATTEMPT_COUNT) + (
+            (time.monotonic() - history.started_at) // FREE_ATTEMPT_INTERVAL_SECONDS
+        )
+        earlier_count = len(history.attempt_ids) - (attempt_id in history.attempt_ids)
+        uploads = records.UPLOADS.select_round(self._round_number)
+        # A site with a receipt stores nothing more, and its retry must get that receipt.
+        if earlier_count < free_count or self._store.snapshot.get(uploads, site_name) is not None:
+            return
+        if self._shared_cells.get_level() < 0:
+            raise ApiError(
+                ErrorCode.RATE_LIMITED,
+                f"this site has started {earlier_count} uploads in round {self._round_number} "
+                "without a receipt, and the node's capacity for further ones is in use",
+            )
+        if attempt_id is not None:
+            self._shared_cells.charge(self._cell_count)
+
+    def _select_attempts(self) -> Table[list[records.Attempt]]:
+        """Return the newest round's table, and forget the histories of earlier rounds."""
+        round_number = get_newest_round(self._store.snapshot).number
+        if round_number != self._round_number:
+            self._round_number = round_number
+            self._histories.clear()
+        return records.ATTEMPTS.select_round(round_number)
