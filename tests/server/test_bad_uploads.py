@@ -1,6 +1,5 @@
 """Bad input gets a problem document that names the cause; nothing is saved; a retry works."""
 
-import base64
 import hashlib
 import http.client
 import io
@@ -15,6 +14,7 @@ import pytest
 
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE, get_max_body_size
 from petrel.simulation.local_cluster import LocalCluster
+from tests.server.raw_http import format_digest
 
 SHAPE = (30_000, 5)
 """Two shards, so that a bad last value arrives after the first shard is stored."""
@@ -32,10 +32,6 @@ def replace_last_value(value, dtype=np.float16):
     values = VALUES.astype(dtype)
     values[-1, -1] = value
     return serialize(values)
-
-
-def format_digest(body):
-    return f"sha-256=:{base64.b64encode(hashlib.sha256(body).digest()).decode()}:"
 
 
 BODY = serialize(VALUES.astype(np.float16))
