@@ -121,7 +121,7 @@ class UploadTransfer:
             messages.PROXY_SET_HEADER: self.record.proxy_set,
             messages.UPLOAD_LENGTH_HEADER: str(len(self._body)),
             "Content-Type": CODES_MEDIA_TYPE,
-            "Content-Digest": f"sha-256=:{digest}:",
+            "Repr-Digest": f"sha-256=:{digest}:",
         }
         path = f"/v1/rounds/{self.record.round}/uploads"
         return self._send_once(endpoint, "POST", path, headers=headers, may_duplicate=True)
