@@ -14,9 +14,11 @@ import urllib3
 
 from petrel.protocol.errors import ApiError
 from petrel.server.peer.connection import Connection
+from petrel.server.peer.handshake import create_client_context, create_server_context
 from petrel.server.upload.body_reader import BodyReader
 from petrel.simulation.local_cluster import LocalCluster
 from petrel.storage.geometry import Geometry
+from tests.metadata.member_cluster import create_peer_certificates
 
 
 def test_body_in_single_bytes_needs_no_more_memory_than_its_size():
@@ -35,24 +37,25 @@ def test_body_in_single_bytes_needs_no_more_memory_than_its_size():
     assert np.array_equal(trickled.read_shard(), whole.read_shard())
 
 
-async def test_unexpected_error_in_a_peer_handler_is_answered():
+async def test_unexpected_error_in_a_peer_handler_is_answered(tmp_path):
     async def dispatch(*arguments):
         raise KeyError("unknown method")
 
     loop = asyncio.get_running_loop()
-    connections = [
-        (await loop.create_connection(lambda: Connection(dispatch), sock=end))[1]
-        for end in create_connected_sockets()
-    ]
+    certificates = create_peer_certificates(tmp_path)
+    server = await loop.create_server(
+        lambda: Connection(dispatch), "127.0.0.1", 0, ssl=create_server_context(certificates)
+    )
+    _, connection = await loop.create_connection(
+        lambda: Connection(dispatch),
+        *server.sockets[0].getsockname(),
+        ssl=create_client_context(certificates),
+        server_hostname="localhost",
+    )
     with pytest.raises(ApiError, match="failed unexpectedly"):
-        await connections[0].send_request(99, b"request", ())
-    for connection in connections:
-        connection.close()
-
-
-def create_connected_sockets():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return socket.create_connection(server.getsockname()), server.accept()[0]
+        await connection.send_request(99, b"request", ())
+    connection.close()
+    server.close()
 
 
 def test_reader_that_stops_loses_its_request_slot(tmp_path):
