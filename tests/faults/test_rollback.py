@@ -133,7 +133,22 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
     assert privacy.cumulative_rho == pytest.approx(first_privacy.cumulative_rho + 9 * privacy.rho)
 
 
-def test_upload_presents_the_lost_version_and_is_saved(rollback):
-    receipt = create_client(rollback.shells[4]).upload_predictions(create_predictions(99))
-    assert rollback.network.close_round() == receipt.round
-    assert_round_stays_unpublished(rollback, receipt.round)
+def test_upload_presents_the_lost_version_and_still_counts(rollback):
+    network, operator = rollback.network, rollback.cluster.operator
+    client = create_client(rollback.shells[4])
+    receipt = client.upload_predictions(create_predictions(99))
+    assert operator.get_status().fork.manifest.version == 4
+
+    for _ in range(2):
+        assert operator.acknowledge_fork(ForkAcknowledgement(4)).last_round == 5
+    assert network.close_round() == receipt.round == 3
+    assert client.wait_for_teacher(receipt.round, timeout=120).version == 5
+    assert client.get_receipt(receipt.round).teacher_version == 5
+    assert network.get_round_number() == 6
+    with pytest.raises(ProblemError, match="no receipt") as error:
+        client.transport.send_request("GET", "/v1/rounds/4/receipt")
+    assert error.value.headers["Petrel-Round-State"] == "closed"
+
+    with pytest.raises(PetrelError, match="version 5, which the cluster has lost"):
+        create_client(rollback.shells[5]).get_latest_teacher()
+    assert_round_stays_unpublished(rollback, network.close_round())

@@ -101,9 +101,9 @@ def acknowledge_fork(
     newest = get_newest_round(transaction.snapshot)
     transaction.get(records.ROUNDS, newest.number)
     has_receipts = transaction.get_all(records.UPLOADS.select_round(newest.number))
-    if newest.state == "open" and newest.number <= lost.last_round and not has_receipts:
+    if newest.is_open and newest.number <= lost.last_round and not has_receipts:
         transaction.put(
-            records.ROUNDS, newest.number, replace(newest, state="abandoned", closed_at=now)
+            records.ROUNDS, newest.number, newest.change_state("abandoned", closed_at=now)
         )
         transaction.delete_all(records.ATTEMPTS.select_round(newest.number))
         transaction.get(records.SETTINGS)

@@ -89,7 +89,7 @@ def open_round(
     transaction: Transaction, number: int, settings: Settings, rule: RoundRule, now: datetime
 ) -> None:
     transaction.get(records.ROUNDS, number)
-    previous = transaction.snapshot.get(records.ROUNDS, number - 1)
+    previous = _get_previous_round(transaction.snapshot, number)
     start, deadline = schedule.plan_window(previous, settings.round, now)
     round_ = Round(
         number, now, settings, KEY_ID, CODE_TABLE_VERSION, rule.algorithm_version, deadline, start
@@ -105,7 +105,7 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Obs
     if not round_.is_open:  # As stored by format 1 between two windows.
         _open_next_round(transaction, round_, rule, now)
         return
-    previous = snapshot.get(records.ROUNDS, round_.number - 1)
+    previous = _get_previous_round(snapshot, round_.number)
     uploads = records.UPLOADS.select_round(round_.number)
     # A site with a receipt has relied on the round's signed settings.
     settings = round_.settings if snapshot.count_records(uploads) else get_settings(snapshot)
@@ -181,6 +181,11 @@ def _get_opened_round(transaction: Transaction, number: int) -> Round | None:
     return transaction.get(records.ROUNDS, number)
 
 
+def _get_previous_round(snapshot: Snapshot, number: int) -> Round | None:
+    """Round numbers skip those of a lost history."""
+    return next((r for r in reversed(list_rounds(snapshot)) if r.number < number), None)
+
+
 def _is_close_due(
     snapshot: Snapshot, round_: Round, rule: RoundRule, observation: Observation
 ) -> bool:
@@ -203,7 +208,9 @@ def _open_next_round(
     transaction: Transaction, previous: Round, rule: RoundRule, now: datetime
 ) -> None:
     transaction.get(records.SETTINGS)
-    open_round(transaction, previous.number + 1, get_settings(transaction.snapshot), rule, now)
+    lost_histories = transaction.get_all(records.LOST_HISTORIES).values()
+    number = max([previous.number, *(lost.last_round for lost in lost_histories)]) + 1
+    open_round(transaction, number, get_settings(transaction.snapshot), rule, now)
 
 
 def _close(transaction: Transaction, round_: Round, rule: RoundRule, now: datetime) -> None:

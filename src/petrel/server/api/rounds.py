@@ -90,6 +90,7 @@ async def find_receipt(request: web.Request, caller: Caller) -> web.Response:
 
 async def _respond_with_receipt(request: web.Request, caller: Caller, number: int) -> web.Response:
     context = request.app[CONTEXT]
+    newest_number = rounds.get_newest_round(context.store.snapshot).number
     round_, receipt = await context.receipts.find_receipt(caller.name, number)
     if receipt is not None:
         response = create_json_response(msgspec.Raw(receipt.encode_with_state()))
@@ -97,7 +98,9 @@ async def _respond_with_receipt(request: web.Request, caller: Caller, number: in
         error = ApiError(ErrorCode.NO_RECEIPT, f"this site has no receipt in round {number}")
         response = create_problem_response(error)
     now = context.schedule_monitor.get_time()
-    if round_ is None or (round_.is_open and not round_.has_window_begun(now)):
+    if round_ is None and number < newest_number:
+        response.headers[ROUND_STATE_HEADER] = "closed"  # Only a lost history had this round.
+    elif round_ is None or (round_.is_open and not round_.has_window_begun(now)):
         response.headers[ROUND_STATE_HEADER] = "scheduled"
     else:
         response.headers[ROUND_STATE_HEADER] = round_.state

@@ -1,7 +1,5 @@
 """The route on which a site presents the newest version that it saw."""
 
-from datetime import UTC, datetime
-
 import msgspec
 import structlog
 from aiohttp import web
@@ -46,7 +44,7 @@ async def check_seen_version(request: web.Request, caller: Caller) -> web.Respon
             f"the cluster lacks version {manifest.version} as this site saw it, and no current key "
             "signed the site's copy. Tell the operator: the cluster may have lost its history",
         ) from None
-    fork = Fork(manifest, caller.name, datetime.now(UTC))
+    fork = Fork(manifest, caller.name, context.schedule_monitor.get_time())
     if await context.store.run_transaction(record_evidence, fork):
         return create_json_response(SeenVersion(manifest.version, is_lost=True))
     logger.error("history forked", version=manifest.version, reporter=caller.name)

@@ -1,0 +1,50 @@
+"""The estimate of a lost history, and evidence that arrives after its acknowledgement."""
+
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+import pytest
+
+from petrel.metadata import forks, records
+from petrel.metadata.etcd_client import KeyChange
+from petrel.metadata.transaction import Snapshot, Transaction
+from petrel.protocol.admin_messages import Fork
+from petrel.protocol.messages import Manifest, PrivacyParameters
+
+START = datetime(2030, 1, 1, tzinfo=UTC)
+
+
+def create_manifest(version, hour=None, cumulative_rho=None):
+    """By default, each version is published after one hour and adds a loss of 2."""
+    privacy = PrivacyParameters("", {}, 2.0, cumulative_rho or 2.0 * version)
+    published_at = START + timedelta(hours=hour or version)
+    return Manifest("", version, version, None, "", 1, [], "", "", None, [], privacy, published_at)
+
+
+def test_versions_since_the_rollback_are_not_common():
+    own = [create_manifest(22), create_manifest(23), create_manifest(24, hour=40)]
+    assert forks.select_common_manifest(own, create_manifest(27)).version == 23
+    assert forks.select_common_manifest(own, create_manifest(23, hour=30)).version == 22
+    assert forks.select_common_manifest(own, create_manifest(1)) is None
+
+
+@pytest.mark.parametrize(("detection_hour", "last_version"), [(26, 27), (27.1, 28), (30, 30)])
+def test_estimate_covers_each_period_until_the_detection(detection_hour, last_version):
+    fork = Fork(create_manifest(27), "site", START + timedelta(hours=detection_hour))
+    lost = forks.estimate_lost_history(fork, create_manifest(23), 3600)
+    assert (lost.first_version, lost.last_version) == (24, last_version)
+    assert (lost.last_round, lost.rho) == (last_version + 1, 2 * (last_version - 23))
+
+
+@pytest.mark.parametrize(("cumulative_rho", "expected_rhos"), [(56, []), (146, [100])])
+def test_acknowledged_version_can_only_raise_the_privacy_loss(cumulative_rho, expected_rhos):
+    fork = Fork(create_manifest(27), "site", START)
+    lost = forks.estimate_lost_history(fork, create_manifest(23), 3600, last_version=30)
+    snapshot, key = Snapshot(), f"{records.LOST_HISTORIES.prefix}24-30"
+    snapshot.apply_changes([KeyChange(key, msgspec.json.encode(lost), 1)])
+    transaction = Transaction(snapshot)
+    evidence = Fork(create_manifest(28, cumulative_rho=cumulative_rho), "site", START)
+    assert forks.record_evidence(transaction, evidence)
+    assert set(transaction.writes) <= {key}
+    written = transaction.get_writes(records.LOST_HISTORIES).values()
+    assert [record.rho for record in written] == expected_rhos
