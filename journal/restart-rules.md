@@ -138,7 +138,7 @@ in 100 s.
 |---|---|---|
 | Start the founding member with the lowest URL first. Each founder otherwise waits 1 s for every peer that is starting too | first start of 9 nodes 8.5 s, of 27 nodes 27.6 s | 1.4 s, 8.5 s |
 | Keep the connection for hash requests, share recent hashes, and back off | 27 members in one process: first start 8.5 s, and a series of restarts did not finish in 2 minutes | 2.1 s; all restart in 2 to 7 s |
-| Write a joining member's log, so that it does not wait for each paused peer in turn | a replacement with 3 of 9 paused 67 s | PAUSED_TIME |
+| Write a joining member's log, so that it does not wait for each paused peer in turn | a replacement with 3 of 9 paused 67 s | 0.7 to 0.8 s, on three other etcd releases |
 | Do not help an active owner with its removal. Raft drops the second change, and its sender waits 2 s | 13 of 27 replaced in 9 to 23 s | 8.3 to 8.5 s |
 
 The machine was shared, with a load average between 3 and 60.

@@ -25,6 +25,7 @@ async def leave_round_on_one_node(run, silence_holder):
     """Publish round 2 on nodes 0 to 2, silence node 0, and start the others without the round."""
     holder, *others = run.nodes
     restored_nodes, lagging_nodes = others[:2], others[2:]
+    Workload(run.sender).start_readers()
     await complete_round(run, 1)
     for node in restored_nodes:
         with node.pause():
@@ -42,7 +43,6 @@ async def leave_round_on_one_node(run, silence_holder):
 @pytest.mark.parametrize("silence", ["stopped", "partitioned"])
 def test_cluster_waits_for_the_only_holder_of_a_round(tmp_path, silence):
     async def restore_two_disks(run):
-        Workload(run.sender).start_readers()
         with ExitStack() as stack:
 
             def silence_holder(holder, others):
@@ -83,7 +83,11 @@ def test_running_node_that_was_declared_lost_keeps_its_round_and_alerts(tmp_path
             operation = await run.recorder.read_latest("site-0", holder.index)
             assert not operation.is_successful, operation
             metrics = await run.recorder.read_as_operator(holder.index, "/metrics")
-            return None if "petrel_node_diverged 1" in str(metrics.response) else "no alert"
+            if "petrel_node_diverged 1" not in metrics.response:
+                return "petrel_node_diverged is not set"
+            status = await run_petrel(*status_arguments)
+            has_failed = status.returncode == 1 and "nodes [0] hold commits" in status.stderr
+            return None if has_failed else f"petrel status ends with {status}"
 
         with ExitStack() as stack:
             await leave_round_on_one_node(
@@ -96,8 +100,6 @@ def test_running_node_that_was_declared_lost_keeps_its_round_and_alerts(tmp_path
             blob_paths = holder.disk.list_files("blobs")
         for _ in range(2):
             await wait_until_resolved(check_alert, 60)
-            status = await run_petrel(*status_arguments)
-            assert status.returncode == 1 and "commits that the cluster lacks" in status.stderr
             kill_nodes([holder])
             assert holder.disk.list_files("blobs") == blob_paths
             database_path = holder.disk.data_directory / "etcd" / "member" / "snap" / "db"
