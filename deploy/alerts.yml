@@ -43,10 +43,10 @@ groups:
           summary: No node is ready.
 
       - alert: PetrelNodeDiverged
-        expr: petrel_node_diverged == 1
+        expr: max by (node) (petrel_node_diverged) == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} holds commits that the cluster lacks."
+          summary: "Node {{ $labels.node }} holds commits that the cluster lacks."
 
       # A node usually clears the alarm between two scrapes.
       - alert: PetrelMetadataFull

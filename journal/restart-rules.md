@@ -106,6 +106,8 @@ fork, so each recovery records the log from which it continues, as a PostgreSQL 
   without comparing them, and a snapshot would overwrite it. Hence the check after 5 s without a
   leader, and the detachment. The 5 s are a timing assumption, but matter only after a live node
   was declared lost.
+- The metric was first the diverged node's own. After a restart that node has no tokens with which
+  to admit a scraper, so the alert ended. Now its peers report it.
 
 ## Which exits mean damage
 

@@ -268,13 +268,7 @@ async def test_logs_with_snapshots_and_several_segments_recover(tmp_path):
 async def test_receipts_are_lost_if_a_recovery_ignores_silent_nodes(tmp_path, monkeypatch):
     """The control for the test of this sequence in tests/metadata: etcd alone loses them."""
     async with MemberCluster(tmp_path, 3) as cluster:
-        await cluster.kill(2)
-        cluster.pause(1)
-        cluster.back_up_disk(1)
-        cluster.resume(1)
-        await cluster.write_receipts(0)
-        await cluster.kill(0, 1)
-        cluster.restore_disk(1)
+        await cluster.leave_receipts_on_first_of_three_nodes()
         for module in (start_rules, recovery):
             monkeypatch.setattr(module, "get_silent_nodes", lambda *arguments: [])
         cluster.start(1, 2)

@@ -82,8 +82,8 @@ def test_running_node_that_was_declared_lost_keeps_its_round_and_alerts(tmp_path
         async def check_alert():
             operation = await run.recorder.read_latest("site-0", holder.index)
             assert not operation.is_successful, operation
-            metrics = await run.recorder.read_as_operator(holder.index, "/metrics")
-            if "petrel_node_diverged 1" not in metrics.response:
+            metrics = await run.recorder.read_as_operator(1, "/metrics")
+            if 'petrel_node_diverged{node="0"} 1' not in metrics.response:
                 return "petrel_node_diverged is not set"
             status = await run_petrel(*status_arguments)
             has_failed = status.returncode == 1 and "nodes [0] hold commits" in status.stderr

@@ -169,6 +169,16 @@ class MemberCluster:
         for _ in range(count):
             await retry_request(lambda: self.try_write_receipt(index, size))
 
+    async def leave_receipts_on_first_of_three_nodes(self):
+        """End with all nodes stopped: node 1 has an old disk, and node 2 missed the writes."""
+        await self.kill(2)
+        self.pause(1)
+        self.back_up_disk(1)
+        self.resume(1)
+        await self.write_receipts(0)
+        await self.kill(0, 1)
+        self.restore_disk(1)
+
     async def try_check_receipts(self, index):
         expected_receipts = dict(self.receipts)
         client = self.clients[index]

@@ -74,13 +74,7 @@ def test_quorum_with_another_checksum_or_an_earlier_revision_is_a_conflict(
 
 async def test_node_keeps_commits_that_the_cluster_lacks(tmp_path):
     async with MemberCluster(tmp_path, 3) as cluster:
-        await cluster.kill(2)
-        cluster.pause(1)
-        cluster.back_up_disk(1)
-        cluster.resume(1)
-        await cluster.write_receipts(0)
-        await cluster.kill(0, 1)
-        cluster.restore_disk(1)
+        await cluster.leave_receipts_on_first_of_three_nodes()
         cluster.start(1, 2)
         await cluster.wait_for_status(1, "declare-lost")
         cluster.supervisors[1].declare_lost([0])

@@ -192,4 +192,5 @@ class NodeContext:
             self.blob_keeper.stored_version,
             self.blob_keeper.repair_backlog + self.fragment_keeper.repair_backlog,
             self.supervisor.has_slow_disk,
+            self.supervisor.is_diverged,
         )

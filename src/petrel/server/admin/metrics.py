@@ -45,7 +45,13 @@ class _NodeCollector(Collector):
     def _collect_node_metrics(self) -> Iterator[GaugeMetricFamily]:
         report, peers = self._report, self._context.peers
         yield _create_gauge("node_ready", "1 if /readyz succeeds.", report.state == "ready")
-        yield _create_gauge("node_diverged", "1 if it has another history.", report.is_diverged)
+        # A diverged node cannot check a scraper's token after a restart, so its peers report it.
+        yield _create_labelled_gauge(
+            "node_diverged",
+            "1 if a node within reach holds commits that the cluster lacks.",
+            "node",
+            {str(index): status.is_diverged for index, status in peers.statuses.items()},
+        )
         yield _create_gauge("nodes", "Nodes in the cluster.", peers.node_count)
         yield _create_gauge("fault_tolerance", "Nodes that may fail.", peers.fault_tolerance)
         operational_count = len(peers.list_operational_nodes())

@@ -41,6 +41,7 @@ class NodeStatus(Struct, frozen=True):
     stored_version: int
     repair_backlog: int
     has_slow_disk: bool = False
+    is_diverged: bool = False
 
 
 class SyncRequest(Struct, frozen=True):
