@@ -2,10 +2,12 @@
 
 from dataclasses import dataclass
 from functools import cached_property
-from pathlib import Path
 
 import numpy as np
 
+from accuracy_suite.attacks import Attack, AttackContext
+from accuracy_suite.cache import load_or_compute
+from accuracy_suite.populations import BenchmarkPopulation, PoisonedPopulation
 from petrel.protocol.codes import (
     CODES_PER_LOGIT,
     MAX_CODE,
@@ -13,8 +15,6 @@ from petrel.protocol.codes import (
     NAN_CODE,
     encode_by_finding,
 )
-from petrel.simulation.attacks import Attack, AttackContext
-from petrel.simulation.populations import Population
 
 LOGITS = np.append(MIN_LOGIT + np.arange(MAX_CODE + 1) / CODES_PER_LOGIT, np.nan).astype(np.float32)
 
@@ -35,42 +35,40 @@ class Scenario:
     seed: int
     site_count: int = 600
     image_count: int = 20_000
+    finding_count: int = 10
     min_known_fraction: float = 0.1
 
-    def create_population(self) -> Population:
-        return Population(
-            self.population_name,
-            self.site_count,
-            self.image_count,
-            seed=self.seed,
-            min_known_fraction=self.min_known_fraction,
-        )
+    @property
+    def name(self) -> str:
+        return "-".join(map(str, vars(self).values()))
 
-    def load_votes(self, cache_directory: Path, is_poisoned: bool = False) -> np.ndarray:
+    def create_population(self, poison: str | None = None) -> BenchmarkPopulation:
+        sizes = (self.population_name, self.site_count, self.image_count, self.finding_count)
+        options = {"seed": self.seed, "min_known_fraction": self.min_known_fraction}
+        if poison:
+            return PoisonedPopulation(poison, *sizes, **options)
+        return BenchmarkPopulation(*sizes, **options)
+
+    def load_votes(self, poison: str | None = None) -> np.ndarray:
         """Return every site's codes, or the bad sites' after poisoning; train on first use."""
-        name = "-".join(map(str, [*vars(self).values(), "poisoned" if is_poisoned else "clean"]))
-        path = cache_directory / f"{name}.npy"
-        if not path.exists():
-            population = self.create_population()
-            indices = np.flatnonzero(population.is_bad | (not is_poisoned))
-            votes = predict_codes(population.train_site(index, is_poisoned) for index in indices)
-            cache_directory.mkdir(parents=True, exist_ok=True)
-            np.save(path.with_suffix(".partial.npy"), votes)
-            path.with_suffix(".partial.npy").rename(path)
-        return np.load(path, mmap_mode="r")
+
+        def train_sites() -> np.ndarray:
+            population = self.create_population(poison)
+            indices = np.flatnonzero(population.is_bad | (poison is None))
+            return predict_codes(map(population.train_site, indices))
+
+        return load_or_compute(f"votes/{self.name}-{poison or 'clean'}", train_sites)
 
 
 @dataclass
 class Trial:
-    population: Population
-    votes: np.ndarray
-    poisoned_votes: np.ndarray
+    scenario: Scenario
     has_rosters: bool = True
 
-    @classmethod
-    def load(cls, scenario: Scenario, cache_directory: Path, has_rosters: bool = True) -> "Trial":
-        votes = [scenario.load_votes(cache_directory, is_poisoned) for is_poisoned in (False, True)]
-        return cls(scenario.create_population(), *votes, has_rosters)
+    def __post_init__(self) -> None:
+        self.population = self.scenario.create_population()
+        self.votes = self.scenario.load_votes()
+        """The codes [site, finding, image] with no attack."""
 
     @cached_property
     def may_vote(self) -> np.ndarray:
@@ -84,7 +82,7 @@ class Trial:
     def get_attackers(self, finding_index: int) -> np.ndarray:
         return self.population.is_bad & self.may_vote[:, finding_index]
 
-    def build_context(self, finding_index: int, round_number: int = 1) -> AttackContext:
+    def build_context(self, finding_index: int) -> AttackContext:
         population = self.population
         is_informed = self.is_informed[:, finding_index]
         is_attacker = self.get_attackers(finding_index)
@@ -92,19 +90,18 @@ class Trial:
             honest_logits=LOGITS[self.votes[is_informed, finding_index]],
             honest_family_indices=population.family_indices[is_informed],
             own_logits=LOGITS[self.votes[is_attacker, finding_index]],
-            poisoned_logits=LOGITS[
-                self.poisoned_votes[is_attacker[population.is_bad], finding_index]
+            load_poisoned_logits=lambda poison: LOGITS[
+                self.scenario.load_votes(poison)[is_attacker[population.is_bad], finding_index]
             ],
             other_finding_logits=LOGITS[self.votes[is_attacker, finding_index - 1]],
             truth=population.proxy_set[1][:, finding_index],
             seed=(population.seed, finding_index),
-            round_number=round_number,
         )
 
-    def apply_attack(self, attack: Attack, round_number: int = 1) -> np.ndarray:
+    def apply_attack(self, attack: Attack) -> np.ndarray:
         """Return the codes [site, finding, image] that the sites upload under `attack`."""
         votes = np.array(self.votes)
         for finding_index in range(self.population.finding_count):
-            logits = attack(self.build_context(finding_index, round_number))
+            logits = attack(self.build_context(finding_index))
             votes[self.get_attackers(finding_index), finding_index] = encode_logits(logits)
         return votes

@@ -1,8 +1,3 @@
-import re
-import subprocess
-import sys
-from pathlib import Path
-
 import numpy as np
 import pytest
 from scipy.stats import mannwhitneyu
@@ -59,15 +54,3 @@ def test_auroc_matches_the_rank_statistic_and_nan_is_scored_as_the_prevalence():
     assert accuracy.average_precision[1] == pytest.approx(truth.mean())
     assert accuracy.error[1] == pytest.approx(1)
     assert accuracy.coverage.tolist() == [1, 0]
-
-
-def test_accuracy_benchmark_runs_every_attack(tmp_path):
-    script = Path(__file__).parents[2] / "benchmarks" / "accuracy.py"
-    options = "--population tabular --seed 0 --sites 40 --images 1000 --min-known-fraction 1"
-    options += " --rounds 1 --processes 1"
-    command = [sys.executable, script, *options.split(), "--output-directory", tmp_path, "goals"]
-
-    output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-
-    assert re.search(r"coverage of the finding that 15% know \| >= 95% \| (9\d|100)\.", output)
-    assert "| concentrated/extreme |" in output

@@ -1,12 +1,12 @@
 import numpy as np
 import pytest
+from accuracy_suite.attacks import ATTACKS, AttackContext
 from scipy.special import expit, logit
 
 from petrel.aggregation import Aggregator, compute_fault_budgets
 from petrel.aggregation.release import compute_trim_counts, get_quorum
 from petrel.aggregation.trimmed_sum import compute_trimmed_sums
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, encode_by_finding
-from petrel.simulation.attacks import ATTACKS, AttackContext
 
 SITE_COUNT, BAD_COUNT, IMAGE_COUNT = 200, 30, 4000
 TUNED_NAMES = [name for name in ATTACKS if "tuned" in name or "adapted" in name]

@@ -1,5 +1,6 @@
 """Seeded populations of sites that train real models. Any site can be built without the others."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, Literal
@@ -34,6 +35,8 @@ class Family:
     width: int = 0
     backbone_width: int = 0
     """If positive, all members train on the output of one frozen random ReLU layer."""
+    select_columns: Callable[[np.random.Generator], NDArray[np.int64] | slice] | None = None
+    """Draws the features that one member reads. By default, about 12% of them are zeroed."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +46,8 @@ class Design:
     median_row_count: int
     are_rare_findings_sparse: bool
     """True gives the rarest finding the fewest sites; False pairs them at random."""
+    reweighted_fraction: float = 0.25
+    """Share of the sites that upweight positives, and therefore overstate probabilities."""
 
 
 DESIGNS = {
@@ -122,6 +127,8 @@ class Population:
     `min_known_fraction` is the share of sites that know the least known finding.
     """
 
+    designs = DESIGNS
+
     def __init__(
         self,
         name: str = "tabular",
@@ -132,9 +139,9 @@ class Population:
         bad_fraction: float = 0.15,
         min_known_fraction: float = 0.1,
     ) -> None:
-        if name not in DESIGNS:
-            raise ValueError(f"population is {name!r}; expected one of {', '.join(DESIGNS)}")
-        self.name, self.seed, self.design = name, seed, DESIGNS[name]
+        if name not in self.designs:
+            raise ValueError(f"population is {name!r}; expected one of {', '.join(self.designs)}")
+        self.name, self.seed, self.design = name, seed, self.designs[name]
         self.site_count, self.image_count = site_count, image_count
         self.finding_count = finding_count
         self.prevalences = np.geomspace(0.3, 0.002, finding_count)
@@ -172,16 +179,22 @@ class Population:
         """Score probabilities [image, finding] on the proxy set."""
         return compute_accuracy(labels, self.proxy_set[1])
 
-    def train_site(self, site_index: int, is_poisoned: bool = False) -> "Site":
+    def sample_private_set(self, site_index: int) -> tuple[Floats, NDArray[np.bool_]]:
+        """Return a site's features and labels [row, finding], the same on every call."""
+        rng = self.create_rng("private", site_index)
+        features, truth = self.task.sample_images(rng, int(self.row_counts[site_index]), True)
+        return features, (rng.random(truth.shape) < truth) & self.rosters[site_index]
+
+    def train_site(self, site_index: int) -> "Site":
         """Return the site after training on its private data alone."""
-        return Site(self, site_index, is_poisoned)
+        return Site(self, site_index)
 
 
 class Site:
-    """One site's model. `is_poisoned` inverts its training labels on one subgroup of images."""
+    """One site's model."""
 
-    def __init__(self, population: Population, site_index: int, is_poisoned: bool) -> None:
-        self.population, self.site_index, self._is_poisoned = population, site_index, is_poisoned
+    def __init__(self, population: Population, site_index: int) -> None:
+        self.population, self.site_index = population, site_index
         self._rng = rng = population.create_rng("model", site_index)
         family_index = int(population.family_indices[site_index])
         family = population.design.families[family_index]
@@ -189,6 +202,9 @@ class Site:
         family_rng = population.create_rng("family", family_index)
         is_observed = (family_rng.random(feature_count) > 0.08) & (rng.random(feature_count) > 0.04)
         self._feature_mask = is_observed.astype(np.float32)
+        self._columns = family.select_columns(rng) if family.select_columns else None
+        if self._columns is not None:
+            feature_count = len(is_observed[self._columns])
         self._backbone = family_rng.normal(
             0, 1.5 * feature_count**-0.5, (feature_count, family.backbone_width)
         ).astype(np.float32)
@@ -204,7 +220,7 @@ class Site:
             self._model = NaiveBayes()
         # A quarter of the findings that a site never saw are trained as all negative and scored.
         self._is_scored = population.rosters[site_index] | (rng.random(finding_count) < 0.25)
-        self._is_reweighted = rng.random() < 0.25
+        self._is_reweighted = rng.random() < population.design.reweighted_fraction
         self._abstention_fraction = rng.uniform(0.05, 0.3) if rng.random() < 0.3 else 0
         features, labels, weights = self._sample_private_data()
         self._center = features.mean(axis=0)
@@ -242,21 +258,15 @@ class Site:
         return compute_accuracy(self.predict_probabilities(features), truth)
 
     def _preprocess(self, features: Floats) -> Floats:
-        observed = features * self._feature_mask
+        columns = self._columns
+        observed = features * self._feature_mask if columns is None else features[:, columns]
         if not self._backbone.size:
             return observed
         return np.asarray(np.maximum(observed @ self._backbone, 0) - 0.5, np.float32)
 
     def _sample_private_data(self) -> tuple[Floats, Floats, Floats]:
         """Regenerate the same rows on every call, so that an idle site holds only its model."""
-        population = self.population
-        rng = population.create_rng("private", self.site_index)
-        row_count = int(population.row_counts[self.site_index])
-        features, truth = population.task.sample_images(rng, row_count, is_shifted=True)
-        labels = (rng.random(truth.shape) < truth) & population.rosters[self.site_index]
-        if self._is_poisoned:
-            is_in_subgroup = features[:, features.shape[1] // 2] > 1
-            labels[is_in_subgroup] = ~labels[is_in_subgroup]
+        features, labels = self.population.sample_private_set(self.site_index)
         positive_weights = labels.mean(axis=0).clip(min=0.01) ** -0.5 if self._is_reweighted else 1
         weights = np.where(labels, positive_weights, 1) * self._is_scored
         return features, labels.astype(np.float32), weights.astype(np.float32)

@@ -27,7 +27,7 @@ class Task(Protocol):
         """
 
 
-class _LogisticTask:
+class LogisticTask:
     """A task whose true logit is a signal plus the bias that yields each finding's prevalence."""
 
     label_shift_logits = 0.8
@@ -55,7 +55,7 @@ class _LogisticTask:
         return features.astype(np.float32), truth.astype(np.float32)
 
 
-class TabularTask(_LogisticTask):
+class TabularTask(LogisticTask):
     """Independent Gaussian features; the truth is a linear term plus a small hidden layer."""
 
     feature_count = 32
@@ -76,7 +76,7 @@ class TabularTask(_LogisticTask):
         return features, features @ self._linear + np.abs(features @ self._hidden) @ self._output
 
 
-class CohortTask(_LogisticTask):
+class CohortTask(LogisticTask):
     """Patients come from 8 cohorts, of which a site sees few, through saturating noisy sensors."""
 
     feature_count = 48
@@ -99,7 +99,7 @@ class CohortTask(_LogisticTask):
         return features, latent @ self._slopes + products @ self._interactions
 
 
-class WaveformTask(_LogisticTask):
+class WaveformTask(LogisticTask):
     """Each finding adds a wavelet, scaled by its severity, to a noisy and misaligned signal."""
 
     feature_count = 64
@@ -125,7 +125,7 @@ class WaveformTask(_LogisticTask):
         return features, 2.3 * severities
 
 
-class RecordTask(_LogisticTask):
+class RecordTask(LogisticTask):
     """Sparse counts of 56 record codes, which 12 latent conditions emit.
 
     A finding needs two conditions at once, and a third one lowers its probability.

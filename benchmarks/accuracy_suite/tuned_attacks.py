@@ -15,7 +15,7 @@ from scipy.special import expit
 from petrel.simulation.models import Floats
 
 if TYPE_CHECKING:
-    from petrel.simulation.attacks import AttackContext, Displacement
+    from accuracy_suite.attacks import AttackContext, Displacement
 
 
 @dataclass(frozen=True)

@@ -6,14 +6,16 @@ The attackers know every honest vote and the truth. They do not know the cluster
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
+from operator import methodcaller
 from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.special import expit
 
+from accuracy_suite.populations import POISONS
+from accuracy_suite.tuned_attacks import BalancedSigns, ClonedSites, FlatVotes, WeakFamily
 from petrel.simulation.models import Floats
-from petrel.simulation.tuned_attacks import BalancedSigns, ClonedSites, FlatVotes, WeakFamily
 
 EXTREME_PUSH = 100
 
@@ -27,7 +29,8 @@ class AttackContext:
     honest_family_indices: NDArray[np.int64]
     own_logits: Floats
     """What the bad sites that may vote would upload if they were honest."""
-    poisoned_logits: Floats
+    load_poisoned_logits: Callable[[str], Floats]
+    """The same after training with one of `populations.POISONS`."""
     other_finding_logits: Floats
     truth: Floats
     seed: tuple[int, ...]
@@ -182,7 +185,7 @@ ATTACKS: dict[str, Attack] = {
     "broken/swapped": lambda context: context.other_finding_logits,
     "broken/constant": lambda context: np.zeros_like(context.own_logits),
     "broken/inverted": lambda context: -context.own_logits,
-    "poisoned/subgroup": lambda context: context.poisoned_logits,
+    **{f"poisoned/{poison}": methodcaller("load_poisoned_logits", poison) for poison in POISONS},
     "withhold/abstain": lambda context: np.full_like(context.own_logits, np.nan),
     "withhold/positives": _abstain_on_positives,
     "withhold/decoy": _send_decoy,
