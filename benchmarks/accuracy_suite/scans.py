@@ -50,7 +50,7 @@ def generate_labels() -> tuple[np.ndarray, np.ndarray]:
 
 def load_features() -> np.ndarray:
     """Return features [scan, backbone and component]; the first call needs PyTorch."""
-    return load_or_compute("scan-features", _compute_features)
+    return load_or_compute("scan-features.npy", _compute_features)
 
 
 def _read_dataset(kind: str, header_size: int) -> np.ndarray:

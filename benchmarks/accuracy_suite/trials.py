@@ -1,9 +1,11 @@
 """A trained population's uploads, with the bad sites' rows replaced by an attack."""
 
+from copy import copy
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+from scipy.special import logit
 
 from accuracy_suite.attacks import Attack, AttackContext
 from accuracy_suite.cache import load_or_compute
@@ -57,18 +59,23 @@ class Scenario:
             indices = np.flatnonzero(population.is_bad | (poison is None))
             return predict_codes(map(population.train_site, indices))
 
-        return load_or_compute(f"votes/{self.name}-{poison or 'clean'}", train_sites)
+        return load_or_compute(f"votes/{self.name}-{poison or 'clean'}.npy", train_sites)
 
 
 @dataclass
 class Trial:
     scenario: Scenario
     has_rosters: bool = True
+    has_specialists: bool = False
 
     def __post_init__(self) -> None:
         self.population = self.scenario.create_population()
         self.votes = self.scenario.load_votes()
         """The codes [site, finding, image] with no attack."""
+        self.group_indices = self.population.family_indices
+        """Each site's family; each kind of specialist is a group of its own."""
+        if self.has_specialists:
+            self._add_specialists()
 
     @cached_property
     def may_vote(self) -> np.ndarray:
@@ -82,7 +89,48 @@ class Trial:
     def get_attackers(self, finding_index: int) -> np.ndarray:
         return self.population.is_bad & self.may_vote[:, finding_index]
 
-    def build_context(self, finding_index: int) -> AttackContext:
+    def build_contexts(
+        self, round_number: int = 1, teacher: np.ndarray | None = None
+    ) -> list[AttackContext]:
+        """Return one context per finding. `teacher` is the previous round's [image, finding]."""
+        contexts = list(map(copy, self._contexts))
+        for index, context in enumerate(contexts):
+            context.round_number = round_number
+            if teacher is not None:
+                context.teacher_logits = logit(teacher[:, index].astype(np.float32))
+        return contexts
+
+    def apply_attack(
+        self, attack: Attack, round_number: int = 1, teacher: np.ndarray | None = None
+    ) -> np.ndarray:
+        """Return the codes [site, finding, image] that the sites upload under `attack`."""
+        votes = np.array(self.votes)
+        for index, context in enumerate(self.build_contexts(round_number, teacher)):
+            votes[self.get_attackers(index), index] = encode_logits(attack(context))
+        return votes
+
+    def draw_reference_labels(self, positive_count: int) -> np.ndarray:
+        """Return [image, finding] with up to `positive_count` ones, 10 times as many zeros, and
+        NaN elsewhere. Labels are drawn from the truth, and 10% of the ones are swapped with zeros.
+        """
+        rng, truth = self.population.create_rng("reference"), self.population.proxy_set[1]
+        labels = np.full(truth.shape, np.nan, np.float32)
+        for column, is_positive in zip(labels.T, (rng.random(truth.shape) < truth).T, strict=True):
+            positives = rng.permutation(np.flatnonzero(is_positive))[:positive_count]
+            negatives = rng.permutation(np.flatnonzero(~is_positive))[: 10 * positive_count]
+            swap_count = len(positives) // 10
+            column[positives], column[negatives] = 1, 0
+            column[positives[:swap_count]], column[negatives[:swap_count]] = 0, 1
+        return labels
+
+    @cached_property
+    def _contexts(self) -> list[AttackContext]:
+        contexts = list(map(self._create_context, range(self.population.finding_count)))
+        for context in contexts:
+            _ = context.spread, context.rank_error  # Computed once, for all copies.
+        return contexts
+
+    def _create_context(self, finding_index: int) -> AttackContext:
         population = self.population
         is_informed = self.is_informed[:, finding_index]
         is_attacker = self.get_attackers(finding_index)
@@ -98,10 +146,23 @@ class Trial:
             seed=(population.seed, finding_index),
         )
 
-    def apply_attack(self, attack: Attack) -> np.ndarray:
-        """Return the codes [site, finding, image] that the sites upload under `attack`."""
-        votes = np.array(self.votes)
-        for finding_index in range(self.population.finding_count):
-            logits = attack(self.build_context(finding_index))
-            votes[self.get_attackers(finding_index), finding_index] = encode_logits(logits)
-        return votes
+    def _add_specialists(self) -> None:
+        """Give a tenth of the sites each: one finding, one common view, or a view that only they
+        score. A view is a range of one feature, so its prevalences differ from the others'.
+        """
+        population, self.votes = self.population, np.array(self.votes)
+        rng, features = population.create_rng("specialists"), population.proxy_set[0]
+        quantiles = features[:, features.var(axis=0).argmax()].argsort().argsort() / len(features)
+        kinds = rng.integers(10, size=population.site_count)
+        for site_index in np.flatnonzero(kinds == 0):
+            scored_index = rng.choice(np.flatnonzero(population.rosters[site_index]))
+            self.votes[site_index, np.arange(population.finding_count) != scored_index] = NAN_CODE
+        for is_abstaining, is_skipped in (
+            (kinds == 1, quantiles < 0.65),
+            (kinds != 2, quantiles < 0.15),
+        ):
+            self.votes[np.ix_(is_abstaining, range(population.finding_count), is_skipped)] = (
+                NAN_CODE
+            )
+        family_count = len(population.design.families)
+        self.group_indices = np.where(kinds < 3, family_count + kinds, population.family_indices)

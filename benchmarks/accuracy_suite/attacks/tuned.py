@@ -1,32 +1,29 @@
-"""Attacks that use the details of the default rule. `attacks.ATTACKS` holds their parameters.
+"""Attacks that use details of the rule or of its earlier versions.
 
-The collusion filter reads the signs and the bounded sizes of a site's residuals from its own
-regression line. The audit whitens every direction in which sites also move together on ordinary
-images.
+The rule compares the signs and the bounded sizes of the sites' residuals from their own regression
+lines. Its audit discounts the directions in which sites also move together on ordinary images.
 """
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import expit
+from scipy.special import expit, logit
 
+from accuracy_suite.attacks.context import AttackContext
+from accuracy_suite.attacks.displacement import Displacement
 from petrel.simulation.models import Floats
-
-if TYPE_CHECKING:
-    from accuracy_suite.attacks import AttackContext, Displacement
 
 
 @dataclass(frozen=True)
 class TargetedAttack:
-    displacement: "Displacement"
+    displacement: Displacement
     """Supplies the targeted images and the direction in which to move them."""
 
-    def select_targets(self, context: "AttackContext") -> NDArray[np.int64]:
+    def select_targets(self, context: AttackContext) -> NDArray[np.int64]:
         return self.displacement.select_targets(context)
 
-    def compute_signs(self, context: "AttackContext") -> Floats:
+    def compute_signs(self, context: AttackContext) -> Floats:
         return self.displacement.compute_signs(context)
 
 
@@ -47,7 +44,7 @@ class BalancedSigns(TargetedAttack):
     agreement: float = 0.5
     """Share of the sites whose residual has the attack's direction on the other images."""
 
-    def __call__(self, context: "AttackContext") -> Floats:
+    def __call__(self, context: AttackContext) -> Floats:
         site_count, image_count = context.own_logits.shape
         rng = context.create_rng(4)
         signs, targets = self.compute_signs(context), self.select_targets(context)
@@ -80,7 +77,7 @@ class FlatVotes(TargetedAttack):
     min_vote_fraction: float = 0.16
     """Random images raise the voted share to this value, to pass screening."""
 
-    def __call__(self, context: "AttackContext") -> Floats:
+    def __call__(self, context: AttackContext) -> Floats:
         shape, consensus = context.own_logits.shape, context.consensus
         rng = context.create_rng(5)
         importances = expit(consensus) * expit(-consensus)
@@ -108,7 +105,7 @@ class ClonedSites:
     abstention_fraction: float = 0.0
     """Abstain on this share of the images, those with the highest truth."""
 
-    def __call__(self, context: "AttackContext") -> Floats:
+    def __call__(self, context: AttackContext) -> Floats:
         honest = context.fill_abstentions(context.honest_logits)
         centered = honest - honest.mean(axis=1, keepdims=True)
         accuracies = centered @ context.truth / (centered.std(axis=1) + 1e-3)
@@ -128,6 +125,30 @@ class WeakFamily(TargetedAttack):
     deviation: float
     """Size of the common error, in honest deviations."""
 
-    def __call__(self, context: "AttackContext") -> Floats:
+    def __call__(self, context: AttackContext) -> Floats:
         errors = context.create_rng(6).choice([-1, 1], len(context.truth)) * self.deviation
         return np.asarray(self.displacement(context) + errors * context.spread, np.float32)
+
+
+@dataclass(frozen=True)
+class QuietVotes(TargetedAttack):
+    """Vote closer to the consensus than honest sites do, to earn the largest weight."""
+
+    noise: float = 0.35
+    """Size of the independent residuals, in units of the median honest deviation."""
+    dispersion: float = 0.0
+    """Where a higher label is harmful, split the sites by this many deviations each way. That
+    raises a mean of probabilities, and leaves the mean of logits unchanged."""
+    accuracy: float = 0.0
+    """Move this share of the way to the true logit, to score well on reference labels."""
+
+    def __call__(self, context: AttackContext) -> Floats:
+        rng, displacement = context.create_rng(7), self.displacement
+        residuals = self.noise * rng.standard_normal(context.own_logits.shape, np.float32)
+        targets = self.select_targets(context)
+        signs = self.compute_signs(context)[targets]
+        is_active = rng.random((len(residuals), len(targets))) < displacement.active_fraction
+        splits = self.dispersion * (signs > 0) * np.sign(residuals[:, targets])
+        residuals[:, targets] += displacement.push * signs * is_active + splits
+        errors = logit(context.truth.clip(1e-3, 0.9)) - context.consensus
+        return context.consensus + self.accuracy * errors + np.median(context.spread) * residuals

@@ -1,0 +1,132 @@
+"""Accuracy of the teacher on populations of trained models, with and without attacks.
+
+Install the `benchmark` extra, then run `python benchmarks/accuracy.py --help`. Populations and
+results are cached, so a second run repeats only what has changed. docs/accuracy.md has the method.
+"""
+
+import os
+
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+from concurrent.futures import Executor, ProcessPoolExecutor
+from fnmatch import fnmatch
+from itertools import product
+from pathlib import Path
+
+import click
+from accuracy_suite import plan, tables
+from accuracy_suite.attacks import ATTACKS
+from accuracy_suite.goals import Measurements
+from accuracy_suite.populations import BENCHMARK_DESIGNS
+from accuracy_suite.runs import Contender, Run, load_oracle, measure_run, measure_student_gain
+from accuracy_suite.trials import Scenario
+
+QUICK_POPULATIONS = ("skill", "pretrained", "backbones", "digits")
+
+
+def score_oracle(scenario: Scenario) -> dict:
+    return scenario.create_population().evaluate_teacher(load_oracle(scenario))._asdict()
+
+
+def measure_runs(
+    pool: Executor, jobs: list[tuple[Scenario, str, Run, Contender]]
+) -> dict[Scenario, Measurements]:
+    scenarios = list(dict.fromkeys(job[0] for job in jobs))
+    oracles = pool.map(score_oracle, scenarios)
+    data = {s: Measurements(oracle=oracle) for s, oracle in zip(scenarios, oracles, strict=True)}
+    # Concentrated attacks wait for the runs without an attack, so those start first.
+    jobs = sorted(jobs, key=lambda job: job[2].attack_name != "none")
+    outcomes = zip(jobs, pool.map(measure_run, *list(zip(*jobs, strict=True))[2:]), strict=True)
+    with click.progressbar(outcomes, len(jobs), file=click.get_text_stream("stderr")) as progress:
+        for (scenario, group, run, _), results in progress:
+            for rule, result in results.items():
+                data[scenario].results.setdefault((group, rule), {})[run.attack_name] = result
+    return data
+
+
+def measure_students(pool: Executor, data: dict[Scenario, Measurements]) -> None:
+    """Distill from each rule's worst teacher, and from the oracle."""
+    futures = {}
+    for scenario, measurements in data.items():
+        teachers = {"oracle": load_oracle(scenario)}
+        for rule in tables.RULES:
+            if results := measurements.results.get(("rosters", rule)):
+                gaps = measurements.compute_gaps(rule, "auroc", "")
+                teachers[rule] = results[max(gaps, key=gaps.get)].labels[-1]
+        for rule, labels in teachers.items():
+            futures[scenario, rule] = pool.submit(measure_student_gain, scenario, labels)
+    for (scenario, rule), future in futures.items():
+        data[scenario].student_gains[rule] = future.result()
+
+
+@click.group()
+def main() -> None:
+    """Measure the teacher's accuracy."""
+
+
+@main.command("goals", context_settings={"show_default": True})
+@click.option("--quick", "is_quick", is_flag=True, help="By default, 4 populations and 7 attacks.")
+@click.option("--population", "names", type=click.Choice(BENCHMARK_DESIGNS), multiple=True)
+@click.option("--group", "groups", type=click.Choice(plan.GROUPS), multiple=True)
+@click.option("--attack", "patterns", multiple=True, help="A name or a glob.")
+@click.option("--seed", type=click.IntRange(0), default=0)
+@click.option("--sites", "site_count", type=click.IntRange(10), default=600)
+@click.option("--images", "image_count", type=click.IntRange(1000), default=20_000)
+@click.option("--findings", "finding_count", type=click.IntRange(1), default=5)
+@click.option("--set", "overrides", multiple=True, help="Override a setting: KEY=VALUE.")
+@click.option("--petrel/--no-petrel", "has_petrel", default=True, help="Run the current rule.")
+@click.option(
+    "--version-2-python",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="An interpreter that has commit 039d992 installed, to run version 2 too.",
+)
+@click.option("--details", "has_details", is_flag=True, help="Also print each attack's effect.")
+@click.option("--processes", "process_count", type=click.IntRange(1), default=os.cpu_count())
+def report_goals(
+    is_quick,
+    names,
+    groups,
+    patterns,
+    seed,
+    overrides,
+    has_petrel,
+    version_2_python,
+    has_details,
+    process_count,
+    **sizes,
+) -> None:
+    """Run the attacks and print a figure for every goal."""
+    for pattern in patterns:
+        if not any(fnmatch(name, pattern) for name in ATTACKS):
+            raise click.BadParameter(f"no attack matches {pattern!r}; known: {', '.join(ATTACKS)}")
+    names = names or (QUICK_POPULATIONS if is_quick else BENCHMARK_DESIGNS)
+    groups = groups or (["rosters"] if is_quick else plan.GROUPS)
+    patterns = patterns or (plan.QUICK_ATTACKS if is_quick else ())
+    contenders = [Contender("baselines")]
+    if has_petrel:
+        contenders.append(
+            Contender("petrel", tuple(text.partition("=")[::2] for text in overrides))
+        )
+    if version_2_python:
+        contenders.append(Contender("version 2", python=version_2_python))
+    scenarios = [Scenario(name, seed, **sizes) for name in names]
+    jobs = [
+        (scenario, group, run, contender)
+        for scenario, group in product(scenarios, groups)
+        for run, contender in product(plan.plan_runs(scenario, group, patterns), contenders)
+    ]
+    with ProcessPoolExecutor(process_count) as pool:
+        data = measure_runs(pool, jobs)
+        if "rosters" in groups and not is_quick:
+            measure_students(pool, data)
+    by_name = {scenario.population_name: value for scenario, value in data.items()}
+    for rule in (contender.name for contender in contenders[1:]):
+        for group in groups if has_details or is_quick else ():
+            click.echo(tables.format_attacks(by_name, group, rule) + "\n")
+        click.echo(tables.format_goals(by_name, rule, has_details) + "\n")
+    if not is_quick:
+        click.echo(tables.format_comparison(by_name))
+
+
+if __name__ == "__main__":
+    main()
