@@ -8,6 +8,7 @@ import os
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
+import sys
 from concurrent.futures import Executor, ProcessPoolExecutor
 from fnmatch import fnmatch
 from itertools import product
@@ -37,7 +38,7 @@ def measure_runs(
     # Concentrated attacks wait for the runs without an attack, so those start first.
     jobs = sorted(jobs, key=lambda job: job[2].attack_name != "none")
     outcomes = zip(jobs, pool.map(measure_run, *list(zip(*jobs, strict=True))[2:]), strict=True)
-    with click.progressbar(outcomes, len(jobs), file=click.get_text_stream("stderr")) as progress:
+    with click.progressbar(outcomes, len(jobs), file=sys.stderr) as progress:
         for (scenario, group, run, _), results in progress:
             for rule, result in results.items():
                 data[scenario].results.setdefault((group, rule), {})[run.attack_name] = result
