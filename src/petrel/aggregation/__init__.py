@@ -2,7 +2,7 @@
 
 from petrel.aggregation.accounting import compute_epsilon, describe_privacy
 from petrel.aggregation.aggregator import Aggregator
-from petrel.aggregation.analysis import analyze_finding, merge_analyses
+from petrel.aggregation.analysis import FindingSample, analyze_finding, merge_analyses
 from petrel.aggregation.audit import select_audit_findings, select_exclusions
 from petrel.aggregation.audit_summary import fit_audit_model, merge_summaries, summarize_shard
 from petrel.aggregation.inputs import (
@@ -10,7 +10,9 @@ from petrel.aggregation.inputs import (
     COMPATIBLE_ALGORITHM_VERSIONS,
     RoundInputs,
     compute_fault_budgets,
+    get_quorum,
     get_shard_image_count,
+    get_trusted_vote_count,
 )
 from petrel.aggregation.keys import (
     create_vote_hasher,
@@ -18,9 +20,9 @@ from petrel.aggregation.keys import (
     select_pool_indices,
     select_sample_indices,
 )
-from petrel.aggregation.release import get_quorum, release_shard
-from petrel.aggregation.shards import combine_shard
-from petrel.aggregation.smoothing import get_teacher_codes
+from petrel.aggregation.network_size import choose_network_settings
+from petrel.aggregation.release import combine_shard
+from petrel.aggregation.state import convert_version_2_state, get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
 
@@ -29,12 +31,15 @@ __all__ = [
     "COMPATIBLE_ALGORITHM_VERSIONS",
     "AggregationSettings",
     "Aggregator",
+    "FindingSample",
     "RoundInputs",
     "SiteStatistics",
     "analyze_finding",
+    "choose_network_settings",
     "combine_shard",
     "compute_epsilon",
     "compute_fault_budgets",
+    "convert_version_2_state",
     "create_vote_hasher",
     "derive_noise_key",
     "describe_privacy",
@@ -42,9 +47,9 @@ __all__ = [
     "get_quorum",
     "get_shard_image_count",
     "get_teacher_codes",
+    "get_trusted_vote_count",
     "merge_analyses",
     "merge_summaries",
-    "release_shard",
     "select_audit_findings",
     "select_exclusions",
     "select_pool_indices",

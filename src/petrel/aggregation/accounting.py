@@ -1,7 +1,7 @@
 """The privacy loss of one site's value for one cell, in zero-concentrated differential privacy.
 
-Changing one vote moves a trimmed sum by at most the width of the clipping window, and discrete
-Gaussian noise of scale sigma then gives rho = (width / sigma)^2 / 2. Losses add over versions.
+A pass over a cell's votes releases one integer with discrete Gaussian noise, and costs
+rho = (sensitivity / SIGMA)^2 / 2. Losses add over passes and versions.
 """
 
 import math
@@ -10,13 +10,14 @@ from statistics import NormalDist
 import msgspec
 import numpy as np
 
-from petrel.aggregation.noise import KEPT_COUNT_PER_TIER, MAX_TIER, get_sigma_codes
-from petrel.aggregation.release import get_clip_radius_codes
+from petrel.aggregation import noise
+from petrel.aggregation.windows import SEARCH_RADII
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import MAX_CODE
 from petrel.protocol.messages import PrivacyParameters
 
-MECHANISM = "clipped-trimmed-sum+discrete-gaussian"
+MECHANISM = "clipped-weighted-sum+discrete-gaussian"
+REPORTED_VOTE_COUNTS = (1, 120, 240, noise.MAX_VOTE_COUNT)
+MAX_FIRST_RELEASE_COUNT = 2
 DEFAULT_DELTA = 1e-6
 
 
@@ -43,54 +44,64 @@ class PrivacyReport(msgspec.Struct, frozen=True):
 
 
 def describe_privacy(
-    settings: AggregationSettings, parent: PrivacyParameters | None
+    settings: AggregationSettings, version: int, parent: PrivacyParameters | None
 ) -> PrivacyParameters:
-    """Return the worst case over all cells; it depends on no vote and on no vote count.
+    """Return the loss up to teacher `version`; it depends on no vote and on no vote count.
 
-    A cell's first release is unclipped and costs more. It happens once, but in any version, so
-    `cumulative_rho` includes the largest surcharge of any version so far, once. `rho` is the
-    increase of `cumulative_rho`.
+    `rho` and `cumulative_rho` are the worst case over all cells. The parameters with a suffix are
+    for cells that had at least that many counted votes in every version. A cell has at most two
+    first releases, in any versions, so the totals include the largest surcharge so far twice.
     """
-    sigma = get_sigma_codes(settings, tier=1)
-    window_width = min(2 * get_clip_radius_codes(settings), MAX_CODE)
-    update_rho = float((window_width / sigma) ** 2 / 2)
-    first_release_rho = float((MAX_CODE / sigma) ** 2 / 2)
-    parent_surcharge = parent.parameters["first_release_surcharge_rho"] if parent else 0.0
-    surcharge = max(first_release_rho - update_rho, parent_surcharge)
-    rho = update_rho + (surcharge - parent_surcharge)
-    return PrivacyParameters(
-        mechanism=MECHANISM,
-        parameters={
-            "noise_sigma_logits": settings.noise_sigma_logits,
-            "clip_radius_logits": settings.clip_radius_logits,
-            "smoothing_factor": settings.smoothing_factor,
-            "update_rho": update_rho,
-            "first_release_rho": first_release_rho,
-            "first_release_surcharge_rho": surcharge,
-        },
-        rho=rho,
-        cumulative_rho=rho + (parent.cumulative_rho if parent else 0.0),
-    )
+    parameters = {
+        "noise_sigma_logits": settings.noise_sigma_logits,
+        "clip_radius_logits": settings.clip_radius_logits,
+    }
+    previous = parent.parameters if parent else {}
+    parent_rho = parent.cumulative_rho if parent else 0.0
+    for count in REPORTED_VOTE_COUNTS:
+        update_rho = _compute_pass_rho(settings, noise.get_update_precision(version), count)
+        first_release_rho = len(SEARCH_RADII) * _compute_pass_rho(
+            settings, noise.FIRST_RELEASE_PRECISION, count
+        )
+        total_name, surcharge_name = (
+            _get_name(name, count) for name in ("cumulative_rho", "first_release_surcharge_rho")
+        )
+        parent_surcharge = previous.get(surcharge_name, 0.0)
+        surcharge = MAX_FIRST_RELEASE_COUNT * (first_release_rho - update_rho)
+        surcharge = max(surcharge, parent_surcharge)
+        rho = update_rho + (surcharge - parent_surcharge)
+        parameters |= {
+            _get_name("update_rho", count): update_rho,
+            _get_name("first_release_rho", count): first_release_rho,
+            surcharge_name: surcharge,
+            total_name: previous.get(total_name, parent_rho) + rho,
+        }
+    cumulative_rho = parameters.pop("cumulative_rho")
+    return PrivacyParameters(MECHANISM, parameters, cumulative_rho - parent_rho, cumulative_rho)
 
 
 def build_privacy_report(privacy: PrivacyParameters, delta: float = DEFAULT_DELTA) -> PrivacyReport:
     """Return the loss up to the version whose manifest has `privacy`."""
+    losses = privacy.parameters | {"cumulative_rho": privacy.cumulative_rho}
     tiers = []
-    for tier in range(1, MAX_TIER + 1):
-        scale = 1 / tier**2
-        cumulative_rho = privacy.cumulative_rho * scale
-        tiers.append(
-            TierLoss(
-                min_kept_votes=tier * KEPT_COUNT_PER_TIER if tier > 1 else 1,
-                update_epsilon=compute_epsilon(privacy.parameters["update_rho"] * scale, delta),
-                first_release_epsilon=compute_epsilon(
-                    privacy.parameters["first_release_rho"] * scale, delta
-                ),
-                cumulative_epsilon=compute_epsilon(cumulative_rho, delta),
-                max_guess_accuracy=NormalDist().cdf(math.sqrt(cumulative_rho / 2)),
-            )
-        )
+    for count in REPORTED_VOTE_COUNTS:
+        if _get_name("cumulative_rho", count) in losses:
+            rhos = [
+                losses[_get_name(name, count)]
+                for name in ("update_rho", "first_release_rho", "cumulative_rho")
+            ]
+            update, first_release, cumulative = (compute_epsilon(rho, delta) for rho in rhos)
+            accuracy = NormalDist().cdf(math.sqrt(rhos[-1] / 2))
+            tiers.append(TierLoss(count, update, first_release, cumulative, accuracy))
     return PrivacyReport(delta, privacy.cumulative_rho, tiers)
+
+
+def _compute_pass_rho(settings: AggregationSettings, precision: int, vote_count: int) -> float:
+    return float(noise.get_sensitivities(settings, precision)[vote_count] / noise.SIGMA) ** 2 / 2
+
+
+def _get_name(name: str, vote_count: int) -> str:
+    return name if vote_count == 1 else f"{name}_{vote_count}"
 
 
 def compute_epsilon(rho: float, delta: float) -> float:

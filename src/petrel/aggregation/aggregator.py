@@ -11,8 +11,9 @@ from threadpoolctl import threadpool_limits
 
 from petrel.aggregation import analysis, audit, audit_summary, keys
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets, get_shard_image_count
-from petrel.aggregation.shards import combine_shard
-from petrel.aggregation.smoothing import get_teacher_codes
+from petrel.aggregation.levels import Floats
+from petrel.aggregation.release import combine_shard
+from petrel.aggregation.state import get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import Codes, decode_codes, encode_by_finding
@@ -28,7 +29,8 @@ class Aggregator:
     `rosters` is a bool array [site, finding] of approved findings; None approves all. `settings`
     is an AggregationSettings, or overrides such as {"min_contributors": 5}. With a cluster's
     `secret`, settings and uploads, the teachers equal the cluster's bit for bit. The default
-    secret is random. `rosters` and `settings` may be reassigned between rounds.
+    secret is random. `reference_labels` is an array [image, finding] of trusted labels: 0, 1, or
+    NaN for none. `rosters`, `settings` and `reference_labels` may be reassigned between rounds.
     """
 
     def __init__(
@@ -40,6 +42,7 @@ class Aggregator:
         *,
         settings: AggregationSettings | Mapping[str, object] | None = None,
         secret: bytes | None = None,
+        reference_labels: ArrayLike | None = None,
     ) -> None:
         counts = {"site": site_count, "image": image_count, "finding": finding_count}
         for name, count in counts.items():
@@ -49,6 +52,9 @@ class Aggregator:
             raise ValueError(f"secret must be a bytes object of at least {MIN_SECRET_BYTES} bytes")
         self.rosters = _convert_rosters(rosters, (site_count, finding_count))
         self.settings = _convert_settings(settings or {})
+        self.reference_labels = reference_labels
+        self.version = 0
+        """The number of teachers so far."""
         self.round_number = 0
         """The number of the last combined round."""
         self.statistics: SiteStatistics | None = None
@@ -57,6 +63,7 @@ class Aggregator:
         """The last round of each exclusion by the audit, by (site index, finding index)."""
         self._secret = secret or secrets.token_bytes(32)
         self._state = np.zeros((image_count, finding_count), dtype=np.uint16)
+        _convert_reference_labels(reference_labels, self._state.shape)
 
     def combine_round(
         self,
@@ -64,13 +71,15 @@ class Aggregator:
         *,
         round_number: int | None = None,
         exclusions: list[tuple[int, int]] | None = None,
+        include_provisional: bool = False,
     ) -> NDArray[np.float16]:
         """Return the teacher [image, finding] of the next round; NaN is a withheld cell.
 
         `predictions` maps site indices to probabilities [image, finding], NaN for an abstention.
         `round_number` skips rounds that a cluster did not publish. `exclusions` lists the
         (site index, finding index) pairs that a cluster recorded for the round, and replaces those
-        of this object's audit. Raises ValueError for invalid input, and changes nothing then.
+        of this object's audit. Provisional labels, which colluders may control, are withheld unless
+        `include_provisional`. Raises ValueError for invalid input, and changes nothing then.
         """
         if not isinstance(predictions, Mapping):
             raise TypeError(
@@ -84,7 +93,11 @@ class Aggregator:
         for row, site_index in zip(votes, site_indices, strict=True):
             row[...] = _encode_predictions(site_index, predictions[site_index], self._state.shape)
         return self.combine_codes(
-            site_indices, votes, round_number=round_number, exclusions=exclusions
+            site_indices,
+            votes,
+            round_number=round_number,
+            exclusions=exclusions,
+            include_provisional=include_provisional,
         )
 
     def combine_codes(
@@ -92,10 +105,15 @@ class Aggregator:
         site_indices: list[int],
         votes: Codes,
         *,
+        levels: Floats | None = None,
         round_number: int | None = None,
         exclusions: list[tuple[int, int]] | None = None,
+        include_provisional: bool = False,
     ) -> NDArray[np.float16]:
-        """Like `combine_round`, for 8-bit codes [site, finding, image] by ascending site index."""
+        """Like `combine_round`, for codes [site, finding, image] by ascending site index.
+
+        `levels` [site, finding, level] are the codes' logits; None is the 8-bit logit code.
+        """
         image_count, finding_count = self._state.shape
         expected_shape = (len(site_indices), finding_count, image_count)
         if votes.dtype != np.uint8 or votes.shape != expected_shape:
@@ -105,18 +123,32 @@ class Aggregator:
         inputs = self._build_inputs(site_indices, round_number, exclusions)
         # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
         with threadpool_limits(1, user_api="blas"):
-            self._run_round(inputs, votes)
-        return decode_codes(get_teacher_codes(self._state))
+            self._run_round(inputs, votes, levels)
+        return self.get_labels(include_provisional)
 
-    def _run_round(self, inputs: RoundInputs, votes: Codes) -> None:
+    def get_labels(self, include_provisional: bool = False) -> NDArray[np.float16]:
+        """Return the last teacher [image, finding]."""
+        return decode_codes(get_teacher_codes(self._state, include_provisional))
+
+    def _run_round(self, inputs: RoundInputs, votes: Codes, levels: Floats | None) -> None:
         image_count, finding_count = self._state.shape
         sample_indices = keys.select_sample_indices(
             self._secret, inputs.round_number, image_count, self.settings
         )
-        analyses = [
-            analysis.analyze_finding(inputs, index, votes[:, index].take(sample_indices, axis=1))
-            for index in range(finding_count)
-        ]
+        labels = _convert_reference_labels(self.reference_labels, self._state.shape)
+        analyses = []
+        for index in range(finding_count):
+            labelled_indices = np.flatnonzero(~np.isnan(labels[:, index]))
+            sample = analysis.FindingSample(
+                votes[:, index].take(sample_indices, axis=1),
+                self._state[sample_indices, index],
+                None if levels is None else levels[:, index],
+                votes[:, index].take(labelled_indices, axis=1),
+                labels[labelled_indices, index] == 1,
+            )
+            analyses.append(
+                analysis.analyze_finding(self._secret, inputs, self.version + 1, index, sample)
+            )
         statistics = analysis.merge_analyses(inputs, analyses)
         step = get_shard_image_count(finding_count, self.settings)
         shards = [slice(start, start + step) for start in range(0, image_count, step)]
@@ -130,13 +162,19 @@ class Aggregator:
         )
         state = np.empty_like(self._state)
         for shard in shards:
-            shard_votes = np.ascontiguousarray(votes[:, :, shard])
             state[shard] = combine_shard(
-                inputs, statistics, noise_key, shard.start, shard_votes, self._state[shard]
+                inputs,
+                statistics,
+                noise_key,
+                shard.start,
+                votes[:, :, shard],
+                self._state[shard],
+                levels,
             )
         if self.settings.enable_audit:
             self._run_audit(inputs, statistics, votes, sample_indices, shards)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
+        self.version += 1
 
     def _build_inputs(
         self,
@@ -156,14 +194,18 @@ class Aggregator:
             )
         if exclusions is None:
             exclusions = [pair for pair, end in self.excluded_until.items() if end >= round_number]
-        may_vote = self.rosters.copy()
+        is_excluded = np.zeros_like(self.rosters)
         for site_index, finding_index in exclusions:
-            _check_index("site", site_index, may_vote.shape[0])
-            _check_index("finding", finding_index, may_vote.shape[1])
-            may_vote[site_index, finding_index] = False
-        fault_budgets = compute_fault_budgets(self.rosters, self.settings)
+            _check_index("site", site_index, is_excluded.shape[0])
+            _check_index("finding", finding_index, is_excluded.shape[1])
+            is_excluded[site_index, finding_index] = True
         return RoundInputs(
-            int(round_number), self.settings, site_indices, may_vote[site_indices], fault_budgets
+            int(round_number),
+            self.settings,
+            site_indices,
+            self.rosters[site_indices],
+            compute_fault_budgets(self.rosters, self.settings),
+            is_excluded[site_indices],
         )
 
     def _compute_vote_digest(self, upload: Codes, shards: list[slice]) -> str:
@@ -205,6 +247,19 @@ def _convert_rosters(rosters: ArrayLike | None, shape: tuple[int, int]) -> NDArr
     if not np.isin(array, (0, 1)).all():
         raise ValueError("rosters has a value other than true and false")
     return array.astype(np.bool_)
+
+
+def _convert_reference_labels(labels: ArrayLike | None, shape: tuple[int, ...]) -> Floats:
+    if labels is None:
+        return np.empty((0, shape[1]), np.float32)
+    array = np.asarray(labels, np.float32)
+    if array.shape != shape:
+        raise ValueError(
+            f"reference_labels has shape {array.shape}; expected [image, finding] = {shape}"
+        )
+    if not (np.isnan(array) | (array == 0) | (array == 1)).all():
+        raise ValueError("reference_labels has a value other than 0, 1 and NaN")
+    return array
 
 
 def _convert_settings(settings: AggregationSettings | Mapping[str, object]) -> AggregationSettings:

@@ -1,46 +1,120 @@
-"""Screens, filters and calibrates the sites of a finding, from the secret sample.
+"""Screens, calibrates and weights the sites of a finding, and sets its window and its step.
 
-These steps only remove votes or map them monotonically, and never reduce the fault budget. The
-guarantee of the trimmed mean therefore holds even if they are deceived.
+All of it reads only the secret sample. It removes votes, maps them monotonically or weights them,
+and never reduces the fault budget, so the guarantee of `release` holds even if it is deceived.
 """
 
-from math import ceil
+from dataclasses import dataclass
+from math import sqrt
+from typing import Any
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
-from petrel.aggregation.collusion import find_separated_sites
-from petrel.aggregation.consensus import ConsensusFit, Doubles, Mask, Sample
-from petrel.aggregation.inputs import RoundInputs, get_group_size, get_reserve
-from petrel.aggregation.release import get_quorum
-from petrel.aggregation.statistics import UNIT_GAIN, Category, SiteStatistics
+from petrel.aggregation import noise
+from petrel.aggregation.calibration import (
+    MIN_CORRELATION,
+    compute_quantile,
+    fit_calibration,
+)
+from petrel.aggregation.clipped_sums import Integers, Voters
+from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
+from petrel.aggregation.groups import compute_group_weights
+from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.keys import draw_integers
+from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables, build_tables
+from petrel.aggregation.reference_labels import compute_reference_weights
+from petrel.aggregation.release import Tile
+from petrel.aggregation.secret_weights import draw_secret_factors
+from petrel.aggregation.state import (
+    CENTER_BITS,
+    State,
+    get_centers,
+    round_centers,
+    select_released_cells,
+)
+from petrel.aggregation.statistics import (
+    MAX_WEIGHT,
+    SITE_DTYPE,
+    Category,
+    FindingParameters,
+    SiteStatistics,
+)
+from petrel.aggregation.windows import UNIT_STEP, Pass, create_pass, get_bounds, locate_centers
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import MAX_CODE, Codes
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, Codes
 
 MIN_VOTE_SHARE = 1 / 8
-MIN_DEVIATION_CODES = 1
-MIN_CORRELATION = 0.2
-INVERTED_CORRELATION = -0.5
-MAX_GROUP_COUNT = 2
-MAX_SHARPENING = 1.6
-MAX_GAIN = 16
-SPARSE_IMAGE_SHARE = 0.03
-MIN_SPARSE_VOTE_SHARE = 0.6
-SPARSE_MARGIN = 8
-
-Categories = NDArray[np.uint8]
+WIDTH_PER_DEVIATION = 1.0
+MIN_WIDTH = 3
+FULL_WEIGHT_SHARE = 0.4
+"""The share of the sites at the cap, which limits what a site gains by copying the consensus."""
+MAX_BLOCK_SITE_COUNT = 640
+MIN_STEP, MAX_STEP = UNIT_STEP // 8, UNIT_STEP * 9 // 8
+FULL_STEP = UNIT_STEP * 5 // 2
+"""The step that reaches the resting point, since about 40% of the votes are in the window."""
 
 
-def analyze_finding(inputs: RoundInputs, finding_index: int, sample: Codes) -> bytes:
-    """Analyze one finding's sample [site, image]. The result is as confidential as uploads."""
-    may_vote = inputs.may_vote[:, finding_index]
-    categories = np.full(len(sample), Category.NOT_PERMITTED, dtype=np.uint8)
-    coefficients = np.outer([1.0, 0.0], np.ones(len(sample)))
-    categories[may_vote], coefficients[:, may_vote] = _analyze_permitted_sites(
-        Sample(sample[may_vote]), inputs.fault_budgets[finding_index], inputs.settings
+@dataclass(frozen=True)
+class FindingSample:
+    """One finding on the round's sampled images. Codes are [site, image]."""
+
+    votes: Codes
+    parent_state: State
+    """[image]; 0 before the first version."""
+    levels: Floats | None = None
+    """[site, level]: the logit of each code; None is the 8-bit logit code."""
+    reference_votes: Codes | None = None
+    """The votes on the images that have a reference label for this finding."""
+    reference_labels: NDArray[np.bool_] | None = None
+
+
+def analyze_finding(
+    secret: bytes, inputs: RoundInputs, version: int, finding_index: int, sample: FindingSample
+) -> bytes:
+    """Analyze one finding for teacher `version`. The result is as confidential as uploads."""
+    inputs = inputs.select_finding(finding_index)
+    settings, site_count = inputs.settings, len(sample.votes)
+    levels = CODE_LEVELS if sample.levels is None else sample.levels
+    levels = np.broadcast_to(levels, (site_count, levels.shape[-1]))
+    scores = StandardScores(sample.votes, levels)
+    sites = np.zeros(site_count, SITE_DTYPE)
+    fit, priors = _screen_sites(inputs, sample, scores, sites["category"])
+    if not priors.any():
+        return SiteStatistics(sites[:, None], [FindingParameters()]).to_bytes()
+
+    calibration = fit_calibration(fit, priors, settings.enable_calibration)
+    sites["gain"], sites["offset"] = calibration.gains, calibration.offsets
+    tables = build_tables(levels, sites["gain"], sites["offset"])
+    deviation = compute_quantile(calibration.residual_deviations, priors)
+    window = create_pass(_get_width(deviation, settings))
+    voters = Voters.from_weights(priors)
+    centers = locate_centers(sample.votes, tables, voters, MAX_CODE // 2, window)
+
+    weights = _cap_weights(1 / (calibration.residual_deviations**2 + 1), priors)
+    if settings.enable_collusion_filter:
+        group_weights = np.ones(site_count)
+        for rows in _split_sites(secret, inputs.round_number, np.flatnonzero(priors)):
+            residuals = _compute_residuals(
+                apply_tables(tables[rows], sample.votes[rows]), centers, window
+            )
+            group_size = round(inputs.group_sizes[0] * len(rows) / len(voters.rows))
+            group_weights[rows] = compute_group_weights(
+                residuals, calibration.importances, group_size
+            )
+        sites["category"][group_weights < 1 / 2] = Category.CORRELATED_GROUP
+        weights = _cap_weights(weights * group_weights, priors)
+    sites["category"][inputs.is_excluded[:, 0] & (priors > 0)] = Category.EXCLUDED
+    weights *= priors
+    weights /= weights.max()
+    weights *= draw_secret_factors(
+        secret, inputs.round_number, inputs.site_indices, len(voters.rows)
     )
-    gains, offsets = np.rint(coefficients[..., None] * UNIT_GAIN).astype(np.int32)
-    return SiteStatistics(categories[:, None], gains, offsets).to_bytes()
+    sites["weight"] = np.maximum(np.rint(MAX_WEIGHT * weights), priors > 0)
+
+    parameters = _choose_update(inputs, version, sample, sites, tables, centers, deviation)
+    return SiteStatistics(sites[:, None], [parameters]).to_bytes()
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
@@ -49,99 +123,96 @@ def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics
         raise ValueError(f"got {len(analyses)} analyses; expected {len(inputs.fault_budgets)}")
     columns = [SiteStatistics.from_bytes(analysis) for analysis in analyses]
     return SiteStatistics(
-        np.hstack([column.categories for column in columns]),
-        np.hstack([column.gains for column in columns]),
-        np.hstack([column.offsets for column in columns]),
+        np.hstack([column.sites for column in columns]), [column.findings[0] for column in columns]
     )
 
 
-def _analyze_permitted_sites(
-    sample: Sample, fault_budget: int, settings: AggregationSettings
-) -> tuple[Categories, Doubles]:
-    """Return the categories, and the gains and offsets [2, site]."""
-    site_count, image_count = sample.codes.shape
-    categories = np.full(site_count, Category.ELIGIBLE, dtype=np.uint8)
-    coefficients = np.outer([1.0, 0.0], np.ones(site_count))
-    has_votes = sample.vote_counts >= MIN_VOTE_SHARE * image_count
-    is_informed = has_votes & (sample.deviations > MIN_DEVIATION_CODES)
-    if settings.enable_screening:
-        categories[~is_informed] = Category.CONSTANT
-        categories[~has_votes] = Category.ABSTAINED
-    if not is_informed.any():
-        return categories, coefficients
-
-    fit = sample.fit_consensus(is_informed)
-    if settings.enable_screening:
-        is_correlated = is_informed & (fit.correlations >= MIN_CORRELATION)
-        if is_correlated.any() and (is_correlated != is_informed).any():
-            fit = sample.fit_consensus(is_correlated)
-        categories[is_informed & (fit.correlations < MIN_CORRELATION)] = Category.UNCORRELATED
-        is_informed = categories == Category.ELIGIBLE
-        if not is_informed.any():
-            return categories, coefficients
-    group_size = get_group_size(site_count, fault_budget, settings)
-    quorum = get_quorum(fault_budget, settings)
-    reserve = get_reserve(int(is_informed.sum()), site_count, fault_budget, settings)
-    if reserve:
-        # Keep a quorum also on images where many sites, and half of the colluders, abstain.
-        sparse_share = _compute_sparse_share(sample, is_informed)
-        reserve = max(reserve, ceil((quorum + SPARSE_MARGIN) / sparse_share + group_size / 2))
-    categories[_select_weak_sites(categories, fit, reserve)] = Category.WEAK
-
-    importances = fit.compute_importances(is_informed)
-    if settings.enable_collusion_filter:
-        is_voter = is_informed | (categories == Category.WEAK)
-        rows = np.flatnonzero(is_voter & (sample.deviations > MIN_DEVIATION_CODES))
-        voter_count, removable_count = int(is_voter.sum()), len(rows) - fault_budget - 1
-        # A unanimous group's votes do more harm than its abstention, so it may use up the reserve.
-        max_counts = (
-            min(voter_count - reserve, removable_count, MAX_GROUP_COUNT * group_size),
-            min(voter_count - quorum, removable_count, fault_budget),
-        )
-        is_flagged = find_separated_sites(
-            sample.compute_residuals(fit, rows), importances, (group_size, fault_budget), max_counts
-        )
-        categories[rows[is_flagged]] = Category.CORRELATED_GROUP
-    if settings.enable_calibration:
-        # Filtered sites count toward the targets; without them, hidden colluders would weigh more.
-        calibration = _fit_calibration(sample, fit, importances, is_informed)
-        coefficients[:, has_votes] = calibration[:, has_votes]
-    return categories, coefficients
+def _screen_sites(
+    inputs: RoundInputs, sample: FindingSample, scores: StandardScores, categories: Codes
+) -> tuple[ConsensusFit, NDArray[np.int64]]:
+    """Fill `categories`. Return the fit, and weights that are 0 for a site that does not count."""
+    is_enabled = inputs.settings.enable_screening
+    if is_enabled:
+        categories[scores.deviations < MIN_DEVIATION_LOGITS] = Category.CONSTANT
+        categories[scores.vote_counts < MIN_VOTE_SHARE * sample.votes.shape[1]] = Category.ABSTAINED
+    categories[~inputs.may_vote[:, 0]] = Category.NOT_PERMITTED
+    rows = np.flatnonzero(categories == Category.ELIGIBLE)
+    priors = np.zeros(len(categories), np.int64)
+    priors[rows] = MAX_WEIGHT
+    if len(rows) and sample.reference_votes is not None and sample.reference_labels is not None:
+        reference_scores = apply_tables(scores.tables[rows], sample.reference_votes[rows])
+        factors = compute_reference_weights(reference_scores, sample.reference_labels)
+        priors[rows] = np.rint(MAX_WEIGHT * factors).clip(min=1)
+    fit = scores.fit_consensus(priors)
+    if is_enabled:
+        if (fit.correlations[rows] < MIN_CORRELATION).any():
+            fit = scores.fit_consensus(priors * (fit.correlations >= MIN_CORRELATION))
+        rejected_rows = rows[fit.correlations[rows] < MIN_CORRELATION]
+        categories[rejected_rows], priors[rejected_rows] = Category.UNCORRELATED, 0
+    return fit, priors
 
 
-def _compute_sparse_share(sample: Sample, is_included: Mask) -> float:
-    """Return the share of the included sites that vote on the images with the fewest votes."""
-    vote_count = float(np.quantile(sample.count_image_votes(is_included), SPARSE_IMAGE_SHARE))
-    return max(vote_count / int(is_included.sum()), MIN_SPARSE_VOTE_SHARE)
+def _get_width(deviation: float, settings: AggregationSettings) -> int:
+    max_width = 2 * settings.clip_radius_logits * CODES_PER_LOGIT
+    return max(round(min(WIDTH_PER_DEVIATION * deviation, max_width)), MIN_WIDTH)
 
 
-def _select_weak_sites(categories: Categories, fit: ConsensusFit, reserve: int) -> NDArray[np.intp]:
-    """Return screened-out sites that fill a short roster up to `reserve`, best correlated first.
+def _cap_weights(weights: Doubles, priors: NDArray[np.int64]) -> Doubles:
+    return np.minimum(weights / compute_quantile(weights, priors, 1 - FULL_WEIGHT_SHARE), 1)
 
-    On such a roster, a weak vote is better than a withheld cell.
+
+def _split_sites(
+    secret: bytes, round_number: int, rows: NDArray[np.intp]
+) -> list[NDArray[np.intp]]:
+    """The search for groups takes cubic time; secret blocks of bounded size make it linear."""
+    block_count = -(-len(rows) // MAX_BLOCK_SITE_COUNT)
+    order = np.argsort(draw_integers(secret, "blocks", round_number, len(rows)), kind="stable")
+    return np.array_split(rows[order], block_count)
+
+
+def _compute_residuals(votes: Codes, centers: Integers, window: Pass) -> Floats:
+    """Return the clipped distances of calibrated `votes`, in widths; 0 for an abstention."""
+    codes = round_centers(centers)
+    lower_bounds, upper_bounds = get_bounds(codes, window.lower_radius, window.upper_radius)
+    distances = np.minimum(np.maximum(votes, lower_bounds), upper_bounds) - codes.astype(np.int16)
+    distances *= votes != NAN_CODE
+    return np.asarray(distances * np.float32(1 / window.width))
+
+
+def _choose_update(
+    inputs: RoundInputs,
+    version: int,
+    sample: FindingSample,
+    sites: NDArray[Any],
+    tables: Codes,
+    centers: Integers,
+    deviation: float,
+) -> FindingParameters:
+    """Choose the window and the step from how far the sample's states are from its consensus.
+
+    As in a Kalman filter, the step is long while that distance exceeds the noise, and short after.
     """
-    missing_count = max(reserve - int((categories == Category.ELIGIBLE).sum()), 0)
-    is_weak = (categories == Category.UNCORRELATED) & (fit.correlations > INVERTED_CORRELATION)
-    rows = np.flatnonzero(is_weak | (categories == Category.CONSTANT))
-    return rows[np.argsort(-fit.correlations[rows], kind="stable")[:missing_count]]
-
-
-def _fit_calibration(
-    sample: Sample, fit: ConsensusFit, importances: Doubles, is_informed: Mask
-) -> Doubles:
-    """Return the gains and offsets [2, site] that give every site the same regression line.
-
-    The level is measured where logits matter most. Equal slopes, unlike equal variances, leave no
-    site with a bias that the collusion filter's residuals omit. Combining votes cancels their
-    independent errors, which shrinks the scale by the typical correlation; the target slope undoes
-    that.
-    """
-    levels = fit.intercepts + fit.slopes * (importances @ fit.reference / importances.sum())
-    correlations = fit.correlations.clip(MIN_CORRELATION, 1)
-    sharpened = min(np.median(correlations[is_informed]) * MAX_SHARPENING, 1)
-    target_slope = np.median(fit.scales[is_informed]) * sharpened
-    gains = np.minimum(target_slope / (fit.scales * correlations), MAX_GAIN)
-    gains[sample.deviations <= MIN_DEVIATION_CODES] = 1
-    offsets = np.median(levels[is_informed]) - gains * levels
-    # Beyond this bound a table is constant anyway; it keeps the fixed-point products in 32 bits.
-    return np.stack([gains, offsets.clip(-MAX_GAIN * MAX_CODE, MAX_CODE)])
+    parameters = FindingParameters(
+        start_code=int(np.median(round_centers(centers))),
+        window_width=_get_width(deviation, inputs.settings),
+        step=MAX_STEP,
+        precision=noise.get_update_precision(version),
+    )
+    tile = Tile(
+        inputs, SiteStatistics(sites[:, None], [parameters]), sample.votes[:, None], tables[:, None]
+    )
+    parent_centers = get_centers(sample.parent_state).clip(min=0)
+    counts = tile.compute_pulls(parent_centers[None], [create_pass(MIN_WIDTH)]).vote_counts
+    is_updated, _ = select_released_cells(sample.parent_state, tile.get_tiers(counts)[0])
+    if not is_updated.any():
+        return parameters
+    distances = (centers - parent_centers)[is_updated] / (1 << CENTER_BITS)
+    width = _get_width(sqrt(deviation**2 + np.square(distances).mean()), inputs.settings)
+    pulls = tile.compute_pulls(parent_centers[None], [create_pass(width)])
+    sensitivities = noise.get_sensitivities(inputs.settings, parameters.precision)
+    sigmas = (
+        MAX_WEIGHT * width * noise.SIGMA / sensitivities.take(counts[0, is_updated], mode="clip")
+    )
+    signal, variance = np.square(pulls.sums[0, is_updated] / 1.0).mean(), np.square(sigmas).mean()
+    step = round(FULL_STEP * signal / (signal + variance))
+    return structs.replace(parameters, window_width=width, step=min(max(step, MIN_STEP), MAX_STEP))

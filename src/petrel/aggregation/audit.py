@@ -6,11 +6,11 @@ import numpy as np
 
 from petrel.aggregation.audit_search import Group, GroupSearch
 from petrel.aggregation.audit_summary import Summary, convert_to_signs, decode_summary
-from petrel.aggregation.inputs import RESERVE_MARGIN, RoundInputs, get_group_size
+from petrel.aggregation.inputs import RoundInputs, get_group_size, get_quorum
 from petrel.aggregation.keys import draw_integers
-from petrel.aggregation.release import get_quorum
 from petrel.aggregation.statistics import SiteStatistics
 
+RESERVE_MARGIN = 6
 EVIDENCE_COUNT = 20
 IMAGES_PER_EVIDENCE = 5000
 BROAD_EVIDENCE_COUNT = 100
@@ -44,7 +44,7 @@ def select_exclusions(
     sites excluded.
     """
     fault_budget, settings = inputs.fault_budgets[finding_index], inputs.settings
-    rows = statistics.list_audited_rows(finding_index)
+    rows = np.flatnonzero(statistics.is_eligible[:, finding_index])
     floor = max(
         get_quorum(fault_budget, settings) + RESERVE_MARGIN, 3 * fault_budget, 5 * fault_budget - 55
     )

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.audit_summary import BLOCK_IMAGE_COUNT
-from petrel.aggregation.consensus import Doubles, Floats, Mask
+from petrel.aggregation.levels import Doubles, Floats, Mask
 
 MAX_GROUP_COUNT = 3
 CANDIDATE_COUNTS = (768, 64, 64, 16, 16)

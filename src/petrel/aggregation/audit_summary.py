@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.consensus import Doubles, Floats
+from petrel.aggregation.levels import Doubles, Floats
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.codes import NAN_CODE, Codes
 
@@ -59,7 +59,7 @@ class Summary(msgspec.Struct, frozen=True):
 
 def fit_audit_model(statistics: SiteStatistics, finding_index: int, sample: Codes) -> AuditModel:
     """Fit the model of one finding to its sample [site, image]."""
-    rows = statistics.list_audited_rows(finding_index)
+    rows = np.flatnonzero(statistics.is_eligible[:, finding_index])
     tables = statistics.tables[rows, finding_index]
     patterns = _compute_patterns(sample, rows, tables).astype(np.float64)
     means = np.rint(patterns.mean(axis=0)).clip(-63, 63)

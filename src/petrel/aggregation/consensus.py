@@ -1,108 +1,89 @@
-"""The consensus of the sites on a sample, and each site's linear relation to it.
+"""The consensus of the sites on the secret sample, and each site's linear relation to it.
 
-Sums over images add integers that float64 represents exactly, so their order does not matter and
-every CPU computes the same result.
+Matrix products add only integers that their type represents exactly, and NumPy's sums have a fixed
+order, so every CPU computes the same result.
 """
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, get_decoding_table
+from petrel.aggregation.clipped_sums import Voters
+from petrel.aggregation.levels import Doubles, Floats, apply_tables, build_tables
+from petrel.aggregation.state import CENTER_BITS
+from petrel.aggregation.windows import UNIT_STEP, Pass, locate_centers
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
 
-Doubles = NDArray[np.float64]
-Floats = NDArray[np.float32]
-Mask = NDArray[np.bool_]
-
-STEPS_PER_DEVIATION = 256
-MISSING_SCORE = 2**15 - 1
-MAX_IMPORTANCE = 1024
+MEAN_SCORE = MAX_CODE // 2
+SCORES_PER_DEVIATION = 20
+CONSENSUS_WINDOW = Pass(8, 8, UNIT_STEP)
+MIN_DEVIATION_LOGITS = 1e-5
+BLOCK_ROW_COUNT = 64
 
 
 @dataclass(frozen=True)
 class ConsensusFit:
-    """Site i's code on image j is about intercepts[i] + slopes[i] * reference[j]."""
+    """Site i's logit on image j is about intercepts[i] + slopes[i] * consensus[j]."""
 
-    reference: Doubles
+    consensus: Doubles
     intercepts: Doubles
-    slopes: Doubles
+    correlations: Doubles
     scales: Doubles
-    """A site's standard deviation divided by that of the reference, on the images it voted on."""
+    """A site's standard deviation divided by that of the consensus, on the images it voted on."""
 
     @property
-    def correlations(self) -> Doubles:
-        return self.slopes / self.scales
-
-    def compute_importances(self, is_included: Mask) -> Doubles:
-        """Return an integer per image, proportional to p (1 - p) at the typical site's p.
-
-        A change of a logit matters little where p is near 0 or 1.
-        """
-        intercept = np.median(self.intercepts[is_included])
-        codes = np.rint(intercept + np.median(self.scales[is_included]) * self.reference)
-        table = get_decoding_table().astype(np.float64)
-        probabilities = table[codes.clip(0, MAX_CODE).astype(np.intp)]
-        variances = probabilities * (1 - probabilities)
-        return np.asarray(np.ceil(variances / variances.max() * MAX_IMPORTANCE))
+    def slopes(self) -> Doubles:
+        return self.scales * self.correlations
 
 
-class Sample:
-    """One finding's votes [site, image] on the sampled images, with each site's moments."""
+class StandardScores:
+    """One finding's sampled votes, as codes with the same mean and deviation for every site."""
 
-    def __init__(self, codes: Codes) -> None:
-        self.codes = codes
-        self.has_voted: Mask = codes != NAN_CODE
-        self.vote_counts = self.has_voted.sum(axis=1, dtype=np.uint16)
-        self._voted = self.has_voted.astype(np.float64)
-        self._values = (codes * self.has_voted).astype(np.float64)
+    def __init__(self, votes: Codes, levels: Floats) -> None:
+        """`votes` is [site, image], and `levels` is [site, level]."""
+        level_count = levels.shape[1]
+        counts = np.array([np.bincount(row, minlength=level_count) for row in votes])
+        counts *= ~np.isnan(levels)
+        self.vote_counts: NDArray[np.int64] = counts.sum(axis=1)
         self._divisors = np.maximum(self.vote_counts, 1)
-        self.means: Doubles = self._values.sum(axis=1) / self._divisors
-        squares = np.einsum("ij,ij->i", self._values, self._values) / self._divisors
-        self.deviations: Doubles = np.sqrt(np.maximum(squares - self.means**2, 1e-6))
+        means, self.deviations = self._compute_moments(counts, np.nan_to_num(levels))
+        self._gains = SCORES_PER_DEVIATION / self.deviations.clip(min=MIN_DEVIATION_LOGITS)
+        self._offsets = MEAN_SCORE - self._gains * means
+        self.tables = build_tables(levels, self._gains, self._offsets)
+        # These differ from MEAN_SCORE and SCORES_PER_DEVIATION by the tables' clipping.
+        self._score_moments = self._compute_moments(counts, self.tables[:, :level_count])
+        self._votes, self._scores = votes, apply_tables(self.tables, votes)
 
-    def fit_consensus(self, is_included: Mask) -> ConsensusFit:
-        """Regress every site on the median standard score of the included sites."""
-        reference = self._compute_median_scores(is_included)
-        means = self._voted @ reference / self._divisors
-        variances = np.maximum(self._voted @ reference**2 / self._divisors - means**2, 1e-6)
-        slopes = (self._values @ reference / self._divisors - self.means * means) / variances
-        scales = self.deviations / np.sqrt(variances)
-        return ConsensusFit(reference, self.means - slopes * means, slopes, scales)
+    def fit_consensus(self, weights: NDArray[np.integer]) -> ConsensusFit:
+        """Regress every site on a robust mean of the standard scores with these `weights`."""
+        voters = Voters.from_weights(weights)
+        centers = locate_centers(self._votes, self.tables, voters, MEAN_SCORE, CONSENSUS_WINDOW)
+        consensus = centers.astype(np.float64) - (MEAN_SCORE << CENTER_BITS)
+        powers = np.stack([consensus, consensus**2], axis=1)
+        abstained = _multiply_exactly(self._scores == NAN_CODE, powers)
+        means, squares = (powers.sum(axis=0) - abstained).T / self._divisors
+        products = _multiply_exactly(self._scores, consensus) - NAN_CODE * abstained[:, 0]
+        deviations = np.sqrt(np.maximum(squares - means**2, 1))
+        score_means, score_deviations = self._score_moments
+        score_deviations = np.maximum(score_deviations, 1)
+        covariances = products / self._divisors - score_means * means
+        correlations = covariances / (deviations * score_deviations)
+        scales = score_deviations / self._gains / deviations
+        intercepts = (score_means - self._offsets) / self._gains - scales * correlations * means
+        return ConsensusFit(consensus, intercepts, correlations, scales)
 
-    def compute_residuals(self, fit: ConsensusFit, rows: NDArray[np.intp]) -> Floats:
-        """Return each vote's distance from the site's regression line; 0 for an abstention.
+    def _compute_moments(
+        self, counts: NDArray[np.int64], values: Floats | Codes
+    ) -> tuple[Doubles, Doubles]:
+        shares = counts / self._divisors[:, None]
+        means = (shares * values).sum(axis=1)
+        return means, np.sqrt((shares * np.square(values - means[:, None])).sum(axis=1))
 
-        The unit is the site's root mean square distance.
-        """
-        variances = self.deviations[rows] ** 2 * (1 - fit.correlations[rows] ** 2)
-        residuals = np.outer(-fit.slopes[rows].astype(np.float32), fit.reference.astype(np.float32))
-        residuals -= fit.intercepts[rows, None].astype(np.float32)
-        residuals += self.codes[rows]
-        residuals *= self.has_voted[rows]
-        residuals /= np.sqrt(np.maximum(variances, 1e-6)).astype(np.float32)[:, None]
-        return residuals
 
-    def count_image_votes(self, is_included: Mask) -> NDArray[np.intp]:
-        """Return the number of included sites that vote on each image."""
-        return np.asarray(self.has_voted[is_included].sum(axis=0, dtype=np.uint16), np.intp)
-
-    @cached_property
-    def _scores(self) -> NDArray[np.int16]:
-        """[image, site]: standard scores; MISSING_SCORE for an abstention."""
-        tables = (np.arange(256) - self.means[:, None]) / self.deviations[:, None]
-        tables = np.rint(tables.clip(-100, 100) * STEPS_PER_DEVIATION).astype(np.int16)
-        tables[:, NAN_CODE] = MISSING_SCORE
-        scores = np.empty(self.codes.shape, np.int16)
-        for output, table, codes in zip(scores, tables, self.codes, strict=True):
-            table.take(codes, out=output, mode="wrap")
-        return np.ascontiguousarray(scores.T)
-
-    def _compute_median_scores(self, is_included: Mask) -> Doubles:
-        floors = np.where(is_included, -MISSING_SCORE, MISSING_SCORE).astype(np.int16)
-        ordered = np.maximum(self._scores, floors)
-        ordered.sort(axis=1)
-        counts = self.count_image_votes(is_included)
-        middle = np.take_along_axis(ordered, np.stack([(counts - 1) // 2, counts // 2], 1), axis=1)
-        return np.asarray(middle.sum(axis=1, dtype=np.float64) * (counts > 0))
+def _multiply_exactly(matrix: NDArray[np.uint8 | np.bool_], integers: Doubles) -> Doubles:
+    """Convert a few rows at a time, which keeps them in the cache."""
+    starts = range(0, len(matrix), BLOCK_ROW_COUNT)
+    return np.concatenate(
+        [matrix[start : start + BLOCK_ROW_COUNT].astype(np.float64) @ integers for start in starts]
+    )

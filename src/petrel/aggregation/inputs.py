@@ -1,22 +1,21 @@
 """The public inputs of a round's aggregation, and the counts that follow from the fault budget."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fractions import Fraction
+from functools import cached_property
 from math import ceil, comb, isqrt
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.release import get_quorum
 from petrel.protocol.aggregation_settings import AggregationSettings
 
-ALGORITHM_VERSION = 2
-COMPATIBLE_ALGORITHM_VERSIONS = (1, 2)
-"""Versions whose rounds this release can finish. They differ only in how they derive the site
-statistics, which are recorded once per round, and the audit's exclusions."""
+ALGORITHM_VERSION = 3
+COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3)
+"""Versions whose rounds this release can finish. It finishes all of them with its own rule."""
 BUDGET_CONFIDENCE = Fraction(999, 1000)
-MIN_INFORMED_SHARE = 0.55
-RESERVE_MARGIN = 6
+VOTES_PER_LIKELY_FAULT = Fraction(8, 3)
 
 
 @dataclass(frozen=True)
@@ -27,8 +26,51 @@ class RoundInputs:
     settings: AggregationSettings
     site_indices: list[int]
     may_vote: NDArray[np.bool_]
-    """[site, finding]: the site is on the finding's roster and is not excluded."""
+    """[site, finding]: the site is on the finding's roster."""
     fault_budgets: list[int]
+    is_excluded: NDArray[np.bool_]
+    """[site, finding]: the audit has excluded the site."""
+
+    @cached_property
+    def group_sizes(self) -> list[int]:
+        counts = self.may_vote.sum(axis=0).tolist()
+        return [
+            get_group_size(count, budget, self.settings)
+            for count, budget in zip(counts, self.fault_budgets, strict=True)
+        ]
+
+    @cached_property
+    def trusted_vote_counts(self) -> NDArray[np.int32]:
+        counts = self.may_vote.sum(axis=0).tolist()
+        pairs = zip(counts, self.fault_budgets, strict=True)
+        return np.array([get_trusted_vote_count(*pair, self.settings) for pair in pairs], np.int32)
+
+    def select_finding(self, index: int) -> Self:
+        """Return the inputs of a round that has only this finding."""
+        columns = slice(index, index + 1)
+        return replace(
+            self,
+            may_vote=self.may_vote[:, columns],
+            fault_budgets=self.fault_budgets[columns],
+            is_excluded=self.is_excluded[:, columns],
+        )
+
+
+def get_quorum(fault_budget: int, settings: AggregationSettings) -> int:
+    """Return the fewest votes among which `fault_budget` faulty ones are a minority."""
+    return max(settings.min_contributors, 2 * fault_budget + settings.quorum_margin)
+
+
+def get_trusted_vote_count(
+    permitted_count: int, fault_budget: int, settings: AggregationSettings
+) -> int:
+    """Return the fewest counted votes of a trusted label, if `permitted_count` sites may vote.
+
+    A roster's budget is far above its likely number of faulty sites, which leaves the quorum a
+    margin. Without a roster the two are equal, and a bare majority would not be safe.
+    """
+    group_size = get_group_size(permitted_count, fault_budget, settings)
+    return max(get_quorum(fault_budget, settings), ceil(VOTES_PER_LIKELY_FAULT * group_size))
 
 
 def compute_fault_budgets(rosters: NDArray[np.bool_], settings: AggregationSettings) -> list[int]:
@@ -52,19 +94,6 @@ def get_group_size(permitted_count: int, fault_budget: int, settings: Aggregatio
     """
     expected_count = round(settings.max_faulty_fraction * permitted_count)
     return min(fault_budget, max(expected_count, fault_budget - isqrt(2 * fault_budget)))
-
-
-def get_reserve(
-    informed_count: int, permitted_count: int, fault_budget: int, settings: AggregationSettings
-) -> int:
-    """Return the number of voters to preserve: a quorum even if all faulty ones abstain.
-
-    Where few permitted sites are informed, as for a rare finding without a roster, the faulty
-    ones may be close to a majority of them. Withholding is then safer, so nothing is preserved.
-    """
-    if informed_count < MIN_INFORMED_SHARE * permitted_count:
-        return 0
-    return get_quorum(fault_budget, settings) + fault_budget + RESERVE_MARGIN
 
 
 def get_shard_image_count(finding_count: int, settings: AggregationSettings) -> int:

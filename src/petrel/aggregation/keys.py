@@ -8,13 +8,9 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.inputs import ALGORITHM_VERSION, RoundInputs
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
-
-NOISE_KEY_VERSION = 1
-"""The version of the steps from site statistics to sums. Nodes that share it draw the same noise
-for a shard, even if their ALGORITHM_VERSION differs."""
 
 
 def create_keyed_hasher(secret: bytes, purpose: str) -> blake3:
@@ -72,11 +68,12 @@ def derive_noise_key(
     A repeated computation therefore draws the same noise, and any other draws independent noise.
     """
     description = [
-        NOISE_KEY_VERSION,
+        ALGORITHM_VERSION,
         inputs.round_number,
         inputs.settings,
         inputs.site_indices,
         inputs.fault_budgets,
+        inputs.trusted_vote_counts.tolist(),
         vote_digests,
         parent_state_sha256,
         statistics.to_bytes(),

@@ -1,14 +1,17 @@
-"""Keyed discrete Gaussian noise.
+"""Keyed discrete Gaussian noise, and how much of it a cell gets.
 
-Cell i of the proxy set takes bytes [8i, 8i + 8) of the BLAKE3 output stream of the noise key and
-inverts a 64-bit cumulative distribution. No step uses floating point, so every CPU and every
-shard layout give the same samples.
+The noise always has the scale SIGMA. A sum is first rescaled so that one vote changes it by at
+most an integer *sensitivity*, so a pass costs exactly (sensitivity / SIGMA)^2 / 2 in zCDP.
+
+Cell i of the proxy set takes bytes [8i, 8i + 8) of a pass's BLAKE3 output stream and inverts a
+64-bit cumulative distribution. No step uses floating point, so every CPU and every shard layout
+give the same samples.
 """
 
 from dataclasses import dataclass
 from decimal import Decimal, localcontext
 from fractions import Fraction
-from functools import lru_cache
+from functools import cache, lru_cache
 from itertools import accumulate
 
 import numpy as np
@@ -16,15 +19,22 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import MAX_CODE, MAX_LOGIT, MIN_LOGIT
 
-KEPT_COUNT_PER_TIER = 40
-MAX_TIER = 4
+SIGMA = 1024
+MAX_SENSITIVITY = 2**20
+"""Settings that ask for less noise than this gives get this much."""
+BASE_VOTE_COUNT = 40
+"""Up to this many votes, a sum has the configured noise."""
+MAX_VOTE_COUNT = 480
+"""From BASE_VOTE_COUNT to this many votes, the noise on their mean is constant."""
+FIRST_RELEASE_PRECISION = 4
+EARLY_PRECISION = 8
+EARLY_VERSION_COUNT = 3
 
 _WORD_BYTES = 8
 _WEIGHT_BITS = 160
-_PREFIX_BITS = 16
-_AMBIGUOUS = np.iinfo(np.int32).min
+_PREFIX_BITS = 18
+_AMBIGUOUS = np.iinfo(np.int16).min
 
 
 @dataclass(frozen=True)
@@ -32,40 +42,43 @@ class _Sampler:
     """`prefix_samples` maps a word's top bits to its sample, or to _AMBIGUOUS."""
 
     thresholds: NDArray[np.uint64]
-    prefix_samples: NDArray[np.int32]
+    prefix_samples: NDArray[np.int16]
 
-    def sample(self, words: NDArray[np.uint64]) -> NDArray[np.int32]:
+    def sample(self, words: NDArray[np.uint64]) -> NDArray[np.int16]:
         samples = self.prefix_samples.take((words >> (64 - _PREFIX_BITS)).view(np.int64))
         ambiguous_indices = np.flatnonzero(samples == _AMBIGUOUS)
         samples[ambiguous_indices] = _invert_distribution(self.thresholds, words[ambiguous_indices])
         return samples
 
 
-def get_sigma_codes(settings: AggregationSettings, tier: int) -> Fraction:
-    """Return the exact scale, in codes, of the noise on a sum."""
-    return Fraction(settings.noise_sigma_logits) * tier * MAX_CODE / (MAX_LOGIT - MIN_LOGIT)
+def get_update_precision(version: int) -> int:
+    """The first versions get less noise, so that they can correct the first release quickly."""
+    return EARLY_PRECISION if version <= EARLY_VERSION_COUNT else 1
+
+
+@lru_cache(maxsize=16)
+def get_sensitivities(settings: AggregationSettings, precision: int = 1) -> NDArray[np.int64]:
+    """Return the sensitivity of a pass by the cell's vote count, up to MAX_VOTE_COUNT.
+
+    `precision` divides the noise, but never below the configured one, which is entry 0.
+    """
+    base = SIGMA * 2 * Fraction(settings.clip_radius_logits) / Fraction(settings.noise_sigma_logits)
+    base_count = BASE_VOTE_COUNT * precision
+    ratios = (Fraction(base_count, max(count, base_count)) for count in range(MAX_VOTE_COUNT + 1))
+    return np.array([min(max(int(base * ratio), 1), MAX_SENSITIVITY) for ratio in ratios])
 
 
 def sample_noise(
-    noise_key: bytes,
-    first_cell_index: int,
-    kept_counts: NDArray[np.int32],
-    settings: AggregationSettings,
-) -> NDArray[np.int32]:
-    """Return one sample for each of `kept_counts`, which belong to consecutive cells."""
-    stream = blake3(b"petrel teacher noise v1", key=noise_key).digest(
-        _WORD_BYTES * len(kept_counts), seek=_WORD_BYTES * first_cell_index
+    noise_key: bytes, pass_index: int, first_cell_index: int, cell_count: int
+) -> NDArray[np.int16]:
+    """Return one sample for each of `cell_count` consecutive cells."""
+    stream = blake3(b"petrel teacher noise v2 %d" % pass_index, key=noise_key).digest(
+        _WORD_BYTES * cell_count, seek=_WORD_BYTES * first_cell_index
     )
-    words = np.frombuffer(stream, "<u8")
-    tiers = (kept_counts // KEPT_COUNT_PER_TIER).clip(1, MAX_TIER)
-    noise = np.empty_like(kept_counts)
-    for tier in range(tiers.min(), tiers.max() + 1):
-        indices = np.flatnonzero(tiers == tier)
-        noise[indices] = _build_sampler(get_sigma_codes(settings, tier)).sample(words[indices])
-    return noise
+    return _build_sampler(Fraction(SIGMA)).sample(np.frombuffer(stream, "<u8"))
 
 
-@lru_cache(maxsize=2 * MAX_TIER)
+@cache
 def _build_sampler(sigma: Fraction) -> _Sampler:
     weights = _compute_weights(sigma)
     *partial_sums, total = accumulate([*weights[:0:-1], *weights])
@@ -95,5 +108,5 @@ def _compute_weights(sigma: Fraction) -> list[int]:
 
 def _invert_distribution(
     thresholds: NDArray[np.uint64], words: NDArray[np.uint64]
-) -> NDArray[np.int32]:
-    return (thresholds.searchsorted(words, side="right") - len(thresholds) // 2).astype(np.int32)
+) -> NDArray[np.int16]:
+    return (thresholds.searchsorted(words, side="right") - len(thresholds) // 2).astype(np.int16)

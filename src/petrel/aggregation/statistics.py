@@ -1,19 +1,22 @@
-"""The result of steps 3 to 5: a category and a calibration for each site and finding."""
+"""What the secret sample determines: each site's calibration and weight, each finding's window."""
 
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
+from petrel.aggregation.clipped_sums import Voters
+from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, build_tables
+from petrel.protocol.codes import Codes
 
-FORMAT_VERSION = 1
-FRACTION_BITS = 12
-UNIT_GAIN = 1 << FRACTION_BITS
+FORMAT_VERSION = 2
+MAX_WEIGHT = 32
+SITE_DTYPE = np.dtype([("category", "u1"), ("weight", "u1"), ("gain", "<f4"), ("offset", "<f4")])
+"""A calibrated code is gain * logit + offset. A weight is 0 if and only if no vote counts."""
 
 
 class Category(IntEnum):
@@ -21,47 +24,84 @@ class Category(IntEnum):
 
     ELIGIBLE = 0
     NOT_PERMITTED = 1
-    """Not on the roster, or excluded by the audit."""
     ABSTAINED = 2
     CONSTANT = 3
     UNCORRELATED = 4
     CORRELATED_GROUP = 5
+    """Counts, with less than half of the weight that it would have alone."""
     WEAK = 6
-    """Failed screening, but counts because the roster is short of voters."""
+    """Only in rounds that version 2 of the rule published."""
+    EXCLUDED = 7
+    """Counts, except on the cells where the sites that the audit excluded move together."""
 
 
-class _StoredStatistics(msgspec.Struct):
+COUNTED_CATEGORIES = (
+    Category.ELIGIBLE,
+    Category.CORRELATED_GROUP,
+    Category.WEAK,
+    Category.EXCLUDED,
+)
+
+
+class FindingParameters(msgspec.Struct, frozen=True):
+    start_code: int = 0
+    """Where the search of a first release starts."""
+    window_width: int = 3
+    step: int = 0
+    precision: int = 1
+    """The factor by which this round's updates have less noise."""
+
+
+class _StoredStatistics(msgspec.Struct, omit_defaults=True):
     format_version: int
     shape: tuple[int, int]
-    categories: bytes
-    gains: bytes
-    offsets: bytes
+    sites: bytes = b""
+    findings: list[FindingParameters] = []
+    categories: bytes = b""
+    """Format 1 only. Its rounds are published, so nothing else of it is needed."""
 
 
 @dataclass(frozen=True)
 class SiteStatistics:
-    """Arrays are [site, finding]. A calibrated code is (gain * code + offset) / UNIT_GAIN.
+    """`sites` is [site, finding] of SITE_DTYPE. Everything here is as confidential as uploads."""
 
-    The coefficients are as confidential as uploads.
-    """
+    sites: NDArray[Any]
+    findings: list[FindingParameters]
 
-    categories: NDArray[np.uint8]
-    gains: NDArray[np.int32]
-    offsets: NDArray[np.int32]
+    @property
+    def categories(self) -> NDArray[np.uint8]:
+        return self.sites["category"]
+
+    @property
+    def weights(self) -> NDArray[np.uint8]:
+        return self.sites["weight"]
 
     @cached_property
-    def is_eligible(self) -> NDArray[np.bool_]:
-        return np.isin(self.categories, (Category.ELIGIBLE, Category.WEAK))
+    def is_eligible(self) -> Mask:
+        return np.isin(self.categories, COUNTED_CATEGORIES)
 
-    def list_audited_rows(self, finding_index: int) -> NDArray[np.intp]:
-        """Include the sites that the collusion filter removed: next round it may not."""
-        is_filtered = self.categories[:, finding_index] == Category.CORRELATED_GROUP
-        return np.flatnonzero(self.is_eligible[:, finding_index] | is_filtered)
+    @cached_property
+    def voters(self) -> list[Voters]:
+        return [Voters.from_weights(weights) for weights in self.weights.T]
+
+    @cached_property
+    def excluded_voters(self) -> list[Voters]:
+        excluded_weights = self.weights * (self.categories == Category.EXCLUDED)
+        return [Voters.from_weights(weights) for weights in excluded_weights.T]
 
     @cached_property
     def tables(self) -> Codes:
-        """[site, finding, 256]: the calibrated code of each uploaded code."""
-        return build_tables(self.gains, self.offsets)
+        """[site, finding, 256]: the calibrated code of each 8-bit logit code."""
+        return self.build_tables(CODE_LEVELS)
+
+    def build_tables(self, levels: Floats) -> Codes:
+        """Return the calibrated codes [site, finding, 256] of `levels` [site, finding, level]."""
+        by_finding = np.broadcast_to(levels, (*self.sites.shape, levels.shape[-1])).swapaxes(0, 1)
+        tables = [
+            build_tables(finding_levels, sites["gain"], sites["offset"])
+            for finding_levels, sites in zip(by_finding, self.sites.T, strict=True)
+        ]
+        return np.stack(tables).swapaxes(0, 1)
 
     def get_categories(self) -> list[list[str]]:
         """Return the lower-case category names, [site][finding]."""
@@ -69,36 +109,22 @@ class SiteStatistics:
         return [[names[value] for value in row] for row in self.categories.tolist()]
 
     def to_bytes(self) -> bytes:
-        site_count, finding_count = self.categories.shape
+        site_count, finding_count = self.sites.shape
         stored = _StoredStatistics(
-            FORMAT_VERSION,
-            (site_count, finding_count),
-            self.categories.tobytes(),
-            self.gains.astype("<i4").tobytes(),
-            self.offsets.astype("<i4").tobytes(),
+            FORMAT_VERSION, (site_count, finding_count), self.sites.tobytes(), self.findings
         )
         return msgspec.msgpack.encode(stored)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         stored = msgspec.msgpack.decode(data, type=_StoredStatistics)
+        if stored.format_version == 1:
+            sites = np.zeros(stored.shape, SITE_DTYPE)
+            sites["category"] = np.frombuffer(stored.categories, np.uint8).reshape(stored.shape)
+            return cls(sites, [])
         if stored.format_version != FORMAT_VERSION:
             raise ValueError(
                 f"site statistics have format_version {stored.format_version}; "
-                f"expected {FORMAT_VERSION}"
+                f"expected at most {FORMAT_VERSION}"
             )
-        return cls(
-            np.frombuffer(stored.categories, np.uint8).reshape(stored.shape),
-            np.frombuffer(stored.gains, "<i4").reshape(stored.shape),
-            np.frombuffer(stored.offsets, "<i4").reshape(stored.shape),
-        )
-
-
-def build_tables(gains: NDArray[np.int32], offsets: NDArray[np.int32]) -> Codes:
-    """Return a 256-entry lookup table for each fixed-point gain and offset; NaN stays NaN."""
-    values: NDArray[np.int32] = np.multiply(gains[..., None], np.arange(256, dtype=np.int32))
-    values += offsets[..., None] + UNIT_GAIN // 2
-    values >>= FRACTION_BITS
-    tables = values.clip(0, MAX_CODE, out=values).astype(np.uint8)
-    tables[..., NAN_CODE] = NAN_CODE
-    return tables
+        return cls(np.frombuffer(stored.sites, SITE_DTYPE).reshape(stored.shape), stored.findings)

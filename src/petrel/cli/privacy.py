@@ -31,7 +31,7 @@ def report_privacy(client: OperatorClient, delta: float) -> Output:
     report = build_privacy_report(manifests[0].privacy, delta)
     rows = [
         (
-            f"{tier.min_kept_votes} or more kept votes" if index else "every label",
+            f"{tier.min_kept_votes} or more counted votes" if index else "every label",
             f"{tier.update_epsilon:,.2f}",
             f"{tier.first_release_epsilon:,.2f}",
             f"{tier.cumulative_epsilon:,.2f}",

@@ -11,11 +11,10 @@ class AggregationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     min_contributors: Annotated[int, Meta(ge=2)] = 30
     quorum_margin: Annotated[int, Meta(ge=2, le=1000)] = 4
     """The quorum of a cell is max(min_contributors, 2 * fault budget + quorum_margin)."""
-    max_kept_votes: Annotated[int, Meta(ge=2, le=65535)] = 192
     clip_radius_logits: Annotated[float, Meta(ge=0.1, le=18)] = 2.0
+    """Half of the largest width of the clipping window."""
     noise_sigma_logits: Annotated[float, Meta(gt=0, le=256)] = 16.0
-    """Standard deviation of the noise on the sum of the kept votes, in the lowest tier."""
-    smoothing_factor: Annotated[float, Meta(gt=0, le=1)] = 0.125
+    """Standard deviation of the noise on a sum of up to 40 votes, at the largest window."""
     shard_cell_count: Annotated[int, Meta(ge=1, le=2**18)] = 2**17
 
     pool_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.01

@@ -103,4 +103,6 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     coverage: list[float]
     privacy: PrivacyParameters
     published_at: datetime
+    algorithm_version: int = 2
+    """The version of the combining rule. Manifests of versions 1 and 2 do not record it."""
     signature: str = ""

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from petrel.aggregation import get_quorum
+from petrel.aggregation import get_trusted_vote_count
 from petrel.metadata import records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state
 from petrel.metadata.records import Closure, Round
@@ -18,7 +18,7 @@ from petrel.metadata.transaction import Snapshot
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 
 ELIGIBLE = "eligible"
-WEAK = "weak"
+COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group", "weak", "excluded")
 ABSTAINED = "abstained"
 NOT_APPROVED = "not_approved"
 NO_UPLOAD = "no_upload"
@@ -124,8 +124,10 @@ def describe_published_findings(
 def _describe_finding(
     finding: str, coverage: float | None, counts: Counter[str], fault_budget: int, round_: Round
 ) -> FindingReport:
-    quorum = get_quorum(fault_budget, round_.settings.aggregation)
     roster_size = counts.total() - counts[NOT_APPROVED]
+    quorum = get_trusted_vote_count(
+        roster_size - counts[NO_UPLOAD], fault_budget, round_.settings.aggregation
+    )
     has_gap = roster_size < quorum if coverage is None else coverage < 1
     reason, detail = _explain_gap(counts, roster_size, quorum) if has_gap else (None, None)
     return FindingReport(finding, coverage, roster_size, fault_budget, quorum, reason, detail)
@@ -134,7 +136,7 @@ def _describe_finding(
 def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[GapReason, str]:
     upload_count = roster_size - counts[NO_UPLOAD]
     voter_count = upload_count - counts[ABSTAINED]
-    eligible_count = counts[ELIGIBLE] + counts[WEAK]
+    eligible_count = sum(counts[category] for category in COUNTED_CATEGORIES)
     if roster_size < quorum:
         return "roster", f"The quorum is {quorum}; approved sites: {roster_size}."
     if upload_count < quorum:

@@ -41,14 +41,21 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     uploads = snapshot.get_all(records.UPLOADS.select_round(number)).values()
     ordered = sorted(uploads, key=lambda upload: upload.site_index)
     site_indices = [upload.site_index for upload in ordered]
-    masks = {index: int(closure.roster_masks[index], 16) for index in site_indices}
-    for exclusion in unseal_exclusions(keyring, closure.sealed_exclusions, number):
-        if exclusion.site_index in masks:
-            masks[exclusion.site_index] &= ~(1 << exclusion.finding_index)
+    masks = [int(closure.roster_masks[index], 16) for index in site_indices]
     bits = range(len(closure.fault_budgets))
-    may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks.values()], np.bool_)
+    may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks], np.bool_)
+    is_excluded = np.zeros_like(may_vote)
+    rows = {site_index: row for row, site_index in enumerate(site_indices)}
+    for exclusion in unseal_exclusions(keyring, closure.sealed_exclusions, number):
+        if exclusion.site_index in rows:
+            is_excluded[rows[exclusion.site_index], exclusion.finding_index] = True
     inputs = RoundInputs(
-        number, round_.settings.aggregation, site_indices, may_vote, closure.fault_budgets
+        number,
+        round_.settings.aggregation,
+        site_indices,
+        may_vote,
+        closure.fault_budgets,
+        is_excluded,
     )
     return ClosedRound(round_, ordered, inputs)
 

@@ -131,9 +131,10 @@ class Publisher:
         self, closed: ClosedRound, parent: Manifest | None, digests: TeacherDigests
     ) -> Manifest:
         proxy_set, inputs = self._config.proxy_set, closed.inputs
+        version = parent.version + 1 if parent else 1
         return Manifest(
             cluster_id=self._config.cluster_id,
-            version=parent.version + 1 if parent else 1,
+            version=version,
             round=closed.round.number,
             parent_version=parent.version if parent else None,
             proxy_set=proxy_set.id,
@@ -144,9 +145,10 @@ class Publisher:
             delta_sha256=digests.delta_sha256,
             coverage=[count / proxy_set.image_count for count in digests.published_counts],
             privacy=aggregation.describe_privacy(
-                inputs.settings, parent.privacy if parent else None
+                inputs.settings, version, parent.privacy if parent else None
             ),
             published_at=datetime.now(UTC),
+            algorithm_version=aggregation.ALGORITHM_VERSION,
         )
 
 

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from petrel import aggregation
 from petrel.aggregation import SiteStatistics
@@ -13,7 +14,6 @@ from petrel.protocol.codes import Codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.teacher_files import compress_delta
 from petrel.server.concurrency import FanOut, SingleFlight, run_on_cpu
-from petrel.server.data.blob_keeper import get_state_name
 from petrel.server.data.fragment_reader import FragmentReader
 from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.peer import methods
@@ -24,10 +24,10 @@ from petrel.server.publishing.closed_round import (
     load_closed_round,
     read_statistics,
 )
+from petrel.server.publishing.parent_state import ParentState
 from petrel.server.publishing.round_job import RoundJob
 from petrel.server.publishing.teacher_builder import STATE_DTYPE
 from petrel.server.round_plans import RoundPlanner
-from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
 
 
@@ -37,7 +37,15 @@ class _Release:
 
     statistics: SiteStatistics
     noise_key: bytes
-    parent_state: BlobName | None
+    parent: ParentState
+
+
+@dataclass(frozen=True)
+class _ParentSample:
+    """What all findings' analyses share, beside the sampled votes."""
+
+    version: int
+    state: NDArray[np.uint16]
 
 
 class Worker:
@@ -59,6 +67,8 @@ class Worker:
         self._jobs: dict[int, RoundJob] = {}
         self._releases: dict[int, _Release] = {}
         self._preparations = SingleFlight[int, _Release]()
+        self._parent_samples: dict[int, _ParentSample] = {}
+        self._parent_reads = SingleFlight[int, _ParentSample]()
         peers.register_call(methods.ANALYZE_FINDING, self._analyze_finding)
         peers.register_call(methods.COMBINE_SHARD, self._combine_shard)
 
@@ -66,12 +76,22 @@ class Worker:
         backlog = {round_.number for round_ in list_backlog(self._store.snapshot)}
         self._jobs = {number: job for number, job in self._jobs.items() if number in backlog}
         self._releases = {n: release for n, release in self._releases.items() if n in backlog}
+        self._parent_samples = {n: s for n, s in self._parent_samples.items() if n in backlog}
 
     async def _analyze_finding(self, task: RoundTask) -> bytes:
-        job = await self._get_job(task.round_number)
-        sample = (await job.get_sample())[:, task.index]
+        number = task.round_number
+        job = await self._get_job(number)
+        votes = await job.get_sample()
+        parent = self._parent_samples.get(number) or await self._parent_reads.run(
+            number, lambda: self._read_parent_sample(job)
+        )
         analysis = await run_on_cpu(
-            aggregation.analyze_finding, job.closed.inputs, task.index, sample
+            aggregation.analyze_finding,
+            self._keyring.cluster_secret,
+            job.closed.inputs,
+            parent.version + 1,
+            task.index,
+            aggregation.FindingSample(votes[:, task.index], parent.state[:, task.index]),
         )
         return self._keyring.seal(get_sealing_purpose(task.round_number), analysis)
 
@@ -96,13 +116,7 @@ class Worker:
             number, lambda: self._prepare_release(job)
         )
         images = job.geometry.get_image_range(shard_index)
-        row_size = job.geometry.finding_count * STATE_DTYPE.itemsize
-        parent_bytes = bytes(len(images) * row_size)
-        if release.parent_state is not None:
-            parent_bytes = await self._blobs.read_range(
-                release.parent_state, images.start * row_size, images.stop * row_size
-            )
-        parent = np.frombuffer(parent_bytes, STATE_DTYPE).reshape(len(images), -1)
+        parent = await release.parent.read_range(images)
 
         def compute_payload() -> list[bytes]:
             state = aggregation.combine_shard(
@@ -114,7 +128,7 @@ class Worker:
                 parent,
             )
             payload = [state.astype(STATE_DTYPE, copy=False).tobytes()]
-            if release.parent_state is not None:
+            if release.parent.teacher is not None:
                 payload.append(compress_delta(*map(aggregation.get_teacher_codes, (state, parent))))
             return payload
 
@@ -129,21 +143,29 @@ class Worker:
             self._jobs[round_number] = RoundJob(closed, self._planner, self._reader)
         return self._jobs[round_number]
 
+    async def _read_parent_sample(self, job: RoundJob) -> _ParentSample:
+        round_, snapshot = job.closed.round, await self._store.read_snapshot()
+        parent = ParentState.from_snapshot(
+            snapshot, round_.number, self._blobs, job.geometry.finding_count
+        )
+        state = await parent.read_images(self._planner.get_plan(round_).sample_indices)
+        self._parent_samples[round_.number] = sample = _ParentSample(parent.version, state)
+        return sample
+
     async def _prepare_release(self, job: RoundJob) -> _Release:
         number = job.closed.round.number
         snapshot = await self._store.read_snapshot()
-        # The parent of the oldest closed round cannot change, so all nodes use the same one.
-        if [round_.number for round_ in list_backlog(snapshot)][:1] != [number]:
-            raise ApiError(ErrorCode.CONFLICT, f"round {number} is not the next to publish")
-        parent = snapshot.get(records.LATEST_TEACHER)
+        parent = ParentState.from_snapshot(
+            snapshot, number, self._blobs, job.geometry.finding_count
+        )
         statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
         noise_key = aggregation.derive_noise_key(
             self._keyring.cluster_secret,
             job.closed.inputs,
             statistics,
             [upload.vote_digest for upload in job.closed.uploads],
-            parent.state_sha256 if parent else None,
+            parent.teacher.state_sha256 if parent.teacher else None,
         )
-        release = _Release(statistics, noise_key, get_state_name(parent) if parent else None)
+        release = _Release(statistics, noise_key, parent)
         self._releases[number] = release
         return release

@@ -13,7 +13,7 @@ import multiprocessing
 import os
 import sys
 from concurrent.futures import Executor, ProcessPoolExecutor
-from functools import lru_cache, partial
+from functools import cache, lru_cache, partial
 from pathlib import Path
 
 import msgspec
@@ -23,6 +23,7 @@ from threadpoolctl import threadpool_limits
 
 from petrel import aggregation
 from petrel.aggregation.noise import sample_noise
+from petrel.aggregation.statistics import Category
 from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
 from petrel.protocol.admin_messages import RoundInputsReport, RoundReport
@@ -34,17 +35,13 @@ from petrel.protocol.signatures import decode_signed
 from petrel.server.config import NodeDirectory
 from petrel.simulation.enrolment import parse_site_index
 from petrel.simulation.load.bodies import RoundPredictions, is_bad_site
-from petrel.simulation.load.reference import ReferenceCell
+from petrel.simulation.load.reference import ReferenceFinding
 
 SAMPLED_IMAGE_COUNT = 500
 MAX_PROCESS_COUNT = 8
 SITES_PER_TASK = 10
-STATE_FILE = "cells.json"
-
-
-class CheckState(msgspec.Struct):
-    version: int
-    cells: list[list[ReferenceCell]]
+IMAGES_PER_TASK = 1000
+STATE_FILE = "cells.npz"
 
 
 class CheckResult(msgspec.Struct, frozen=True, tag="check"):
@@ -67,22 +64,33 @@ def save_round_report(transport: Transport, check_directory: Path, round_number:
     return path
 
 
+def select_checked_images(
+    secret: bytes, image_count: int, settings: AggregationSettings
+) -> NDArray[np.int64]:
+    """Return evenly spaced images, which reach every shard, and the pool, which the rule reads."""
+    spaced_indices = np.linspace(0, image_count - 1, SAMPLED_IMAGE_COUNT).round().astype(np.int64)
+    return np.union1d(
+        spaced_indices, aggregation.select_pool_indices(secret, image_count, settings)
+    )
+
+
 def check_teachers(
     operator: OperatorClient, node: NodeDirectory, check_directory: Path, executor: Executor
 ) -> list[CheckResult]:
     """Check the versions that no earlier call checked. Raises VerificationError if one differs."""
     transport, proxy_set = operator.transport, node.config.proxy_set
     site_names = {site.index: site.name for site in operator.list_sites()}
-    # Evenly spaced images include the first and the last, and reach every shard of a large set.
-    image_indices = np.unique(
-        np.linspace(0, proxy_set.image_count - 1, SAMPLED_IMAGE_COUNT).round().astype(np.int64)
-    )
-    state_path = check_directory / STATE_FILE
-    state = CheckState(0, [[ReferenceCell() for _ in proxy_set.findings] for _ in image_indices])
+    secret, state_path = bytes.fromhex(node.secrets.cluster_secret), check_directory / STATE_FILE
+    checked_version = 0
     if state_path.exists():
-        state = msgspec.json.decode(state_path.read_bytes(), type=CheckState)
+        with np.load(state_path) as saved:
+            checked_version, image_indices, state = (
+                int(saved["version"]),
+                saved["images"],
+                saved["state"],
+            )
     results = []
-    for version in range(state.version + 1, _fetch_manifest(transport, "latest").version + 1):
+    for version in range(checked_version + 1, _fetch_manifest(transport, "latest").version + 1):
         manifest = _fetch_manifest(transport, version)
         report_path = save_round_report(transport, check_directory, manifest.round)
         recorded = msgspec.json.decode(report_path.read_bytes(), type=RoundReport).inputs
@@ -91,14 +99,18 @@ def check_teachers(
                 f"version {version} cannot be checked: round {manifest.round} is archived, and "
                 f"{check_directory} had no copy of its inputs; use a new cluster"
             )
+        if version == 1:
+            image_indices = select_checked_images(secret, proxy_set.image_count, recorded.settings)
+            state = np.zeros((len(image_indices), len(proxy_set.findings)), np.uint16)
         replay = RoundReplay(
-            bytes.fromhex(node.secrets.cluster_secret),
+            secret,
             recorded,
             [parse_site_index(site_names[index]) for index in recorded.site_indices],
             RoundPredictions(proxy_set.image_count, len(proxy_set.findings), manifest.round),
             executor,
         )
-        expected = replay.release_cells(image_indices, state.cells)
+        state = replay.release_cells(version, image_indices, state)
+        expected = aggregation.get_teacher_codes(state)
         actual = _fetch_codes(transport, manifest)[image_indices]
         if len(differences := np.argwhere(actual != expected)):
             row, finding_index = differences[0]
@@ -108,8 +120,7 @@ def check_teachers(
                 f"{finding_index} has code {actual[row, finding_index]}, expected "
                 f"{expected[row, finding_index]}"
             )
-        state.version = version
-        state_path.write_bytes(msgspec.json.encode(state))
+        np.savez(state_path, version=version, images=image_indices, state=state)
         results.append(
             CheckResult(
                 manifest.round,
@@ -123,7 +134,7 @@ def check_teachers(
 
 
 class RoundReplay:
-    """One round's statistics and noise key, derived from the predictions that the sites sent."""
+    """One round, derived from the predictions that the sites sent."""
 
     def __init__(
         self,
@@ -135,55 +146,47 @@ class RoundReplay:
     ) -> None:
         """`load_indices` gives each uploader's index in `predictions`."""
         self._secret = secret
+        self._recorded = recorded
         self._predictions = predictions
         self._load_indices = load_indices
-        findings = range(predictions.finding_count)
+        self._executor = executor
         exclusions = set(recorded.exclusions)
-        may_vote = [
-            [(site_index, finding_index) not in exclusions for finding_index in findings]
-            for site_index in recorded.site_indices
-        ]
-        self._inputs = inputs = aggregation.RoundInputs(
+        is_excluded = np.array(
+            [
+                [(site_index, index) in exclusions for index in range(predictions.finding_count)]
+                for site_index in recorded.site_indices
+            ]
+        )
+        self._inputs = aggregation.RoundInputs(
             round_number=predictions.round_number,
             settings=recorded.settings,
             site_indices=recorded.site_indices,
-            may_vote=np.array(may_vote),
+            may_vote=np.ones_like(is_excluded),
             fault_budgets=recorded.fault_budgets,
-        )
-        sample = self._select_votes(
-            aggregation.select_sample_indices(
-                secret, predictions.round_number, predictions.image_count, recorded.settings
-            )
-        )
-        analyses = executor.map(partial(_analyze_finding, inputs), findings, sample.swapaxes(0, 1))
-        shape = (predictions.image_count, predictions.finding_count)
-        vote_digests = executor.map(
-            partial(_compute_vote_digest, secret, inputs.settings, shape, inputs.round_number),
-            load_indices,
-            chunksize=SITES_PER_TASK,
-        )
-        self._statistics = aggregation.merge_analyses(inputs, list(analyses))
-        self._noise_key = aggregation.derive_noise_key(
-            secret, inputs, self._statistics, list(vote_digests), recorded.parent_state_sha256
+            is_excluded=is_excluded,
         )
 
     def release_cells(
-        self, image_indices: NDArray[np.int64], cells: list[list[ReferenceCell]]
-    ) -> Codes:
-        """Advance `cells` [image, finding] by this round, and return their codes."""
-        votes = np.take_along_axis(self._statistics.tables, self._select_votes(image_indices), 2)
-        finding_count = self._predictions.finding_count
-        codes = np.empty((len(image_indices), finding_count), np.uint8)
-        for row, finding_index in np.ndindex(codes.shape):
-            codes[row, finding_index] = cells[row][finding_index].release_code(
-                votes[self._statistics.is_eligible[:, finding_index], finding_index, row],
-                self._inputs.fault_budgets[finding_index],
-                self._inputs.settings,
-                partial(
-                    self._sample_noise, int(image_indices[row]) * finding_count + finding_index
-                ),
+        self, version: int, image_indices: NDArray[np.int64], parent_state: NDArray[np.uint16]
+    ) -> NDArray[np.uint16]:
+        """Return the next state [image, finding] of `image_indices`, which include the pool."""
+        self._statistics = self._analyze_sample(version, image_indices, parent_state)
+        noise_key = self._derive_noise_key()
+        starts = range(0, len(image_indices), IMAGES_PER_TASK)
+        parts = [slice(start, start + IMAGES_PER_TASK) for start in starts]
+        tasks = [
+            self._executor.submit(
+                release_images,
+                self._inputs,
+                self._statistics,
+                noise_key,
+                image_indices[part],
+                self._select_votes(image_indices[part]),
+                parent_state[part],
             )
-        return codes
+            for part in parts
+        ]
+        return np.concatenate([task.result() for task in tasks])
 
     def get_eligible_fraction(self, is_bad: bool) -> float:
         rows = self._statistics.is_eligible[
@@ -191,9 +194,39 @@ class RoundReplay:
         ]
         return round(float(rows.sum()) / max(1, rows.size), 3)
 
-    def _sample_noise(self, cell_index: int, kept_count: int) -> int:
-        kept_counts = np.array([kept_count], np.int32)
-        return int(sample_noise(self._noise_key, cell_index, kept_counts, self._inputs.settings)[0])
+    def _analyze_sample(
+        self, version: int, image_indices: NDArray[np.int64], parent_state: NDArray[np.uint16]
+    ) -> aggregation.SiteStatistics:
+        inputs = self._inputs
+        sample_indices = aggregation.select_sample_indices(
+            self._secret, inputs.round_number, self._predictions.image_count, inputs.settings
+        )
+        samples = map(
+            aggregation.FindingSample,
+            self._select_votes(sample_indices).swapaxes(0, 1),
+            parent_state[image_indices.searchsorted(sample_indices)].T,
+        )
+        analyses = self._executor.map(
+            partial(_analyze_finding, self._secret, inputs, version),
+            range(self._predictions.finding_count),
+            samples,
+        )
+        return aggregation.merge_analyses(inputs, list(analyses))
+
+    def _derive_noise_key(self) -> bytes:
+        inputs, predictions = self._inputs, self._predictions
+        shape = (predictions.image_count, predictions.finding_count)
+        vote_digests = self._executor.map(
+            partial(
+                _compute_vote_digest, self._secret, inputs.settings, shape, inputs.round_number
+            ),
+            self._load_indices,
+            chunksize=SITES_PER_TASK,
+        )
+        parent_sha256 = self._recorded.parent_state_sha256
+        return aggregation.derive_noise_key(
+            self._secret, inputs, self._statistics, list(vote_digests), parent_sha256
+        )
 
     def _select_votes(self, image_indices: NDArray[np.int64]) -> Codes:
         return np.stack(
@@ -201,9 +234,52 @@ class RoundReplay:
         )
 
 
-def _analyze_finding(inputs: aggregation.RoundInputs, finding_index: int, sample: Codes) -> bytes:
+def release_images(
+    inputs: aggregation.RoundInputs,
+    statistics: aggregation.SiteStatistics,
+    noise_key: bytes,
+    image_indices: NDArray[np.int64],
+    votes: Codes,
+    parent_state: NDArray[np.uint16],
+) -> NDArray[np.uint16]:
+    """Like `combine_shard`, with the reference implementation and for any `image_indices`."""
+    finding_count = votes.shape[1]
+
+    @cache
+    def sample_pass(pass_index: int) -> NDArray[np.int64]:
+        first_cells = (image_indices * finding_count).tolist()
+        rows = [sample_noise(noise_key, pass_index, cell, finding_count) for cell in first_cells]
+        return np.array(rows, np.int64)
+
+    def sample_finding(finding_index: int, pass_index: int) -> NDArray[np.int64]:
+        return sample_pass(pass_index)[:, finding_index]
+
+    state = np.empty_like(parent_state)
+    for index, parameters in enumerate(statistics.findings):
+        rows = np.flatnonzero(statistics.is_eligible[:, index])
+        finding = ReferenceFinding(
+            np.take_along_axis(statistics.tables[rows, index], votes[rows, index], axis=1),
+            statistics.weights[rows, index].astype(np.int64),
+            statistics.categories[rows, index] == Category.EXCLUDED,
+            inputs.settings,
+            inputs.fault_budgets[index],
+            int(inputs.trusted_vote_counts[index]),
+            **msgspec.structs.asdict(parameters),
+            sample_noise=partial(sample_finding, index),
+        )
+        state[:, index] = finding.release_cells(parent_state[:, index])
+    return state
+
+
+def _analyze_finding(
+    secret: bytes,
+    inputs: aggregation.RoundInputs,
+    version: int,
+    finding_index: int,
+    sample: aggregation.FindingSample,
+) -> bytes:
     with threadpool_limits(1):
-        return aggregation.analyze_finding(inputs, finding_index, np.ascontiguousarray(sample))
+        return aggregation.analyze_finding(secret, inputs, version, finding_index, sample)
 
 
 _get_predictions = lru_cache(maxsize=1)(RoundPredictions)

@@ -1,58 +1,127 @@
-"""Steps 5 to 10 of the combining rule for single cells, written for clarity.
+"""The per-cell steps of the combining rule, as docs/combining.md states them, written for clarity.
 
-It shares no code with `petrel.aggregation` except the noise sampler, which the caller passes in.
+It shares no code with `petrel.aggregation`. The caller passes in the statistics and the noise.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
 from fractions import Fraction
+from math import isqrt
 
 import numpy as np
+from numpy.typing import NDArray
 
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, Codes
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
 
-STEPS_PER_CODE = 16
-WEIGHT_SCALE = 4096
-BIAS_CORRECTED_RELEASE_COUNT = 7
+Integers = NDArray[np.int64]
 
-
-@dataclass
-class ReferenceCell:
-    """The history of one cell. `average` is in sixteenths of a code."""
-
-    average: int = 0
-    release_count: int = 0
-
-    def release_code(
-        self,
-        calibrated_votes: Codes,
-        fault_budget: int,
-        settings: AggregationSettings,
-        sample_noise: Callable[[int], int],
-    ) -> int:
-        """Advance by one round of eligible votes; `sample_noise` takes the number of kept votes."""
-        votes = np.sort(calibrated_votes[calibrated_votes != NAN_CODE].astype(np.int64))
-        if len(votes) < max(settings.min_contributors, 2 * fault_budget + settings.quorum_margin):
-            return NAN_CODE
-        trim_count = max(fault_budget, (len(votes) - settings.max_kept_votes) // 2)
-        kept_votes = votes[trim_count : len(votes) - trim_count]
-        if self.release_count:
-            radius = round(settings.clip_radius_logits * CODES_PER_LOGIT)
-            kept_votes = kept_votes.clip(self._get_code() - radius, self._get_code() + radius)
-        noisy_sum = int(kept_votes.sum()) + sample_noise(len(kept_votes))
-        mean = _divide_rounding(noisy_sum * STEPS_PER_CODE, len(kept_votes))
-        self.release_count += 1
-        weight = Fraction(settings.smoothing_factor)
-        if self.release_count <= BIAS_CORRECTED_RELEASE_COUNT:
-            weight /= 1 - (1 - weight) ** self.release_count
-        step = _divide_rounding((mean - self.average) * round(weight * WEIGHT_SCALE), WEIGHT_SCALE)
-        self.average = min(max(self.average + step, 0), MAX_CODE * STEPS_PER_CODE)
-        return self._get_code()
-
-    def _get_code(self) -> int:
-        return _divide_rounding(self.average, STEPS_PER_CODE)
+MAX_WEIGHT, SIGMA = 32, 1024
+WITHHELD, PROVISIONAL, TRUSTED = 1, 2, 3
+SEARCH_RADII = (96, 60, 37, 23, 14, 9, 5, 3, 0, 0)
+MAX_SEARCH_STEPS = (128, 128, 128, 128, 128, 128, 128, 104, 80, 56)
+FIRST_RELEASE_PRECISION = 4
 
 
-def _divide_rounding(dividend: int, divisor: int) -> int:
-    return (dividend + divisor // 2) // divisor
+@dataclass(frozen=True)
+class ReferenceFinding:
+    """One round of one finding. Centers are in eighths of a code, and steps in 64ths."""
+
+    votes: Codes
+    """[counted site, image], calibrated."""
+    weights: Integers
+    is_excluded: NDArray[np.bool_]
+    settings: AggregationSettings
+    fault_budget: int
+    trusted_vote_count: int
+    start_code: int
+    window_width: int
+    step: int
+    precision: int
+    sample_noise: Callable[[int], Integers]
+    """Takes the index of a pass, and returns one sample per image."""
+
+    def release_cells(self, parent_state: NDArray[np.uint16]) -> NDArray[np.uint16]:
+        """Return the state [image] that follows `parent_state`."""
+        parent = parent_state.astype(np.int64)
+        codes, was_trusted, was_released = parent // 256, parent // 4 % 2 == 1, parent != 0
+        centers = np.where(was_released, 8 * codes + parent // 8 % 32 - 16, 0)
+        counts = (self.votes != NAN_CODE).sum(axis=0)
+        is_trusted = counts >= self.trusted_vote_count
+        has_contributors = counts >= self.settings.min_contributors
+        is_first = (is_trusted & ~was_trusted) | (has_contributors & ~was_released)
+
+        lower_radius = (self.window_width + 1) // 3
+        radii = (lower_radius, self.window_width - lower_radius)
+        moved = self._move_centers(centers, radii, self.step, self.precision, 0)
+        centers = np.where(is_trusted | (has_contributors & ~was_trusted), moved, centers)
+        if is_first.any():
+            centers = np.where(is_first, self._search_centers(radii), centers)
+
+        is_in_deadband = (centers - 8 * codes >= -16) & (centers - 8 * codes < 16) & ~is_first
+        codes = np.where(is_in_deadband, codes, _divide_rounding(centers, 8))
+        tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
+        state = (
+            256 * codes + 8 * (centers - 8 * codes + 16) + 4 * (was_trusted | is_trusted) + tiers
+        )
+        return np.where(was_released | is_first, state, 0).astype(np.uint16)
+
+    def _search_centers(self, final_radii: tuple[int, int]) -> Integers:
+        centers = np.full(self.votes.shape[1], 8 * self.start_code)
+        for index, (radius, max_step) in enumerate(
+            zip(SEARCH_RADII, MAX_SEARCH_STEPS, strict=True)
+        ):
+            radii = (max(final_radii[0], radius), max(final_radii[1], radius))
+            step = min(64 + 64 * self.window_width**2 // sum(radii) ** 2, max_step)
+            centers = self._move_centers(centers, radii, step, FIRST_RELEASE_PRECISION, index + 1)
+        return centers
+
+    def _move_centers(
+        self, centers: Integers, radii: tuple[int, int], step: int, precision: int, pass_index: int
+    ) -> Integers:
+        codes, has_voted = _divide_rounding(centers, 8), self.votes != NAN_CODE
+        max_change = MAX_WEIGHT * sum(radii)
+        pulls = self._compute_pulls(self.votes - codes.astype(np.int16), has_voted, radii)
+        counts, inverse = np.unique(has_voted.sum(axis=0), return_inverse=True)
+        sensitivities = np.array([self._get_sensitivity(int(n), precision) for n in counts])[
+            inverse
+        ]
+        released = _divide_rounding(pulls * sensitivities, max_change) + self.sample_noise(
+            pass_index
+        )
+        total_weights = np.maximum(np.einsum("i,ij->j", self.weights, has_voted), 1)
+        shifts = _divide_rounding(8 * released * max_change, sensitivities * total_weights)
+        moves = step * shifts.clip(-32 * MAX_CODE, 32 * MAX_CODE)
+        moves += min(step // 2, 64) * (8 * codes - centers)
+        return np.asarray(np.clip(centers + _divide_rounding(moves, 64), 0, 8 * MAX_CODE))
+
+    def _compute_pulls(
+        self, distances: NDArray[np.integer], has_voted: NDArray[np.bool_], radii: tuple[int, int]
+    ) -> Integers:
+        clipped = distances.clip(-radii[0], radii[1]) * has_voted
+        pulls, group_pulls = (
+            np.einsum("i,ij->j", self.weights * is_member, clipped)
+            for is_member in (~self.is_excluded, self.is_excluded)
+        )
+        limit = 3 * sum(radii) * isqrt(int((self.weights[self.is_excluded] ** 2).sum())) // 4
+        sizes = np.abs(group_pulls)
+        pulls += np.sign(group_pulls) * np.where(sizes <= limit, sizes, (2 * limit - sizes).clip(0))
+
+        rank = self.fault_budget + self.settings.quorum_margin // 2
+        low_counts = (has_voted & (distances <= radii[1])).sum(axis=0)
+        high_counts = (has_voted & (distances >= -radii[0])).sum(axis=0)
+        max_change = MAX_WEIGHT * sum(radii)
+        guarded = pulls.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
+        return np.where(has_voted.sum(axis=0) >= self.trusted_vote_count, guarded, pulls)
+
+    def _get_sensitivity(self, vote_count: int, precision: int) -> int:
+        settings = self.settings
+        multiplier = Fraction(settings.noise_sigma_logits) / Fraction(
+            2 * settings.clip_radius_logits
+        )
+        multiplier *= max(Fraction(min(vote_count, 480), 40 * precision), Fraction(1))
+        return min(max(int(SIGMA / multiplier), 1), 2**20)
+
+
+def _divide_rounding(dividends: Integers, divisors: Integers | int) -> Integers:
+    return (dividends + divisors // 2) // divisors

@@ -1,0 +1,210 @@
+/* Weighted sums of clipped votes. clipped_sums.py documents the arguments.
+ *
+ * The loops are plain C that the compiler vectorizes once per instruction set. */
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
+
+#define INLINE static inline __attribute__((always_inline))
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
+
+enum { NAN_CODE = 255, TABLE_SIZE = 256, BLOCK_IMAGE_COUNT = 2048, MAX_RUN_LENGTH = 255 };
+enum { VOTES, TABLES, ROWS, WEIGHTS, LOWER_BOUNDS, UPPER_BOUNDS, OUTPUT, BUFFER_COUNT };
+enum { WEIGHTED_SUMS, TOTAL_WEIGHTS, VOTE_COUNTS, BELOW_COUNTS, ABOVE_COUNTS, OUTPUT_COUNT };
+
+typedef struct {
+    const uint8_t *votes, *tables, *lower_bounds, *upper_bounds;
+    const int32_t *rows, *weights;
+    int32_t *output;
+    Py_ssize_t site_stride, row_count, image_count;
+} Job;
+
+/* Unweighted totals of consecutive rows with one weight; narrow lanes make them fast. */
+typedef struct {
+    uint16_t sums[BLOCK_IMAGE_COUNT];
+    uint8_t abstentions[BLOCK_IMAGE_COUNT], below[BLOCK_IMAGE_COUNT], above[BLOCK_IMAGE_COUNT];
+} Run;
+
+typedef void Lookup(const uint8_t *table, const uint8_t *codes, uint8_t *output, Py_ssize_t count);
+
+INLINE void look_up_scalar(const uint8_t *table, const uint8_t *codes, uint8_t *output,
+                           Py_ssize_t count) {
+    for (Py_ssize_t i = 0; i < count; i++) output[i] = table[codes[i]];
+}
+
+INLINE void add_row(Run *restrict run, const uint8_t *restrict votes, const uint8_t *restrict lower,
+                    const uint8_t *restrict upper, Py_ssize_t count) {
+    for (Py_ssize_t i = 0; i < count; i++) {
+        uint8_t vote = votes[i], raised = MAX(vote, lower[i]), clipped = MIN(raised, upper[i]);
+        run->sums[i] += clipped;
+        run->abstentions[i] += vote == NAN_CODE;
+        run->below[i] += raised != vote;
+        run->above[i] += clipped != raised;
+    }
+}
+
+/* add_row treated each abstention as a vote above the upper bound; this removes it. */
+INLINE void add_run(const Job *job, const Run *restrict run, Py_ssize_t start, Py_ssize_t count,
+                    int32_t length, int32_t weight) {
+    const uint8_t *restrict lower = job->lower_bounds + start;
+    const uint8_t *restrict upper = job->upper_bounds + start;
+    int32_t *restrict output = job->output + start;
+    Py_ssize_t stride = job->image_count;
+#pragma GCC ivdep
+    for (Py_ssize_t i = 0; i < count; i++) {
+        int32_t vote_count = length - run->abstentions[i];
+        int32_t sum = run->sums[i] - run->abstentions[i] * upper[i] - vote_count * lower[i];
+        output[WEIGHTED_SUMS * stride + i] += weight * sum;
+        output[TOTAL_WEIGHTS * stride + i] += weight * vote_count;
+        output[VOTE_COUNTS * stride + i] += vote_count;
+        output[BELOW_COUNTS * stride + i] += run->below[i];
+        output[ABOVE_COUNTS * stride + i] += run->above[i] - run->abstentions[i];
+    }
+}
+
+INLINE void run_job(const Job *job, Lookup look_up) {
+    _Alignas(64) uint8_t votes[BLOCK_IMAGE_COUNT];
+    _Alignas(64) Run run;
+    for (Py_ssize_t start = 0; start < job->image_count; start += BLOCK_IMAGE_COUNT) {
+        Py_ssize_t count = MIN(BLOCK_IMAGE_COUNT, job->image_count - start);
+        for (Py_ssize_t index = 0; index < job->row_count;) {
+            int32_t weight = job->weights[index], length = 0;
+            memset(&run, 0, sizeof(run));
+            do {
+                Py_ssize_t row = job->rows[index++];
+                const uint8_t *codes = job->votes + row * job->site_stride + start;
+                look_up(job->tables + row * TABLE_SIZE, codes, votes, count);
+                add_row(&run, votes, job->lower_bounds + start, job->upper_bounds + start, count);
+            } while (++length < MAX_RUN_LENGTH && index < job->row_count &&
+                     job->weights[index] == weight);
+            add_run(job, &run, start, count, length, weight);
+        }
+    }
+}
+
+static void run_portable(const Job *job) { run_job(job, look_up_scalar); }
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#define AVX512 __attribute__((target("avx512bw,avx512vl,avx512vbmi")))
+
+AVX512 INLINE void look_up_avx512(const uint8_t *table, const uint8_t *codes, uint8_t *output,
+                                  Py_ssize_t count) {
+    __m512i parts[4];
+    memcpy(parts, table, sizeof(parts));
+    for (Py_ssize_t i = 0; i < count; i += 64) {
+        __mmask64 is_valid = ~0ULL >> MAX(i + 64 - count, 0);
+        __m512i indices = _mm512_maskz_loadu_epi8(is_valid, codes + i);
+        __m512i low = _mm512_permutex2var_epi8(parts[0], indices, parts[1]);
+        __m512i high = _mm512_permutex2var_epi8(parts[2], indices, parts[3]);
+        __m512i values = _mm512_mask_blend_epi8(_mm512_movepi8_mask(indices), low, high);
+        _mm512_storeu_si512(output + i, values);
+    }
+}
+
+AVX512 static void run_avx512(const Job *job) { run_job(job, look_up_avx512); }
+
+__attribute__((target("avx2"))) static void run_avx2(const Job *job) {
+    run_job(job, look_up_scalar);
+}
+#endif
+
+typedef struct {
+    const char *name;
+    void (*run)(const Job *job);
+} Variant;
+
+static Variant variants[3]; /* Those that this CPU supports, fastest first. */
+static Py_ssize_t variant_count;
+
+static void detect_variants(void) {
+    variant_count = 0;
+#if defined(__x86_64__)
+    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
+        __builtin_cpu_supports("avx512vbmi")) {
+        variants[variant_count++] = (Variant){"avx512", run_avx512};
+    }
+    if (__builtin_cpu_supports("avx2")) variants[variant_count++] = (Variant){"avx2", run_avx2};
+#endif
+    variants[variant_count++] = (Variant){"portable", run_portable};
+}
+
+static PyObject *list_variants(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(arguments)) {
+    PyObject *names = PyList_New(variant_count);
+    for (Py_ssize_t index = 0; names && index < variant_count; index++) {
+        PyObject *name = PyUnicode_FromString(variants[index].name);
+        if (!name || PyList_SetItem(names, index, name) < 0) Py_CLEAR(names);
+    }
+    return names;
+}
+
+static int has_valid_sizes(const Py_buffer *buffers) {
+    const Py_buffer *votes = &buffers[VOTES];
+    if (votes->ndim != 2 || votes->itemsize != 1) return 0;
+    Py_ssize_t site_count = votes->shape[0], image_count = votes->shape[1];
+    const int32_t *rows = buffers[ROWS].buf;
+    for (size_t index = 0; index < buffers[ROWS].len / sizeof(int32_t); index++) {
+        if (rows[index] < 0 || rows[index] >= site_count) return 0;
+    }
+    return (votes->strides[1] == 1 || image_count <= 1) &&
+           buffers[TABLES].len == site_count * TABLE_SIZE &&
+           buffers[WEIGHTS].len == buffers[ROWS].len && buffers[LOWER_BOUNDS].len == image_count &&
+           buffers[UPPER_BOUNDS].len == image_count &&
+           buffers[OUTPUT].len == OUTPUT_COUNT * image_count * (Py_ssize_t)sizeof(int32_t);
+}
+
+static PyObject *run_variant(Py_ssize_t variant_index, const Py_buffer *buffers) {
+    if (variant_index < 0 || variant_index >= variant_count || !has_valid_sizes(buffers)) {
+        return PyErr_Format(PyExc_ValueError,
+                            "expected variant_index < %zd, uint8 votes [site, image] with "
+                            "contiguous images, and other arrays of matching size",
+                            variant_count);
+    }
+    Job job = {
+        .votes = buffers[VOTES].buf,
+        .tables = buffers[TABLES].buf,
+        .rows = buffers[ROWS].buf,
+        .weights = buffers[WEIGHTS].buf,
+        .lower_bounds = buffers[LOWER_BOUNDS].buf,
+        .upper_bounds = buffers[UPPER_BOUNDS].buf,
+        .output = buffers[OUTPUT].buf,
+        .site_stride = buffers[VOTES].strides[0],
+        .row_count = buffers[ROWS].len / sizeof(int32_t),
+        .image_count = buffers[VOTES].shape[1],
+    };
+    Py_BEGIN_ALLOW_THREADS
+    variants[variant_index].run(&job);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static PyObject *add_clipped_sums(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_ssize_t variant_index;
+    PyObject *votes, *result = NULL;
+    Py_buffer buffers[BUFFER_COUNT] = {0};
+    if (!PyArg_ParseTuple(arguments, "nOy*y*y*y*y*w*", &variant_index, &votes, &buffers[TABLES],
+                          &buffers[ROWS], &buffers[WEIGHTS], &buffers[LOWER_BOUNDS],
+                          &buffers[UPPER_BOUNDS], &buffers[OUTPUT])) {
+        return NULL;
+    }
+    if (PyObject_GetBuffer(votes, &buffers[VOTES], PyBUF_STRIDES) == 0) {
+        result = run_variant(variant_index, buffers);
+    }
+    for (size_t index = 0; index < BUFFER_COUNT; index++) PyBuffer_Release(&buffers[index]);
+    return result;
+}
+
+static PyMethodDef methods[] = {
+    {"list_variants", list_variants, METH_NOARGS, NULL},
+    {"add_clipped_sums", add_clipped_sums, METH_VARARGS, NULL},
+    {0},
+};
+
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_clipped_sums",
+                             .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__clipped_sums(void) {
+    detect_variants();
+    return PyModule_Create(&module);
+}

@@ -1,0 +1,15 @@
+import numpy as np
+from numpy.typing import NDArray
+
+def list_variants() -> list[str]: ...
+def add_clipped_sums(
+    variant_index: int,
+    votes: NDArray[np.uint8],
+    tables: NDArray[np.uint8],
+    rows: NDArray[np.int32],
+    weights: NDArray[np.int32],
+    lower_bounds: NDArray[np.uint8],
+    upper_bounds: NDArray[np.uint8],
+    output: NDArray[np.int32],
+    /,
+) -> None: ...

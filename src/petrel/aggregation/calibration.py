@@ -1,0 +1,68 @@
+"""Gives every site the same regression line on the consensus."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.consensus import ConsensusFit
+from petrel.aggregation.levels import Doubles
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, get_decoding_table
+
+MIN_CORRELATION = 0.2
+MAX_SHARPENING = 1.6
+MIN_TEACHER_DEVIATION_LOGITS = 0.3
+"""Keeps the ranking of sites whose scores span less than a teacher's codes can resolve."""
+MAX_IMPORTANCE = 1024
+
+
+@dataclass(frozen=True)
+class Calibration:
+    """A calibrated code is gains[site] * logit + offsets[site]."""
+
+    gains: Doubles
+    offsets: Doubles
+    residual_deviations: Doubles
+    """[site]: the distance of the calibrated codes from the site's regression line."""
+    importances: Doubles
+    """[image]: integers, proportional to p (1 - p) at the typical site's probability p."""
+
+
+def compute_quantile(values: Doubles, weights: NDArray[np.integer], share: float = 0.5) -> float:
+    """Return the smallest value such that over `share` of the weight is at or below it."""
+    order = np.argsort(values, kind="stable")
+    totals = weights[order].cumsum()
+    return float(values[order[totals.searchsorted(share * totals[-1], side="right")]])
+
+
+def fit_calibration(
+    fit: ConsensusFit, weights: NDArray[np.integer], is_enabled: bool
+) -> Calibration:
+    """The targets are medians with `weights`. If not `is_enabled`, every logit keeps its value.
+
+    The level is measured where logits matter most. Combining votes cancels their independent
+    errors, which shrinks the scale by the typical correlation; the target slope undoes that.
+    """
+    scale = compute_quantile(fit.scales, weights)
+    typical_logits = compute_quantile(fit.intercepts, weights) + scale * fit.consensus
+    importances = _compute_importances(typical_logits)
+    gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
+    if is_enabled:
+        levels = fit.intercepts + fit.slopes * (importances @ fit.consensus / importances.sum())
+        correlations = fit.correlations.clip(MIN_CORRELATION, 1)
+        slope = scale * min(compute_quantile(correlations, weights) * MAX_SHARPENING, 1)
+        slope = max(slope, MIN_TEACHER_DEVIATION_LOGITS / max(fit.consensus.std(), 1))
+        gains = slope / (fit.scales * correlations)
+        offsets = compute_quantile(levels, weights) - gains * levels
+    gains, offsets = gains * CODES_PER_LOGIT, (offsets - MIN_LOGIT) * CODES_PER_LOGIT
+    unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))
+    deviations = gains * fit.scales * fit.consensus.std() * unexplained
+    return Calibration(gains, offsets, deviations, importances)
+
+
+def _compute_importances(logits: Doubles) -> Doubles:
+    """A change of a logit matters little where the probability is near 0 or 1."""
+    codes = np.rint((logits - MIN_LOGIT) * CODES_PER_LOGIT).clip(0, MAX_CODE).astype(np.intp)
+    probabilities = get_decoding_table()[codes].astype(np.float64)
+    variances = probabilities * (1 - probabilities)
+    return np.asarray(np.ceil(variances / variances.max() * MAX_IMPORTANCE))

@@ -1,0 +1,43 @@
+"""A stored vote is an index into its site's *levels*: logits, with NaN for an abstention.
+
+The rule reads votes only through lookup tables that it derives from the levels, so it does not
+depend on how many levels an encoding has, or on where they are.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
+
+Doubles = NDArray[np.float64]
+Floats = NDArray[np.float32]
+Mask = NDArray[np.bool_]
+
+TABLE_SIZE = 256
+CODE_LEVELS: Floats = np.append(
+    MIN_LOGIT + np.arange(MAX_CODE + 1) / CODES_PER_LOGIT, np.nan
+).astype(np.float32)
+"""The levels of the 8-bit logit code."""
+
+
+def build_tables(
+    levels: Floats, gains: NDArray[np.floating], offsets: NDArray[np.floating]
+) -> Codes:
+    """Return [..., 256]: gain * level + offset as a code, for `levels` [..., level].
+
+    Each step is one IEEE operation per element, so every CPU gets the same tables.
+    """
+    values = levels * gains[..., None].astype(np.float32)
+    values += offsets[..., None].astype(np.float32)
+    np.rint(values.clip(0, MAX_CODE, out=values), out=values)
+    tables = np.full((*values.shape[:-1], TABLE_SIZE), NAN_CODE, np.uint8)
+    tables[..., : values.shape[-1]] = np.fmin(values, NAN_CODE, out=values)
+    return tables
+
+
+def apply_tables(tables: Codes, votes: Codes) -> Codes:
+    """Map each row of `votes` [site, image] through its row of `tables` [site, 256]."""
+    output = np.empty(votes.shape, np.uint8)
+    for output_row, table, row in zip(output, tables, votes, strict=True):
+        table.take(row, out=output_row, mode="wrap")
+    return output

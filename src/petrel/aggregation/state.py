@@ -1,0 +1,97 @@
+"""The 16-bit state of a cell: its *center*, which is a noisy estimate, and its published code.
+
+| Bits  | Content                                                             |
+| ----- | ------------------------------------------------------------------- |
+| 8..15 | the published code                                                  |
+| 3..7  | the center minus the published code, in eighths of a code, plus 16  |
+| 2     | 1 if any version so far has published the cell as trusted           |
+| 0..1  | the Tier in this version                                            |
+
+The published code changes only when the offset no longer fits, which is a deadband of 2 codes.
+A cell that was never released has state 0.
+"""
+
+from enum import IntEnum
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.levels import Mask
+from petrel.protocol.codes import NAN_CODE, Codes
+
+State = NDArray[np.uint16]
+
+CENTER_BITS = 3
+"""A center is in codes << CENTER_BITS."""
+
+_DEADBAND = 2 << CENTER_BITS
+_CODE_SHIFT = 8
+_OFFSET_SHIFT = 3
+_TRUSTED_BEFORE_FLAG = 0b100
+_TIER_MASK = 0b11
+
+
+class Tier(IntEnum):
+    WITHHELD = 1
+    PROVISIONAL = 2
+    TRUSTED = 3
+
+
+def get_teacher_codes(state: State, include_provisional: bool = False) -> Codes:
+    """Return the published code of each cell, or NAN_CODE where it is withheld."""
+    min_tier = Tier.PROVISIONAL if include_provisional else Tier.TRUSTED
+    is_withheld: Mask = (state & _TIER_MASK) < min_tier.value
+    return (state >> _CODE_SHIFT).astype(np.uint8) | is_withheld * np.uint8(NAN_CODE)
+
+
+def get_centers(state: State) -> Integers:
+    """The result is meaningless where the state is 0."""
+    offsets = state >> _OFFSET_SHIFT & 2 * _DEADBAND - 1
+    return ((state >> _CODE_SHIFT << CENTER_BITS) + offsets).astype(np.int32) - _DEADBAND
+
+
+def round_centers(centers: Integers) -> Integers:
+    """Return the nearest codes."""
+    return (centers + (1 << CENTER_BITS - 1)) >> CENTER_BITS
+
+
+def select_released_cells(parent: State, tiers: Codes) -> tuple[Mask, Mask]:
+    """Return the cells whose center is updated, and those whose center is found from scratch.
+
+    Colluders may control a provisional cell's votes, so these never reach a trusted label: a cell
+    starts again when it is first trusted, and from then on moves only while it is trusted.
+    """
+    is_trusted_before: Mask = parent & _TRUSTED_BEFORE_FLAG != 0
+    min_update_tiers = is_trusted_before + np.uint8(Tier.PROVISIONAL)
+    is_first_release = tiers >= min_update_tiers + (parent != 0)
+    return (tiers >= min_update_tiers) & ~is_first_release, is_first_release
+
+
+def update_state(parent: State, centers: Integers, tiers: Codes, is_first_release: Mask) -> State:
+    """Return the state with the new `centers` and `tiers`. A first release has no deadband."""
+    codes = (parent >> _CODE_SHIFT).astype(np.int32)
+    offsets = centers - (codes << CENTER_BITS)
+    is_changed = is_first_release | (offsets < -_DEADBAND) | (offsets >= _DEADBAND)
+    codes += is_changed * (round_centers(centers) - codes)
+    flags = parent & _TRUSTED_BEFORE_FLAG | tiers
+    flags |= (tiers == Tier.TRUSTED.value) * np.uint16(_TRUSTED_BEFORE_FLAG)
+    state: State = _pack_fields(codes, centers, flags) * (is_first_release | (parent != 0))
+    return state
+
+
+def convert_version_2_state(state: State) -> State:
+    """Return the equivalent of a state of the rule's version 2, which had only trusted labels.
+
+    That state has its average in bits 4..15, in sixteenths of a code, and bit 3 set if published.
+    """
+    centers = (state >> 5).astype(np.int32)
+    tiers = np.where(state & 0b1000, Tier.TRUSTED.value, Tier.WITHHELD.value).astype(np.uint16)
+    converted: State = _pack_fields(round_centers(centers), centers, tiers | _TRUSTED_BEFORE_FLAG)
+    converted *= state != 0
+    return converted
+
+
+def _pack_fields(codes: Integers, centers: Integers, flags: NDArray[np.integer]) -> State:
+    offsets = centers - (codes << CENTER_BITS) + _DEADBAND
+    return np.asarray(codes << _CODE_SHIFT | offsets << _OFFSET_SHIFT | flags, np.uint16)
