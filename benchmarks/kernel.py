@@ -12,12 +12,12 @@ from functools import partial
 
 import click
 import numpy as np
+from petrel.aggregation.trimmed_sum import VARIANTS, compute_trimmed_sums
 from scipy.special import expit
 from tabulate import tabulate
 
 from petrel.aggregation import AggregationSettings, release_shard
 from petrel.aggregation.release import get_clip_radius_codes
-from petrel.aggregation.trimmed_sum import VARIANTS, compute_trimmed_sums
 from petrel.protocol.codes import MAX_CODE, decode_codes, encode_by_finding
 
 os.environ["FLWR_TELEMETRY_ENABLED"] = "0"

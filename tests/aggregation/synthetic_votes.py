@@ -3,6 +3,8 @@
 import numpy as np
 
 from petrel.aggregation import AggregationSettings, RoundInputs, compute_fault_budgets
+from petrel.aggregation.statistics import SITE_DTYPE, Category, FindingParameters, SiteStatistics
+from petrel.aggregation.windows import Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE
 
 SECRET = bytes(range(32))
@@ -23,8 +25,25 @@ def encode_logits(logits):
     return np.where(np.isnan(codes), NAN_CODE, codes).astype(np.uint8)
 
 
-def create_inputs(site_count, **settings):
-    rosters = np.ones((site_count, 1), dtype=bool)
+def create_inputs(site_count, finding_count=1, **settings):
+    rosters = np.ones((site_count, finding_count), dtype=bool)
     settings = AggregationSettings(**settings)
     budgets = compute_fault_budgets(rosters, settings)
-    return RoundInputs(1, settings, list(range(site_count)), rosters, budgets)
+    return RoundInputs(1, settings, list(range(site_count)), rosters, budgets, ~rosters)
+
+
+def create_statistics(
+    weights, is_excluded=False, window_width=12, step=64, precision=1, priors=None
+):
+    """Return statistics with `weights` [site, finding] and no calibration."""
+    sites = np.zeros(np.shape(weights), SITE_DTYPE)
+    sites["weight"], sites["gain"], sites["offset"] = (
+        weights,
+        CODES_PER_LOGIT,
+        -MIN_LOGIT * CODES_PER_LOGIT,
+    )
+    sites["category"] = np.where(is_excluded, Category.EXCLUDED, Category.ELIGIBLE)
+    sites["category"][sites["weight"] == 0] = Category.UNCORRELATED
+    sites["prior"] = weights if priors is None else priors
+    window = Window(window_width // 3, window_width - window_width // 3)
+    return SiteStatistics(sites, [FindingParameters(window, step, precision)] * sites.shape[1])

@@ -15,15 +15,24 @@ DEFAULTS = AggregationSettings()
 def describe_history(settings_by_version):
     history = []
     for settings in settings_by_version:
-        history.append(describe_privacy(settings, history[-1] if history else None))
+        history.append(
+            describe_privacy(settings, len(history) + 1, history[-1] if history else None)
+        )
     return history
 
 
-def test_first_version_costs_a_first_release_and_later_versions_an_update():
+def test_first_version_pays_for_two_first_releases_and_later_versions_for_an_update():
     first, second, third = describe_history([DEFAULTS] * 3)
-    assert first.rho == pytest.approx((18 / 16) ** 2 / 2)
-    assert second.rho == third.rho == pytest.approx((4 / 16) ** 2 / 2, rel=0.02)
+    update_rho = (4 / 16) ** 2 / 2
+    assert first.rho == pytest.approx(19 * update_rho)
+    assert second.rho == third.rho == pytest.approx(update_rho)
     assert third.cumulative_rho == pytest.approx(first.rho + second.rho + third.rho)
+
+
+def test_epsilon_of_a_year_at_600_sites_is_at_most_12():
+    report = build_privacy_report(describe_history([DEFAULTS] * 8760)[-1])
+    assert report.tiers[-1].min_kept_votes <= 0.85 * 600
+    assert report.tiers[-1].cumulative_epsilon <= 12
 
 
 def test_cumulative_loss_covers_a_first_release_in_any_version():
@@ -39,19 +48,21 @@ def test_cumulative_loss_covers_a_first_release_in_any_version():
             assert loss <= history[stop - 1].cumulative_rho + 1e-9
 
 
-@pytest.mark.parametrize(("tier", "version_count"), [(1, 1), (1, 24), (4, 1), (4, 24)])
-def test_report_is_a_tight_bound_on_the_exact_discrete_gaussian_loss(tier, version_count):
-    sigma_codes = 16 * tier * 254 / 18
-    create = privacy_loss_distribution.from_discrete_gaussian_mechanism
-    distribution = create(sigma_codes, sensitivity=254)
-    if version_count > 1:
-        updates = create(sigma_codes, sensitivity=56).self_compose(version_count - 1)
-        distribution = distribution.compose(updates)
+@pytest.mark.parametrize(
+    ("tier_index", "counts_by_sensitivity"), [(0, {256: 42}), (-1, {85: 20, 170: 3, 21: 19})]
+)
+def test_report_is_a_tight_bound_on_the_exact_discrete_gaussian_loss(
+    tier_index, counts_by_sensitivity
+):
+    """24 versions, of which two are first releases of 10 passes."""
+    distribution = privacy_loss_distribution.identity()
+    for sensitivity, count in counts_by_sensitivity.items():
+        one_pass = privacy_loss_distribution.from_discrete_gaussian_mechanism(1024, sensitivity)
+        distribution = distribution.compose(one_pass.self_compose(count))
     exact_epsilon = distribution.get_epsilon_for_delta(1e-6)
 
-    report = build_privacy_report(describe_history([DEFAULTS] * version_count)[-1])
+    loss = build_privacy_report(describe_history([DEFAULTS] * 24)[-1]).tiers[tier_index]
 
-    loss = report.tiers[tier - 1]
     assert exact_epsilon <= loss.cumulative_epsilon <= 1.1 * exact_epsilon
     total_variation = distribution.get_delta_for_epsilon(0)
     assert loss.max_guess_accuracy == pytest.approx((1 + total_variation) / 2, abs=0.002)
@@ -67,7 +78,7 @@ def test_epsilon_equals_that_of_dp_accounting(rho, delta):
 
 def test_epsilon_is_finite_for_negligible_noise():
     (privacy,) = describe_history([AggregationSettings(noise_sigma_logits=1e-6)])
-    assert 1e12 < compute_epsilon(privacy.cumulative_rho, 1e-6) < math.inf
+    assert 1e6 < compute_epsilon(privacy.cumulative_rho, 1e-6) < math.inf
 
 
 @pytest.mark.parametrize("delta", [0, 1, -1, math.nan])

@@ -1,12 +1,9 @@
 import numpy as np
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 from scipy.special import expit
 
 from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
-from petrel.protocol.codes import NAN_CODE, encode_by_finding
-from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
+from tests.aggregation.synthetic_votes import SECRET, generate_logits
 
 
 def generate_predictions(site_count, image_count=300):
@@ -26,37 +23,21 @@ def test_default_settings_track_the_signal_when_15_percent_of_the_sites_invert_i
     assert np.corrcoef(labels.ravel(), expit(signal).ravel())[0, 1] > 0.93
 
 
-@settings(max_examples=40, deadline=None, derandomize=True)
-@given(st.integers(0, 2**32), st.floats(0, 0.5), st.sampled_from([0.3, 2, 50]))
-def test_noiseless_teacher_lies_within_the_eligible_honest_votes(seed, abstention_rate, push):
-    rng = np.random.default_rng(seed)
-    _, logits = generate_logits(80, 200, seed)
-    logits[12:][rng.random((68, 200)) < abstention_rate] = np.nan
-    logits[:12] += push * rng.choice([-1, 0, 0, 0, 0, 0, 1], 200)
-    votes = encode_logits(logits)
-    aggregator = Aggregator(80, 200, 1, settings={"noise_sigma_logits": 1e-6}, secret=SECRET)
-
-    [teacher] = encode_by_finding(aggregator.combine_codes(list(range(80)), votes[:, None]))
-
-    statistics = aggregator.statistics
-    calibrated = np.take_along_axis(statistics.tables[:, 0], votes, axis=1)
-    honest = np.ma.masked_equal(calibrated[12:][statistics.is_eligible[12:, 0]], NAN_CODE)
-    is_published = teacher != NAN_CODE
-    assert is_published.mean() > 0.5
-    assert ((honest.min(axis=0) <= teacher) & (teacher <= honest.max(axis=0)))[is_published].all()
-
-
-def test_roster_publishes_a_finding_that_the_worst_case_budget_withholds():
+def test_roster_makes_a_finding_trusted_that_is_otherwise_provisional():
     _, predictions = generate_predictions(200)
     rosters = np.arange(200)[:, None] < [200, 60]
     for index in range(60, 200):
         predictions[index][:, 1] = np.nan
 
-    without_rosters = Aggregator(200, 300, 2).combine_round(predictions)
+    aggregator = Aggregator(200, 300, 2)
+    without_rosters = aggregator.combine_round(predictions)
+    with_provisional = aggregator.get_labels(include_provisional=True)
     with_rosters = Aggregator(200, 300, 2, rosters).combine_round(predictions)
 
     assert np.isnan(without_rosters).mean(axis=0).tolist() == [0, 1]
     assert not np.isnan(with_rosters).any()
+    assert not np.isnan(with_provisional).any()
+    assert np.array_equal(with_provisional[:, 0], without_rosters[:, 0])
 
 
 def test_value_outside_the_pool_does_not_change_the_site_statistics():
@@ -113,6 +94,8 @@ def test_invalid_round_is_refused_and_changes_nothing(change, arguments, message
         ({"site_count": 0}, "site_count is 0"),
         ({"rosters": np.ones((2, 40), bool)}, r"rosters has shape \(2, 40\)"),
         ({"rosters": np.full((40, 2), 0.5)}, "other than true and false"),
+        ({"reference_labels": np.ones((2, 300))}, r"reference_labels has shape \(2, 300\)"),
+        ({"reference_labels": np.full((300, 2), 0.5)}, "other than 0, 1 and NaN"),
         ({"secret": b"short"}, "at least 16 bytes"),
         ({"settings": {"quorum": 3}}, "unknown setting 'aggregation.quorum'"),
         ({"settings": AggregationSettings(noise_sigma_logits=0)}, "noise_sigma_logits"),

@@ -5,22 +5,29 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
+from scipy.special import expit, logit
+from scipy.stats import spearmanr
 
 from petrel.aggregation import (
+    Aggregator,
+    FindingSample,
     SiteStatistics,
     analyze_finding,
-    combine_shard,
-    derive_noise_key,
-    get_quorum,
     merge_analyses,
 )
-from petrel.aggregation.collusion import _invert_positive_definite
+from petrel.aggregation.groups import _invert_positive_definite
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE
 from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
 
 
-def analyze(inputs, codes):
-    return merge_analyses(inputs, [analyze_finding(inputs, 0, codes)])
+def analyze(inputs, codes, **fields):
+    sample = FindingSample(codes, np.zeros(codes.shape[1], np.uint16), **fields)
+    return merge_analyses(inputs, [analyze_finding(SECRET, inputs, 1, 0, sample)])
+
+
+def compute_weight_share(statistics, rows):
+    """Return the mean weight of `rows` over that of all sites."""
+    return statistics.weights[rows].mean() / statistics.weights.mean()
 
 
 def get_categories(inputs, logits):
@@ -43,82 +50,78 @@ def test_screening_names_each_broken_pipeline_and_keeps_the_honest_sites():
     assert set(categories[5:]) == {"eligible"}
 
 
-@pytest.mark.parametrize("honest_count", [510, 300])
-def test_filter_removes_colluders_inside_the_honest_spread(honest_count):
-    _, logits = generate_logits(600, 2000)
-    logits[:90] += 0.3 * np.random.default_rng(1).choice([-1, 1], 2000)
-    uploaded_count = 90 + honest_count
-    inputs = replace(create_inputs(uploaded_count), fault_budgets=[90])
-
-    categories = get_categories(inputs, logits[:uploaded_count])
-
-    assert categories[:90].count("correlated_group") >= 85
-    assert categories[90:].count("correlated_group") <= 3
-
-
-def test_filter_leaves_a_quorum_even_if_all_faulty_sites_then_abstain():
-    _, logits = generate_logits(300, 2000)
-    logits += np.random.default_rng(1).normal(0, 0.6, (7, 2000))[np.arange(300) % 7]
-    inputs = create_inputs(300)
-
-    eligible_count = get_categories(inputs, logits).count("eligible")
-
-    assert get_quorum(45, inputs.settings) + 45 <= eligible_count < 300 - 45
-
-
-def test_filter_leaves_a_quorum_on_the_images_where_many_sites_abstain():
-    _, logits = generate_logits(300, 2000)
-    logits += np.random.default_rng(1).normal(0, 0.6, (7, 2000))[np.arange(300) % 7]
-    logits[::3, :200] = np.nan
-    inputs = create_inputs(300)
-
-    is_eligible = analyze(inputs, encode_logits(logits)).is_eligible[:, 0]
-
-    assert (~np.isnan(logits[is_eligible, 0])).sum() >= get_quorum(45, inputs.settings) + 12
-
-
-@pytest.mark.parametrize(("push", "expected_count"), [(1, 0), (4, 9)])
-def test_filter_uses_up_the_reserve_only_for_a_unanimous_group(push, expected_count):
-    _, logits = generate_logits(60, 2000)
-    logits[:9] += push * np.random.default_rng(1).choice([-1, 1], 2000)
-
-    categories = get_categories(replace(create_inputs(60), fault_budgets=[18]), logits)
-
-    assert categories[:9].count("correlated_group") == expected_count
-    assert "correlated_group" not in categories[9:]
-
-
-def test_weak_sites_fill_a_short_roster_but_inverted_ones_do_not():
-    _, logits = generate_logits(40, 2000)
-    logits[:6] = 0.08 * logits[:6] + np.random.default_rng(1).normal(-2, 1, (6, 2000))
-    logits[6] = -logits[6]
-
-    assert get_categories(create_inputs(40), logits)[:8] == [
-        *["weak"] * 6,
-        "uncorrelated",
-        "eligible",
-    ]
-
-
-def test_weak_sites_fill_a_roster_that_is_short_only_on_some_images():
-    _, logits = generate_logits(100, 2000)
-    logits[:10] = -9
-    logits[60:, :200] = np.nan
-
-    assert get_categories(create_inputs(100), logits).count("weak") == 0
-    assert get_categories(create_inputs(100, min_contributors=55), logits)[:10] == ["weak"] * 10
-
-
-def test_uninformed_sites_and_colluders_cannot_form_a_quorum_without_a_roster():
-    _, logits = generate_logits(600, 2000)
-    logits[:90] += np.random.default_rng(1).choice([-1, 1], 2000)
-    logits[210:400] = -9
-    logits[400:] = np.nan
-    inputs = create_inputs(600)
+@pytest.mark.parametrize(
+    ("site_count", "fault_budget", "colluder_count"),
+    [(60, 18, 9), (390, 90, 90), (600, 90, 90), (2000, 300, 300)],
+)
+def test_colluders_lose_most_of_their_weight_and_still_count(
+    site_count, fault_budget, colluder_count
+):
+    _, logits = generate_logits(site_count, 2000)
+    logits[:colluder_count] += np.random.default_rng(1).choice([-1, 1], 2000)
+    inputs = replace(create_inputs(site_count), fault_budgets=[fault_budget])
 
     statistics = analyze(inputs, encode_logits(logits))
 
-    assert statistics.is_eligible.sum() < get_quorum(90, inputs.settings)
+    categories = [name for [name] in statistics.get_categories()]
+    assert categories[:colluder_count].count("correlated_group") >= 0.9 * colluder_count
+    assert categories[colluder_count:].count("correlated_group") <= 0.02 * site_count
+    assert compute_weight_share(statistics, slice(colluder_count)) < 0.2
+    assert statistics.weights.all()
+
+
+def test_family_with_a_small_common_error_keeps_over_half_of_its_weight():
+    _, logits = generate_logits(600, 2000)
+    logits[:60] += np.random.default_rng(1).normal(0, 0.2, 2000)
+
+    statistics = analyze(create_inputs(600), encode_logits(logits))
+
+    assert compute_weight_share(statistics, slice(60)) > 0.5
+
+
+def test_less_skilled_sites_weigh_less_and_a_copy_of_the_consensus_gains_little():
+    signal, logits = generate_logits(600, 2000)
+    rng = np.random.default_rng(1)
+    logits[:100] += rng.normal(0, 2, (100, 2000))
+    logits[100:110] = signal + rng.normal(0, 0.1, (10, 2000))
+
+    statistics = analyze(create_inputs(600), encode_logits(logits))
+
+    assert compute_weight_share(statistics, slice(100)) < 0.3
+    assert compute_weight_share(statistics, slice(100, 110)) < 1.6
+
+
+def test_reference_labels_take_the_weight_from_a_colluding_majority():
+    signal, logits = generate_logits(140, 4000)
+    rng = np.random.default_rng(1)
+    logits[:90] = -signal + rng.normal(-4, 1, (90, 4000))
+    codes, labels = encode_logits(logits), rng.random(4000) < expit(signal)
+
+    without_labels = analyze(create_inputs(140), codes[:, :2000])
+    with_labels = analyze(
+        create_inputs(140),
+        codes[:, :2000],
+        reference_votes=codes[:, 3500:],
+        reference_labels=labels[3500:],
+    )
+
+    assert without_labels.is_eligible[:, 0].tolist() == [True] * 90 + [False] * 50
+    assert with_labels.is_eligible[:, 0].tolist() == [False] * 90 + [True] * 50
+
+
+@pytest.mark.parametrize("narrow_count", [20, 40])
+def test_scores_between_0_500_and_0_504_keep_their_ranking(narrow_count):
+    signal, logits = generate_logits(40, 2000)
+    logits[:narrow_count] = logit(0.5 + 0.004 * expit(logits[:narrow_count]))
+    lows, highs = logits.min(axis=1), logits.max(axis=1)
+    codes = np.rint(14 * (logits - lows[:, None]) / (highs - lows)[:, None]).astype(np.uint8)
+    levels = np.linspace(lows, highs, 15, axis=1, dtype=np.float32)
+    aggregator = Aggregator(40, 2000, 1, secret=SECRET)
+
+    labels = aggregator.combine_codes(list(range(40)), codes[:, None], levels=levels[:, None])
+
+    assert aggregator.statistics.is_eligible.all()
+    assert spearmanr(labels[:, 0], signal).statistic > 0.85
 
 
 def test_calibration_gives_the_sites_one_level_and_scale():
@@ -170,7 +173,7 @@ def test_result_does_not_depend_on_the_order_of_summation():
     logits[:30] += np.random.default_rng(1).choice([-0.5, 0.5], 2000)
     codes, inputs = encode_logits(logits), create_inputs(200)
 
-    assert analyze_finding(inputs, 0, codes) == analyze_finding(inputs, 0, codes[:, ::-1])
+    assert analyze(inputs, codes).to_bytes() == analyze(inputs, codes[:, ::-1]).to_bytes()
 
 
 @pytest.mark.parametrize("size", [1, 81, 333])
@@ -180,31 +183,20 @@ def test_block_inverse_equals_the_direct_inverse(size):
     np.testing.assert_allclose(_invert_positive_definite(matrix), np.linalg.inv(matrix), atol=1e-12)
 
 
-def test_statistics_of_version_1_give_the_states_that_release_0_1_0_computed():
+def test_statistics_of_format_1_still_give_their_categories():
     stored = (
-        b"\x85\xaeformat_version\x01\xa5shape\x92\x04\x01\xaacategories\xc4\x04\x00\x00\x00\x00"
+        b"\x85\xaeformat_version\x01\xa5shape\x92\x04\x01\xaacategories\xc4\x04\x00\x04\x05\x06"
         b"\xa5gains\xc4\x10\xf8\r\x00\x00\xb1\x0e\x00\x00\x1a\x12\x00\x00\x95\x15\x00\x00"
         b"\xa7offsets\xc4\x10\x13^\x00\x00\x0eq\x00\x00\xae$\xff\xffO\xbd\xfd\xff"
     )
-    rows = [
-        [0, 39, 78, 117, 157, 196],
-        [5, 30, 70, 109, 148, 187],
-        [47, 36, 61, 100, 140, 179],
-        [38, 77, 67, 92, 131, 170],
-    ]
-    votes, statistics = np.array(rows, np.uint8)[:, None], SiteStatistics.from_bytes(stored)
-    inputs = create_inputs(4, min_contributors=2, quorum_margin=2, noise_sigma_logits=1.0)
-    noise_key = derive_noise_key(SECRET, inputs, statistics, ["a", "b", "c", "d"], None)
 
-    first = combine_shard(inputs, statistics, noise_key, 0, votes, np.zeros((6, 1), np.uint16))
-    second = combine_shard(inputs, statistics, noise_key, 0, votes, first)
+    categories = SiteStatistics.from_bytes(stored).get_categories()
 
-    assert first.ravel().tolist() == [2441, 10249, 15881, 24457, 36617, 47113]
-    assert second.ravel().tolist() == [2442, 10250, 15882, 24458, 36618, 47114]
+    assert categories == [["eligible"], ["uncorrelated"], ["correlated_group"], ["weak"]]
 
 
 def test_statistics_of_another_format_version_are_refused():
-    data = analyze_finding(create_inputs(3), 0, np.zeros((3, 4), np.uint8))
+    data = analyze(create_inputs(3), np.zeros((3, 4), np.uint8)).to_bytes()
 
     with pytest.raises(ValueError, match="format_version 9"):
-        SiteStatistics.from_bytes(data.replace(b"format_version\x01", b"format_version\x09"))
+        SiteStatistics.from_bytes(data.replace(b"format_version\x02", b"format_version\x09"))

@@ -3,7 +3,12 @@ import pytest
 
 from petrel import aggregation
 from petrel.aggregation import Aggregator, audit_summary
-from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
+from tests.aggregation.synthetic_votes import (
+    SECRET,
+    create_statistics,
+    encode_logits,
+    generate_logits,
+)
 
 SITE_COUNT, IMAGE_COUNT, BAD_COUNT = 200, 8000, 30
 SETTINGS = {"shard_cell_count": 500, "exclusion_round_count": 2}
@@ -88,13 +93,14 @@ def test_audit_excludes_no_site_when_honest_sites_differ_gradually_on_few_images
 
 def test_exclusions_apply_from_the_next_round_and_expire():
     aggregator, votes = create_aggregator(), attack_images(slice(0, None, 200))
-    eligible_counts = []
+    excluded_counts = []
 
     for _ in range(4):
         aggregator.combine_codes(list(range(SITE_COUNT)), votes)
-        eligible_counts.append(aggregator.statistics.is_eligible.sum())
+        excluded_counts.append(aggregator.statistics.get_categories().count(["excluded"]))
+        votes = attack_images(slice(0))
 
-    assert eligible_counts == [200, 170, 170, 200]
+    assert excluded_counts == [0, 30, 30, 0]
 
 
 def test_audit_leaves_more_than_three_times_the_fault_budget():
@@ -108,8 +114,8 @@ def test_audit_leaves_more_than_three_times_the_fault_budget():
 def test_summary_is_bounded_and_independent_of_shards_and_merge_order(monkeypatch):
     monkeypatch.setattr(audit_summary, "UNUSUAL_IMAGE_COUNT", 300)
     monkeypatch.setattr(audit_summary, "RANDOM_IMAGE_COUNT", 500)
-    inputs, votes = create_inputs(SITE_COUNT), attack_images(slice(0))[:, 0, :3000]
-    statistics = aggregation.merge_analyses(inputs, [aggregation.analyze_finding(inputs, 0, votes)])
+    votes = attack_images(slice(0))[:, 0, :3000]
+    statistics = create_statistics(np.ones((SITE_COUNT, 1)))
     model = aggregation.fit_audit_model(statistics, 0, votes[:, :1000])
     first, second, third = (
         aggregation.summarize_shard(model, part) for part in np.split(votes, [7, 1900], axis=1)

@@ -5,8 +5,8 @@ import pytest
 from scipy.stats import hypergeom
 
 from petrel import aggregation
-from petrel.aggregation import AggregationSettings, SiteStatistics
-from tests.aggregation.synthetic_votes import SECRET, create_inputs
+from petrel.aggregation import AggregationSettings
+from tests.aggregation.synthetic_votes import SECRET, create_inputs, create_statistics
 
 DEFAULTS = AggregationSettings()
 
@@ -47,17 +47,17 @@ def test_sample_of_a_small_proxy_set_has_every_image():
 
 def test_noise_key_depends_on_each_input():
     inputs = create_inputs(2)
-    zeros = np.zeros((2, 1), np.int32)
-    statistics = SiteStatistics(zeros.astype(np.uint8), zeros, zeros)
+    statistics = create_statistics([[1], [1]])
     arguments = [SECRET, inputs, statistics, ["a", "b"], None]
     changes = [
         (0, bytes(32)),
         (1, replace(inputs, round_number=2)),
         (1, replace(inputs, fault_budgets=[0])),
         (1, replace(inputs, site_indices=[0, 2])),
-        (1, replace(inputs, settings=AggregationSettings(max_kept_votes=100))),
-        (2, replace(statistics, offsets=zeros + 1)),
-        (2, replace(statistics, categories=statistics.categories + 1)),
+        (1, replace(inputs, settings=AggregationSettings(quorum_margin=5))),
+        (2, create_statistics([[1], [2]])),
+        (2, create_statistics([[1], [1]], is_excluded=True)),
+        (2, create_statistics([[1], [1]], window_width=13)),
         (3, ["b", "a"]),
         (4, "0" * 64),
     ]
@@ -68,3 +68,12 @@ def test_noise_key_depends_on_each_input():
     }
 
     assert len(keys) == len(changes) + 1
+
+
+@pytest.mark.parametrize(
+    ("permitted_count", "fault_budget", "expected"), [(600, 90, 240), (180, 40, 86), (60, 18, 40)]
+)
+def test_trusted_label_needs_a_wider_majority_without_a_roster(
+    permitted_count, fault_budget, expected
+):
+    assert aggregation.get_trusted_vote_count(permitted_count, fault_budget, DEFAULTS) == expected

@@ -1,144 +1,204 @@
-"""release_shard against a cell-by-cell computation in floating point."""
+"""The invariants of `combine_shard`, for any weights, and its equality with the reference."""
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
-from petrel.aggregation.release import get_quorum, release_shard
-from petrel.aggregation.smoothing import get_teacher_codes
-from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.aggregation import combine_shard, convert_version_2_state, get_teacher_codes
+from petrel.aggregation.release import Tile
+from petrel.aggregation.state import get_centers
+from petrel.aggregation.statistics import MAX_WEIGHT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
+from petrel.simulation.load.check import release_images
+from tests.aggregation.synthetic_votes import create_inputs, create_statistics
 
 NOISE_KEY = bytes(range(32))
-DEFAULTS = AggregationSettings(quorum_margin=20, smoothing_factor=0.25)
-NOISELESS = replace(DEFAULTS, noise_sigma_logits=1e-6)
+NOISELESS = {"noise_sigma_logits": 1e-6}
+SEEDS = st.integers(0, 2**32)
+PROPERTY = settings(max_examples=40, deadline=None, derandomize=True)
 
 
-def release(votes, fault_budgets, settings, parent_state=None, first_image_index=0):
-    """Release with every site eligible and no calibration."""
+def release(votes, parent_state=None, statistics=None, first_image_index=0, **overrides):
     site_count, finding_count, image_count = votes.shape
     if parent_state is None:
         parent_state = np.zeros((image_count, finding_count), np.uint16)
-    is_eligible = np.ones((site_count, finding_count), bool)
-    tables = np.tile(np.arange(256, dtype=np.uint8), (site_count, finding_count, 1))
-    return release_shard(
-        votes,
-        is_eligible,
-        tables,
-        fault_budgets,
-        settings,
-        NOISE_KEY,
-        first_image_index,
-        parent_state,
-    )
+    statistics = statistics or create_statistics(np.full(votes.shape[:2], MAX_WEIGHT))
+    inputs = create_inputs(site_count, finding_count, **overrides)
+    return combine_shard(inputs, statistics, NOISE_KEY, first_image_index, votes, parent_state)
 
 
-def build_constant_votes(code, site_count=300):
-    return np.full((site_count, 1, 1), code, np.uint8)
+def release_codes(voter_count, code, parent_state=None):
+    """Release one cell of a network of 600 sites, without noise."""
+    votes = np.full((600, 1, 1), NAN_CODE, np.uint8)
+    votes[:voter_count] = code
+    return release(votes, parent_state, **NOISELESS)
 
 
-def test_first_release_is_the_trimmed_mean_of_calibrated_eligible_votes():
-    generator = np.random.default_rng(0)
-    site_count, finding_count, image_count = 500, 3, 150
-    votes = generator.integers(0, 255, (site_count, finding_count, image_count), np.uint8)
-    votes[generator.random(votes.shape) < generator.random(image_count)] = NAN_CODE
-    is_eligible = generator.random((site_count, finding_count)) < 0.9
-    tables = np.sort(generator.integers(0, 255, (site_count, finding_count, 256), np.uint8))
-    tables[:, :, NAN_CODE] = NAN_CODE
-    fault_budgets = [75, 20, 0]
-    parent_state = np.zeros((image_count, finding_count), np.uint16)
+def get_labels(state):
+    """Return the default code of the only cell, and its code with provisional labels."""
+    return get_teacher_codes(state).item(), get_teacher_codes(state, True).item()
 
-    codes = get_teacher_codes(
-        release_shard(
-            votes, is_eligible, tables, fault_budgets, NOISELESS, NOISE_KEY, 0, parent_state
+
+def generate_votes(rng, shape):
+    votes = rng.normal(rng.uniform(-10, 264, shape[1:]), rng.uniform(0, 30), shape)
+    is_missing = rng.random(shape) < rng.random(shape[1:])
+    return np.where(is_missing, NAN_CODE, votes.clip(0, MAX_CODE)).astype(np.uint8)
+
+
+@PROPERTY
+@given(SEEDS, st.sampled_from([1e-6, 16, 256]), st.integers(3, 60), st.integers(8, 72))
+def test_every_round_equals_the_reference(seed, sigma, width, step):
+    rng = np.random.default_rng(seed)
+    shape = (int(rng.choice([12, 150, 700])), 3, 40)
+    inputs = create_inputs(*shape[:2], min_contributors=5, noise_sigma_logits=sigma)
+    state = np.zeros((40, 3), np.uint16)
+    for precision in (8, 8, 1, 1, 1):
+        weights, is_excluded = (
+            rng.integers(0, MAX_WEIGHT + 1, shape[:2]),
+            rng.random(shape[:2]) < 0.1,
         )
-    )
-
-    assert 0.05 < (codes == NAN_CODE).mean() < 0.5
-    for (image_index, finding_index), code in np.ndenumerate(codes):
-        cell_votes = sorted(
-            int(tables[site_index, finding_index, vote])
-            for site_index, vote in enumerate(votes[:, finding_index, image_index])
-            if vote != NAN_CODE and is_eligible[site_index, finding_index]
+        statistics = create_statistics(
+            weights,
+            is_excluded,
+            window_width=width,
+            step=step,
+            precision=precision,
+            priors=np.minimum(3 * weights, MAX_WEIGHT),
         )
-        fault_budget = fault_budgets[finding_index]
-        if len(cell_votes) < max(30, 2 * fault_budget + 20):
-            assert code == NAN_CODE
-        else:
-            trim_count = max(fault_budget, (len(cell_votes) - 192) // 2)
-            kept_votes = cell_votes[trim_count : len(cell_votes) - trim_count]
-            assert code == pytest.approx(np.mean(kept_votes), abs=0.5 + 1 / 32)
+        votes = generate_votes(rng, shape)
+
+        expected = release_images(inputs, statistics, NOISE_KEY, np.arange(7, 47), votes, state)
+        state = combine_shard(inputs, statistics, NOISE_KEY, 7, votes, state)
+
+        assert np.array_equal(state, expected)
 
 
-def test_cell_one_vote_short_of_the_quorum_is_withheld_and_keeps_its_average():
-    quorum = get_quorum(90, DEFAULTS)
-    assert quorum == 200
-    first_state = release(build_constant_votes(100, quorum), [90], NOISELESS)
-    withheld_state = release(build_constant_votes(10, quorum - 1), [90], NOISELESS, first_state)
-    assert get_teacher_codes(first_state).item() == 100
-    assert get_teacher_codes(withheld_state).item() == NAN_CODE
-    votes = build_constant_votes(114, quorum)
-    assert release(votes, [90], NOISELESS, withheld_state) == release(
-        votes, [90], NOISELESS, first_state
-    )
-
-
-def test_shard_without_sites_is_withheld():
-    assert not release(np.zeros((0, 2, 5), np.uint8), [0, 0], DEFAULTS).any()
-
-
-@pytest.mark.parametrize("faulty_code", [0, MAX_CODE, NAN_CODE])
-def test_faulty_votes_within_the_budget_cannot_leave_the_honest_range(faulty_code):
-    generator = np.random.default_rng(1)
-    votes = generator.integers(100, 111, (400, 1, 500), np.uint8)
-    votes[generator.random(votes.shape) < generator.random(500)] = NAN_CODE
-    votes[:90] = faulty_code
-    codes = get_teacher_codes(release(votes, [90], NOISELESS))
-    published_codes = codes[codes != NAN_CODE]
-    assert len(published_codes) > 100
-    assert 100 <= published_codes.min() <= published_codes.max() <= 110
-
-
-def test_smoothing_is_a_bias_corrected_moving_average():
-    means = np.random.default_rng(2).integers(100, 120, 30)
+@PROPERTY
+@given(SEEDS, st.integers(3, 56), st.sampled_from([8, 32, 72]))
+def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights(seed, width, step):
+    """The faulty sites have all the weight that they can, and any honest site may be screened."""
+    rng = np.random.default_rng(seed)
+    votes = generate_votes(rng, (200, 1, 300))
+    weights = np.where(np.arange(200) < 30, MAX_WEIGHT, rng.random(200) < 0.8)[:, None]
+    statistics = create_statistics(weights, window_width=width, step=step)
+    honest = np.ma.masked_equal(votes[30:, 0][weights[30:, 0] > 0], NAN_CODE).astype(int)
     state = None
-    for count, mean in enumerate(means, start=1):
-        state = release(build_constant_votes(mean), [45], NOISELESS, state)
-        expected = np.average(means[:count], weights=0.75 ** np.arange(count)[::-1])
-        assert get_teacher_codes(state).item() == pytest.approx(expected, abs=0.9)
+    for _ in range(12):
+        votes[:30] = rng.choice([0, MAX_CODE, MAX_CODE, MAX_CODE, NAN_CODE], 300)
+        state = release(votes, state, statistics, **NOISELESS)
+
+        codes = get_teacher_codes(state)[:, 0]
+        is_trusted = codes != NAN_CODE
+        distances = np.maximum(honest.min(axis=0) - codes, codes - honest.max(axis=0))
+        assert is_trusted.mean() > 0.2
+        assert distances[is_trusted].max() <= 2 * width + 2
+
+
+@PROPERTY
+@given(SEEDS, st.integers(3, 192))
+def test_one_vote_changes_a_pull_by_at_most_the_sensitivity(seed, width):
+    rng = np.random.default_rng(seed)
+    votes, weights = generate_votes(rng, (60, 1, 2000)), rng.choice([1, 5, MAX_WEIGHT], (60, 1))
+    statistics = create_statistics(weights, rng.random((60, 1)) < 0.3, width)
+    centers = rng.integers(0, 8 * MAX_CODE, (1, 2000), np.int32)
+    results = []
+    for _ in range(2):
+        votes[0] = rng.choice([0, MAX_CODE, *rng.integers(0, MAX_CODE, 4)], 2000)
+        tile = Tile(create_inputs(60, min_contributors=5), statistics, votes, statistics.tables)
+        results.append(
+            tile.compute_pulls(centers, [statistics.findings[0].window], statistics.voters)
+        )
+
+    assert np.abs(results[0].sums - results[1].sums).max() <= MAX_WEIGHT * width
+    assert np.array_equal(results[0].total_weights, results[1].total_weights)
+
+
+@PROPERTY
+@given(SEEDS, st.integers(2, 60))
+def test_only_votes_that_passed_screening_count_toward_min_contributors(seed, min_contributors):
+    rng = np.random.default_rng(seed)
+    votes, weights = generate_votes(rng, (100, 2, 200)), rng.choice([0, 1, MAX_WEIGHT], (100, 2))
+    counts = ((votes != NAN_CODE) & (weights[..., None] > 0)).sum(axis=0).T
+
+    state = release(votes, None, create_statistics(weights), min_contributors=min_contributors)
+
+    assert np.array_equal(get_teacher_codes(state, True) != NAN_CODE, counts >= min_contributors)
+    assert np.array_equal(get_teacher_codes(state) != NAN_CODE, counts >= max(min_contributors, 40))
 
 
 @pytest.mark.parametrize(
-    ("first_code", "second_code", "expected_code"),
-    [(100, 254, 128), (100, 0, 72), (0, 254, 28), (254, 0, 226), (254, 254, 254), (0, 0, 0)],
+    ("voter_count", "expected"),
+    [(29, (NAN_CODE, NAN_CODE)), (30, (NAN_CODE, 100)), (239, (NAN_CODE, 100)), (240, (100, 100))],
 )
-def test_votes_are_clipped_to_two_logits_around_the_state(first_code, second_code, expected_code):
-    settings = replace(NOISELESS, smoothing_factor=1.0)
-    state = release(build_constant_votes(first_code), [45], settings)
-    state = release(build_constant_votes(second_code), [45], settings, state)
-    assert get_teacher_codes(state).item() == expected_code
+def test_tier_follows_from_the_vote_count(voter_count, expected):
+    assert get_labels(release_codes(voter_count, 100)) == expected
 
 
-@pytest.mark.parametrize("code", [0, MAX_CODE])
-def test_large_noise_saturates_inside_the_code_range(code):
-    settings = AggregationSettings(noise_sigma_logits=256, min_contributors=2, quorum_margin=2)
-    codes = get_teacher_codes(release(np.full((2, 1, 2000), code, np.uint8), [0], settings))
-    assert codes.max() == MAX_CODE
-    assert 0.4 < (codes == 0).mean() < 0.6
+def test_provisional_votes_never_reach_a_trusted_label():
+    captured = release_codes(100, 250)
+    trusted = release_codes(600, 100, captured)
+    held = release_codes(100, 250, trusted)
+    withheld = release_codes(10, 250, held)
+
+    assert get_labels(trusted) == (100, 100)
+    assert get_labels(held) == (NAN_CODE, 100)
+    assert get_labels(withheld) == (NAN_CODE, NAN_CODE)
+    assert release_codes(600, 104, withheld) == release_codes(600, 104, trusted)
+
+
+@pytest.mark.parametrize("code", [0, 1, 60, 200, MAX_CODE])
+def test_first_release_finds_any_unanimous_code(code):
+    assert get_labels(release_codes(600, code)) == (code, code)
+
+
+@pytest.mark.parametrize(
+    ("code", "expected"), [(99, 100), (101, 100), (97, 97), (103, 103), (0, 96), (MAX_CODE, 108)]
+)
+def test_update_has_a_deadband_and_is_clipped_to_the_window(code, expected):
+    assert get_labels(release_codes(600, code, release_codes(600, 100))) == (expected, expected)
+
+
+def test_excluded_sites_keep_their_votes_except_where_they_move_together():
+    votes = np.random.default_rng(0).normal(100, 12, (600, 1, 2000)).astype(np.uint8)
+    weights, is_member = np.full((600, 1), MAX_WEIGHT), np.arange(600)[:, None] < 90
+    clean = get_centers(release(votes, **NOISELESS))
+    votes[:90, :, :1000] = MAX_CODE
+
+    counted, excluded = (
+        (get_centers(release(votes, None, create_statistics(weights, mask), **NOISELESS)) - clean)
+        / 8
+        for mask in (False, is_member)
+    )
+
+    assert counted[:1000].mean() > 3
+    assert abs(excluded[:1000].mean()) < 0.5
+    assert np.abs(excluded[1000:]).mean() < 0.05
+
+
+def test_shard_without_sites_is_withheld():
+    assert not release(np.zeros((0, 2, 5), np.uint8)).any()
 
 
 def test_result_is_independent_of_the_shard_layout():
-    votes = np.random.default_rng(3).integers(0, 256, (260, 3, 200), np.uint8)
-    fault_budgets = [0, 90, 110]
+    rng = np.random.default_rng(3)
+    parent_state = release(generate_votes(rng, (260, 3, 200)))
+    votes = generate_votes(rng, (260, 3, 200))
     parts = [
-        release(votes[:, :, start:stop], fault_budgets, DEFAULTS, first_image_index=start)
-        for start, stop in [(0, 1), (1, 68), (68, 200)]
+        release(votes[:, :, start:stop], parent_state[start:stop], first_image_index=start)
+        for start, stop in [(0, 1), (1, 4), (4, 68), (68, 200)]
     ]
-    assert np.array_equal(np.concatenate(parts), release(votes, fault_budgets, DEFAULTS))
+    assert np.array_equal(np.concatenate(parts), release(votes, parent_state))
 
 
-def test_table_that_turns_an_abstention_into_a_vote_is_refused():
-    votes, state = build_constant_votes(NAN_CODE, 1), np.zeros((1, 1), np.uint16)
-    tables = np.zeros((1, 1, 256), np.uint8)
-    with pytest.raises(ValueError, match="NAN_CODE"):
-        release_shard(votes, np.ones((1, 1), bool), tables, [0], DEFAULTS, NOISE_KEY, 0, state)
+def test_every_state_of_version_2_keeps_its_code_and_its_average():
+    averages, flags = np.divmod(np.arange(1, 16 * (16 * MAX_CODE + 1)), 16)
+    is_published = flags >= 8
+
+    state = convert_version_2_state((16 * averages + flags).astype(np.uint16))
+
+    expected_codes = np.where(is_published, (averages + 8) // 16, NAN_CODE)
+    assert np.array_equal(get_teacher_codes(state), expected_codes)
+    assert np.array_equal(get_teacher_codes(state, include_provisional=True), expected_codes)
+    assert np.array_equal(get_centers(state), averages // 2)
+    assert not convert_version_2_state(np.zeros(1, np.uint16)).any()

@@ -5,6 +5,7 @@ documented figures as literals: a changed default fails the audit too.
 """
 
 import os
+from dataclasses import replace as replace_fields
 from functools import cache, partial
 
 import numpy as np
@@ -14,45 +15,48 @@ from msgspec.structs import replace
 from petrel.aggregation import (
     AggregationSettings,
     Aggregator,
+    RoundInputs,
+    combine_shard,
     describe_privacy,
     get_teacher_codes,
     keys,
     noise,
-    release,
     select_pool_indices,
-    smoothing,
+    state,
+    windows,
 )
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, encode_by_finding
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, encode_by_finding
+from tests.aggregation.synthetic_votes import create_inputs, create_statistics
 
 KEY = bytes(range(32))
 DEFAULTS = AggregationSettings()
 NOISELESS = replace(DEFAULTS, noise_sigma_logits=1e-6)
-FAULT_BUDGET = 90
 CELL_COUNT = 20_000
 MAX_CORRELATION = 0.08
 SITE_COUNT, FINDING_COUNT, IMAGE_COUNT = 200, 2, 4000
-SMALL_SHARDS = replace(DEFAULTS, sample_image_count=300, shard_cell_count=IMAGE_COUNT)
+SMALL_SHARDS = replace(
+    DEFAULTS, sample_image_count=300, shard_cell_count=IMAGE_COUNT, noise_sigma_logits=64
+)
+"""With the default noise, the rounding of the noiseless teacher would dominate a comparison."""
+SAMPLE_NOISE, GET_BOUNDS = noise.sample_noise, windows.get_bounds
 
 
-def release_finding(votes, parent_state=None, settings=DEFAULTS, key=KEY, first_image_index=0):
+def release_finding(
+    votes, parent_state=None, settings=DEFAULTS, key=KEY, first_image_index=0, precision=1
+):
     site_count, image_count = votes.shape
     if parent_state is None:
         parent_state = np.zeros((image_count, 1), np.uint16)
-    return release.release_shard(
-        votes[:, None],
-        np.ones((site_count, 1), bool),
-        np.tile(np.arange(256, dtype=np.uint8), (site_count, 1, 1)),
-        [FAULT_BUDGET],
-        settings,
-        key,
-        first_image_index,
-        parent_state,
+    inputs = replace_fields(create_inputs(site_count), settings=settings)
+    statistics = create_statistics(
+        np.full((site_count, 1), 32), window_width=56, precision=precision
     )
+    return combine_shard(inputs, statistics, key, first_image_index, votes[:, None], parent_state)
 
 
-def get_averages(state):
-    """Read the state at its full resolution, which is 16 times that of a teacher."""
-    return (state[:, 0] >> 4) / 16
+def get_averages(cells):
+    """Read the state at its full resolution, which is 8 times that of a teacher."""
+    return state.get_centers(cells[:, 0]) / 8
 
 
 def build_central_state():
@@ -67,34 +71,35 @@ def build_polarized_votes(site_count, target_code):
     return votes
 
 
-def check_sensitivity(site_count, tier, is_first_release):
+def check_sensitivity(site_count, version, multiplier):
     """Compare the largest shift that one vote causes, in noise deviations, with the claim."""
-    parent_state = None if is_first_release else build_central_state()
     low, high = (
-        get_averages(release_finding(build_polarized_votes(site_count, code), parent_state))
+        get_averages(
+            release_finding(
+                build_polarized_votes(site_count, code),
+                build_central_state(),
+                precision=noise.get_update_precision(version),
+            )
+        )
         for code in (0, MAX_CODE)
     )
-    parameters = describe_privacy(DEFAULTS, None).parameters
-    manifest_rho = parameters["first_release_rho" if is_first_release else "update_rho"]
-    claim = min((2 * manifest_rho) ** 0.5, 1.125 if is_first_release else 0.25) / tier
+    name = "update_rho" if site_count <= 40 else f"update_rho_{min(site_count, 480)}"
+    manifest_rho = describe_privacy(DEFAULTS, version, None).parameters[name]
+    claim = min((2 * manifest_rho) ** 0.5, 1 / multiplier)
     return (high - low).mean() / max(low.std(), 1e-9) / (1.03 * claim)
 
 
 def check_differencing(round_count=6):
-    """Estimate site 0's votes from the rounds before and after it leaves; limit R^2 to 0.01.
-
-    Smoothing is off, because a reader can undo it.
-    """
-    settings = replace(DEFAULTS, smoothing_factor=1.0)
+    """Estimate site 0's votes from the rounds before and after it leaves; limit R^2 to 0.01."""
     votes = np.random.default_rng(1).normal(128, 14, (340, CELL_COUNT)).astype(np.uint8)
     votes[-90:-45], votes[-45:] = 0, MAX_CODE
-    state, difference = build_central_state(), np.zeros(CELL_COUNT)
+    parent_state, difference = build_central_state(), np.zeros(CELL_COUNT)
     for index in range(2 * round_count):
         is_present = index < round_count
-        state = release_finding(
-            votes[0 if is_present else 1 :], state, settings, bytes([index]) * 32
+        cells = release_finding(
+            votes[0 if is_present else 1 :], parent_state, key=bytes([index]) * 32
         )
-        difference += get_averages(state) * (1 if is_present else -1)
+        difference += get_averages(cells) * (1 if is_present else -1)
     return np.corrcoef(difference, votes[0])[0, 1] ** 2 / 0.01
 
 
@@ -105,8 +110,18 @@ def check_shard_layout():
 
 
 def check_quorum():
-    state = release_finding(build_polarized_votes(183, 0), build_central_state())
-    return 2 * np.count_nonzero(get_teacher_codes(state) != NAN_CODE)
+    votes = build_polarized_votes(600, 0)
+    votes[180:421] = votes[:120] = NAN_CODE
+    cells = release_finding(votes, build_central_state())
+    return 2 * np.count_nonzero(get_teacher_codes(cells) != NAN_CODE)
+
+
+def check_first_release():
+    """Compare the noise of a first release with that of its last passes, each with multiplier 4."""
+    votes, variance = np.full((40, CELL_COUNT), 128, np.uint8), 0
+    for step in (2, 1.625, 1.25, 0.875):
+        variance = (1 - step) ** 2 * variance + (step * 4 * 56 / 40) ** 2
+    return 0.95 * variance**0.5 / max(get_averages(release_finding(votes)).std(), 1e-9)
 
 
 @cache
@@ -143,8 +158,9 @@ def extract_noise(votes=None, settings=SMALL_SHARDS, **options):
 
 
 def check_published_noise():
-    """200 sites have a fault budget of 30, so at most 140 votes are kept, in tier 3."""
-    return 0.95 * 48 / 140 * CODES_PER_LOGIT / max(extract_noise().std(), 1e-9)
+    """The last pass alone adds 16 * 0.875 window widths to a sum of at most 200 full weights."""
+    width = combine(generate_honest_votes())[0].statistics.findings[0].window.width
+    return 16 * 0.875 * width / 200 / max(extract_noise().std(), 1e-9)
 
 
 def check_retry():
@@ -162,13 +178,21 @@ def check_fresh_noise(**change):
 
 CHECKS = {
     **{
-        f"sensitivity-{site_count}-{'first' if is_first else 'update'}": partial(
-            check_sensitivity, site_count, tier, is_first
+        f"sensitivity-{site_count}-version-{version}": partial(
+            check_sensitivity, site_count, version, multiplier
         )
-        for site_count, tier in [(200, 1), (259, 1), (260, 2), (300, 3), (340, 4), (600, 4)]
-        for is_first in (True, False)
+        for site_count, version, multiplier in [
+            (30, 9, 4),
+            (40, 9, 4),
+            (120, 9, 12),
+            (240, 9, 24),
+            (480, 9, 48),
+            (600, 9, 48),
+            (240, 2, 4),
+            (600, 2, 6),
+        ]
     },
-    "sensitivity-184-update": partial(check_sensitivity, 184, 1, False),
+    "first-release": check_first_release,
     "differencing": check_differencing,
     "shard-layout": check_shard_layout,
     "quorum": check_quorum,
@@ -176,9 +200,7 @@ CHECKS = {
     "retry": check_retry,
     "other-round": partial(check_fresh_noise, round_number=2),
     "other-secret": partial(check_fresh_noise, secret=KEY[::-1]),
-    "other-settings": partial(
-        check_fresh_noise, settings=replace(SMALL_SHARDS, max_kept_votes=130)
-    ),
+    "other-settings": partial(check_fresh_noise, settings=replace(SMALL_SHARDS, quorum_margin=5)),
     "other-vote": lambda: check_fresh_noise(votes=change_votes(get_images_outside_pool()[:1])),
     "other-shard": lambda: compare_noise(*np.split(extract_noise(), 2, axis=1)),
     "other-finding": lambda: compare_noise(*extract_noise()),
@@ -192,9 +214,9 @@ def test_production_code_passes(check):
 
 def scale_noise(factor):
     def sample_noise(*arguments):
-        return (noise.sample_noise(*arguments) * factor).astype(np.int32)
+        return (SAMPLE_NOISE(*arguments) * factor).astype(np.int16)
 
-    return release, "sample_noise", sample_noise
+    return noise, "sample_noise", sample_noise
 
 
 def alter_key_inputs(alter):
@@ -207,24 +229,24 @@ def alter_key_inputs(alter):
 
 
 def ignore_round(secret, inputs, statistics, digests):
-    return secret, type(inputs)(**{**vars(inputs), "round_number": 1}), statistics, digests
+    return secret, replace_fields(inputs, round_number=1), create_statistics([[1]]), digests
 
 
-def sample_noise_from_index_zero(key, first_cell_index, *arguments):
-    return noise.sample_noise(key, 0, *arguments)
+def sample_noise_from_index_zero(key, pass_index, first_cell_index, cell_count):
+    return SAMPLE_NOISE(key, pass_index, 0, cell_count)
 
 
-def get_unclipped_bounds(state, radius_codes):
-    return smoothing.get_clip_bounds(state, MAX_CODE)
+def get_unclipped_bounds(codes, *radii):
+    return GET_BOUNDS(codes, MAX_CODE, MAX_CODE)
 
 
 DEFECTS = {
-    "noise-off": (scale_noise(0), ["sensitivity-600-update", "differencing", "published-noise"]),
+    "noise-off": (scale_noise(0), ["sensitivity-600-version-9", "differencing", "published-noise"]),
     "noise-10-percent-too-small": (
         scale_noise(0.9),
-        ["sensitivity-200-first", "sensitivity-600-update", "published-noise"],
+        ["sensitivity-40-version-9", "sensitivity-600-version-9", "first-release"],
     ),
-    "tier-too-low": ((noise, "KEPT_COUNT_PER_TIER", 41), ["sensitivity-260-update"]),
+    "early-precision-for-ever": ((noise, "EARLY_VERSION_COUNT", 9), ["sensitivity-240-version-9"]),
     "drawn-again-on-retry": ((keys, "derive_noise_key", lambda *_: os.urandom(32)), ["retry"]),
     "constant-key": (
         (keys, "derive_noise_key", lambda *_: KEY),
@@ -233,11 +255,11 @@ DEFECTS = {
     "same-noise-in-every-round": (alter_key_inputs(ignore_round), ["other-round"]),
     "same-noise-for-other-votes": (alter_key_inputs(lambda *a: (*a[:3], [])), ["other-vote"]),
     "same-noise-in-every-shard": (
-        (release, "sample_noise", sample_noise_from_index_zero),
+        (noise, "sample_noise", sample_noise_from_index_zero),
         ["shard-layout", "other-shard"],
     ),
-    "no-clipping": ((release, "get_clip_bounds", get_unclipped_bounds), ["sensitivity-340-update"]),
-    "no-quorum": ((release, "get_quorum", lambda *_: 1), ["quorum"]),
+    "no-clipping": ((windows, "get_bounds", get_unclipped_bounds), ["sensitivity-240-version-9"]),
+    "no-quorum": ((RoundInputs, "trusted_vote_counts", np.array([30], np.int32)), ["quorum"]),
 }
 
 

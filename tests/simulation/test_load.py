@@ -7,14 +7,18 @@ import msgspec
 import numpy as np
 import pytest
 
-from petrel.aggregation import AggregationSettings, Aggregator, compute_fault_budgets
+from petrel.aggregation import (
+    AggregationSettings,
+    Aggregator,
+    compute_fault_budgets,
+    get_teacher_codes,
+)
 from petrel.protocol.admin_messages import RoundInputsReport
 from petrel.protocol.codes import NAN_CODE, decode_codes
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.upload_body import parse_header
 from petrel.simulation.load.bodies import RoundPredictions, is_bad_site
 from petrel.simulation.load.check import RoundReplay
-from petrel.simulation.load.reference import ReferenceCell
 from petrel.simulation.load.summary import WorkerReport, parse_records, summarize_records
 from petrel.simulation.load.traffic import DEADLINE_MARGIN_SECONDS, Traffic, schedule_sites
 
@@ -65,12 +69,12 @@ def test_bodies_differ_between_sites_and_rounds(predictions):
 
 def test_reference_equals_the_aggregator_over_many_rounds():
     site_count, image_count, finding_count = 60, 200, 2
-    settings = AggregationSettings(shard_cell_count=150, max_kept_votes=20, clip_radius_logits=0.5)
+    settings = AggregationSettings(shard_cell_count=150, clip_radius_logits=0.5)
     aggregator = Aggregator(
         site_count, image_count, finding_count, settings=settings, secret=SECRET
     )
     budgets = compute_fault_budgets(aggregator.rosters, settings)
-    cells = [[ReferenceCell() for _ in range(finding_count)] for _ in range(image_count)]
+    state = np.zeros((image_count, finding_count), np.uint16)
     parent_state_sha256 = None
     for round_number in range(1, 11):
         predictions = RoundPredictions(image_count, finding_count, round_number)
@@ -80,7 +84,8 @@ def test_reference_equals_the_aggregator_over_many_rounds():
         recorded = RoundInputsReport(settings, site_indices, budgets, [(1, 0)], parent_state_sha256)
         with ThreadPoolExecutor(1) as executor:
             replay = RoundReplay(SECRET, recorded, site_indices, predictions, executor)
-        codes = replay.release_cells(np.arange(image_count), cells)
+            state = replay.release_cells(round_number, np.arange(image_count), state)
+        codes = get_teacher_codes(state)
         assert decode_codes(codes).tobytes() == expected.tobytes()
         assert (codes == NAN_CODE).all() == (round_number == 3)
         assert replay.get_eligible_fraction(is_bad=False) > 0.9

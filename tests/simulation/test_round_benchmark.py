@@ -36,7 +36,7 @@ def test_local_round_survives_a_kill_with_uneven_traffic():
     assert result.returncode == 0, result.stderr
     [summary] = summarize_output(result.stdout)
     assert (summary["receipt_count"], summary["missing_receipt_count"]) == (45, 0)
-    assert summary["checked_cell_count"] == 1000
+    assert summary["checked_cell_count"] >= 4000
     assert summary["server_cpu_seconds"] > 0
 
 
@@ -59,7 +59,8 @@ def test_two_workers_share_remote_rounds_and_the_check_can_fail(tmp_path):
         summaries = summarize_output(output)
         assert [summary["teacher_file"] for summary in summaries] == ["codes", "delta"]
         for summary in summaries:
-            assert (summary["receipt_count"], summary["checked_cell_count"]) == (50, 1000)
+            assert summary["receipt_count"] == 50
+            assert summary["checked_cell_count"] >= 4000
             assert summary["withheld_checked_cell_count"] < 500
             assert summary["node_peak_memory_max_mib"] > 0
 

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from petrel.aggregation import noise
-from petrel.aggregation.windows import SEARCH_RADII
+from petrel.aggregation.windows import SEARCH_PASS_COUNT
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.messages import PrivacyParameters
 
@@ -60,7 +60,7 @@ def describe_privacy(
     parent_rho = parent.cumulative_rho if parent else 0.0
     for count in REPORTED_VOTE_COUNTS:
         update_rho = _compute_pass_rho(settings, noise.get_update_precision(version), count)
-        first_release_rho = len(SEARCH_RADII) * _compute_pass_rho(
+        first_release_rho = SEARCH_PASS_COUNT * _compute_pass_rho(
             settings, noise.FIRST_RELEASE_PRECISION, count
         )
         total_name, surcharge_name = (

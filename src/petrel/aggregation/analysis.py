@@ -9,7 +9,6 @@ from math import sqrt
 from typing import Any
 
 import numpy as np
-from msgspec import structs
 from numpy.typing import NDArray
 
 from petrel.aggregation import noise
@@ -41,13 +40,15 @@ from petrel.aggregation.statistics import (
     FindingParameters,
     SiteStatistics,
 )
-from petrel.aggregation.windows import UNIT_STEP, Pass, create_pass, get_bounds, locate_centers
-from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, Codes
+from petrel.aggregation.windows import UNIT_STEP, Window, get_bounds, locate_centers
+from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, Codes
 
 MIN_VOTE_SHARE = 1 / 8
 WIDTH_PER_DEVIATION = 1.0
 MIN_WIDTH = 3
+FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (1 / 3, 1 / 2)
+"""The share of the window below the center, by the likely share of faulty votes, which must stay
+well under it."""
 FULL_WEIGHT_SHARE = 0.4
 """The share of the sites at the cap, which limits what a site gains by copying the consensus."""
 MAX_BLOCK_SITE_COUNT = 640
@@ -85,12 +86,12 @@ def analyze_finding(
         return SiteStatistics(sites[:, None], [FindingParameters()]).to_bytes()
 
     calibration = fit_calibration(fit, priors, settings.enable_calibration)
-    sites["gain"], sites["offset"] = calibration.gains, calibration.offsets
+    sites["prior"], sites["gain"], sites["offset"] = priors, calibration.gains, calibration.offsets
     tables = build_tables(levels, sites["gain"], sites["offset"])
     deviation = compute_quantile(calibration.residual_deviations, priors)
-    window = create_pass(_get_width(deviation, settings))
+    window = _choose_window(inputs, priors, deviation)
     voters = Voters.from_weights(priors)
-    centers = locate_centers(sample.votes, tables, voters, MAX_CODE // 2, window)
+    centers = locate_centers(sample.votes, tables, voters, window)
 
     weights = _cap_weights(1 / (calibration.residual_deviations**2 + 1), priors)
     if settings.enable_collusion_filter:
@@ -152,9 +153,12 @@ def _screen_sites(
     return fit, priors
 
 
-def _get_width(deviation: float, settings: AggregationSettings) -> int:
-    max_width = 2 * settings.clip_radius_logits * CODES_PER_LOGIT
-    return max(round(min(WIDTH_PER_DEVIATION * deviation, max_width)), MIN_WIDTH)
+def _choose_window(inputs: RoundInputs, weights: NDArray[np.integer], deviation: float) -> Window:
+    max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
+    width = max(round(min(WIDTH_PER_DEVIATION * deviation, max_width)), MIN_WIDTH)
+    faulty_share = inputs.group_sizes[0] / np.count_nonzero(weights)
+    lower_radius = round(width * np.interp(faulty_share, FAULTY_SHARES, LOWER_SHARES))
+    return Window(lower_radius, width - lower_radius)
 
 
 def _cap_weights(weights: Doubles, priors: NDArray[np.int64]) -> Doubles:
@@ -170,7 +174,7 @@ def _split_sites(
     return np.array_split(rows[order], block_count)
 
 
-def _compute_residuals(votes: Codes, centers: Integers, window: Pass) -> Floats:
+def _compute_residuals(votes: Codes, centers: Integers, window: Window) -> Floats:
     """Return the clipped distances of calibrated `votes`, in widths; 0 for an abstention."""
     codes = round_centers(centers)
     lower_bounds, upper_bounds = get_bounds(codes, window.lower_radius, window.upper_radius)
@@ -192,27 +196,22 @@ def _choose_update(
 
     As in a Kalman filter, the step is long while that distance exceeds the noise, and short after.
     """
-    parameters = FindingParameters(
-        start_code=int(np.median(round_centers(centers))),
-        window_width=_get_width(deviation, inputs.settings),
-        step=MAX_STEP,
-        precision=noise.get_update_precision(version),
-    )
-    tile = Tile(
-        inputs, SiteStatistics(sites[:, None], [parameters]), sample.votes[:, None], tables[:, None]
-    )
-    parent_centers = get_centers(sample.parent_state).clip(min=0)
-    counts = tile.compute_pulls(parent_centers[None], [create_pass(MIN_WIDTH)]).vote_counts
-    is_updated, _ = select_released_cells(sample.parent_state, tile.get_tiers(counts)[0])
+    window = _choose_window(inputs, sites["weight"], deviation)
+    precision = noise.get_update_precision(version)
+    statistics = SiteStatistics(sites[:, None], [])
+    tile = Tile(inputs, statistics, sample.votes[:, None], tables[:, None])
+    parent_centers = get_centers(sample.parent_state[None]).clip(min=0)
+    counts = tile.compute_pulls(parent_centers, [window], statistics.voters).vote_counts
+    is_updated, _ = select_released_cells(sample.parent_state[None], tile.get_tiers(counts))
     if not is_updated.any():
-        return parameters
+        return FindingParameters(window, MAX_STEP, precision)
     distances = (centers - parent_centers)[is_updated] / (1 << CENTER_BITS)
-    width = _get_width(sqrt(deviation**2 + np.square(distances).mean()), inputs.settings)
-    pulls = tile.compute_pulls(parent_centers[None], [create_pass(width)])
-    sensitivities = noise.get_sensitivities(inputs.settings, parameters.precision)
-    sigmas = (
-        MAX_WEIGHT * width * noise.SIGMA / sensitivities.take(counts[0, is_updated], mode="clip")
+    window = _choose_window(
+        inputs, sites["weight"], sqrt(deviation**2 + np.square(distances).mean())
     )
-    signal, variance = np.square(pulls.sums[0, is_updated] / 1.0).mean(), np.square(sigmas).mean()
+    pulls = tile.compute_pulls(parent_centers, [window], statistics.voters)
+    signal = np.square(pulls.sums[is_updated] / (MAX_WEIGHT * window.width)).mean()
+    sensitivities = noise.get_sensitivities(inputs.settings, precision).take(counts, mode="clip")
+    variance = np.square(noise.SIGMA / sensitivities[is_updated]).mean()
     step = round(FULL_STEP * signal / (signal + variance))
-    return structs.replace(parameters, window_width=width, step=min(max(step, MIN_STEP), MAX_STEP))
+    return FindingParameters(window, min(max(step, MIN_STEP), MAX_STEP), precision)

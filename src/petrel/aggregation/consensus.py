@@ -12,12 +12,12 @@ from numpy.typing import NDArray
 from petrel.aggregation.clipped_sums import Voters
 from petrel.aggregation.levels import Doubles, Floats, apply_tables, build_tables
 from petrel.aggregation.state import CENTER_BITS
-from petrel.aggregation.windows import UNIT_STEP, Pass, locate_centers
+from petrel.aggregation.windows import Window, locate_centers
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
 
 MEAN_SCORE = MAX_CODE // 2
 SCORES_PER_DEVIATION = 20
-CONSENSUS_WINDOW = Pass(8, 8, UNIT_STEP)
+CONSENSUS_WINDOW = Window(8, 8)
 MIN_DEVIATION_LOGITS = 1e-5
 BLOCK_ROW_COUNT = 64
 
@@ -58,7 +58,7 @@ class StandardScores:
     def fit_consensus(self, weights: NDArray[np.integer]) -> ConsensusFit:
         """Regress every site on a robust mean of the standard scores with these `weights`."""
         voters = Voters.from_weights(weights)
-        centers = locate_centers(self._votes, self.tables, voters, MEAN_SCORE, CONSENSUS_WINDOW)
+        centers = locate_centers(self._votes, self.tables, voters, CONSENSUS_WINDOW)
         consensus = centers.astype(np.float64) - (MEAN_SCORE << CENTER_BITS)
         powers = np.stack([consensus, consensus**2], axis=1)
         abstained = _multiply_exactly(self._scores == NAN_CODE, powers)

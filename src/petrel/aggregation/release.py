@@ -6,15 +6,16 @@ are never stored. Arrays of cells are [finding, image], except for states.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import count
 from math import isqrt
 
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation import noise
+from petrel.aggregation import noise, windows
 from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats, Mask
+from petrel.aggregation.levels import Floats
 from petrel.aggregation.state import (
     CENTER_BITS,
     State,
@@ -24,31 +25,27 @@ from petrel.aggregation.state import (
     select_released_cells,
     update_state,
 )
-from petrel.aggregation.statistics import MAX_WEIGHT, SiteStatistics
-from petrel.aggregation.windows import (
-    Pass,
-    create_pass,
-    get_bounds,
-    list_search_passes,
-    move_centers,
-)
-from petrel.protocol.codes import MAX_CODE, Codes
+from petrel.aggregation.statistics import MAX_WEIGHT, FindingVoters, SiteStatistics
+from petrel.aggregation.windows import Window
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.codes import Codes
 
-MAX_SHIFT = 4 * MAX_CODE << CENTER_BITS
-"""Limits a noisy mean, so that its product with a step fits in 32 bits."""
+GUARD_DIVISOR = 8
 
 
 @dataclass(frozen=True)
 class Pulls:
     """Each cell's weighted sum of clipped distances from its rounded center, without noise.
 
-    Invariant: another value of one vote changes `sums` by at most MAX_WEIGHT * the window's width,
-    and changes no other field.
+    Invariant: another value of one vote changes `sums` by at most `max_changes`, and changes no
+    other field.
     """
 
     sums: Integers
     total_weights: Integers
     vote_counts: Integers
+    max_changes: Integers
+    """[finding, 1]"""
 
 
 @dataclass(frozen=True)
@@ -60,29 +57,31 @@ class Tile:
     votes: Codes
     tables: Codes
 
-    def compute_pulls(self, centers: Integers, passes: Sequence[Pass]) -> Pulls:
-        """`passes` has one entry per finding."""
-        lower_radii, upper_radii, _ = np.array(passes, np.int32).T[..., None]
+    def compute_pulls(
+        self, centers: Integers, finding_windows: Sequence[Window], voters: Sequence[FindingVoters]
+    ) -> Pulls:
+        lower_radii, upper_radii = np.array(finding_windows, np.int32).T[..., None]
         codes = round_centers(centers)
-        lower_bounds, upper_bounds = get_bounds(codes, lower_radii, upper_radii)
+        lower_bounds, upper_bounds = windows.get_bounds(codes, lower_radii, upper_radii)
 
-        def sum_finding(index: int, voters: Voters) -> Integers:
+        def sum_finding(index: int, rows: Voters) -> Integers:
             bounds = lower_bounds[index], upper_bounds[index]
-            return compute_clipped_sums(
-                self.votes[:, index], self.tables[:, index], voters, *bounds
-            )
+            return compute_clipped_sums(self.votes[:, index], self.tables[:, index], rows, *bounds)
 
-        fields = [sum_finding(*item) for item in enumerate(self.statistics.voters)]
+        fields = [sum_finding(index, counted) for index, (counted, _) in enumerate(voters)]
         totals = ClippedSums(*np.stack(fields, axis=1))
         offsets = lower_bounds - codes
         sums = totals.weighted_sums + offsets * totals.total_weights
-        for index, voters in enumerate(self.statistics.excluded_voters):
-            if len(voters.rows):
-                group = ClippedSums(*sum_finding(index, voters))
+        for index, (_, excluded) in enumerate(voters):
+            if len(excluded.rows):
+                group = ClippedSums(*sum_finding(index, excluded))
                 group_sums = group.weighted_sums + offsets[index] * group.total_weights
-                sums[index] += _fold_pulls(group_sums, voters, passes[index].width) - group_sums
-        sums = self._guard_pulls(sums, totals, lower_radii + upper_radii)
-        return Pulls(sums, totals.total_weights, totals.vote_counts)
+                sums[index] += (
+                    _fold_pulls(group_sums, excluded, finding_windows[index]) - group_sums
+                )
+        max_changes = MAX_WEIGHT * (lower_radii + upper_radii)
+        sums = self._guard_pulls(sums, totals, max_changes)
+        return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)
 
     def get_tiers(self, vote_counts: Integers) -> Codes:
         tiers = np.full(vote_counts.shape, Tier.WITHHELD, np.uint8)
@@ -90,27 +89,28 @@ class Tile:
         tiers += vote_counts >= self.inputs.trusted_vote_counts[:, None]
         return tiers
 
-    def _guard_pulls(self, sums: Integers, totals: ClippedSums, widths: Integers) -> Integers:
-        """Move a trusted center only toward where more than a fault budget of votes are.
+    def _guard_pulls(self, sums: Integers, totals: ClippedSums, max_changes: Integers) -> Integers:
+        """Push a trusted center back unless over a fault budget of votes reach it from each side.
 
-        This counts sites, not weights, so it holds even if the weights were deceived.
+        This counts sites, not weights, so it holds even if the weights were deceived. The further
+        the rank exceeds the budget, the faster a center returns.
         """
-        margin = self.inputs.settings.quorum_margin // 2
-        ranks = np.array(self.inputs.fault_budgets, np.int32)[:, None] + margin
-        is_trusted = totals.vote_counts >= self.inputs.trusted_vote_counts[:, None]
-        # For other cells, these limits exceed every possible pull.
-        surplus = np.where(is_trusted, totals.vote_counts - ranks, 2 * totals.vote_counts)
-        max_change = MAX_WEIGHT * widths
-        lower_limits = (totals.above_counts - surplus) * max_change
-        return np.asarray(sums.clip(lower_limits, (surplus - totals.below_counts) * max_change))
+        counts, budgets = totals.vote_counts, np.array(self.inputs.fault_budgets, np.int32)[:, None]
+        min_margin = self.inputs.settings.quorum_margin // 2
+        ranks = budgets + np.maximum((counts - 2 * budgets) // GUARD_DIVISOR, min_margin)
+        is_trusted = counts >= self.inputs.trusted_vote_counts[:, None]
+        # For other cells, the limits exceed every possible pull.
+        surpluses = np.where(is_trusted, counts - ranks, 2 * counts)
+        lower_limits = (totals.above_counts - surpluses) * max_changes
+        return np.asarray(sums.clip(lower_limits, (surpluses - totals.below_counts) * max_changes))
 
 
-def _fold_pulls(sums: Integers, voters: Voters, width: int) -> Integers:
+def _fold_pulls(sums: Integers, voters: Voters, window: Window) -> Integers:
     """Keep a group's pull while chance explains it; take it to 0 from there to twice that size.
 
     The function is 1-Lipschitz, so it does not raise the sensitivity.
     """
-    limit = 3 * width * isqrt(int(np.square(voters.weights).sum())) // 4
+    limit = 3 * window.width * isqrt(int(np.square(voters.weights).sum())) // 4
     sizes = np.abs(sums)
     return np.asarray(np.sign(sums) * np.minimum(sizes, 2 * limit - sizes).clip(min=0))
 
@@ -132,80 +132,81 @@ def combine_shard(
     """
     tables = statistics.tables if levels is None else statistics.build_tables(levels)
     tile = Tile(inputs, statistics, votes, tables)
-    source = _NoiseSource(noise_key, first_image_index, parent_state.shape)
-    parent = np.ascontiguousarray(parent_state.T)
+    mechanism = _Mechanism(inputs.settings, noise_key, first_image_index, parent_state.shape)
+    parent, findings = np.ascontiguousarray(parent_state.T), statistics.findings
     centers = get_centers(parent).clip(min=0)
-    passes = [create_pass(finding.window_width, finding.step) for finding in statistics.findings]
-    pulls = tile.compute_pulls(centers, passes)
-    precisions = [finding.precision for finding in statistics.findings]
-    moved = _apply_pulls(tile, centers, pulls, passes, precisions, source.sample(0))
+    pulls = tile.compute_pulls(centers, [finding.window for finding in findings], statistics.voters)
+    _, shifts = mechanism.add_noise(pulls, 0, [finding.precision for finding in findings])
+    steps = np.array([finding.step for finding in findings], np.int32)[:, None]
 
     tiers = tile.get_tiers(pulls.vote_counts)
     is_updated, is_first_release = select_released_cells(parent, tiers)
-    centers = np.where(is_updated, moved, centers)
+    centers = np.where(is_updated, windows.move_centers(centers, shifts, steps), centers)
     if is_first_release.any():
-        _search_centers(tile, source, is_first_release, centers)
+        images = np.flatnonzero(is_first_release.any(axis=0))
+        if len(images) < votes.shape[2]:
+            tile = replace(tile, votes=votes.take(images, axis=2))
+        found = _search_centers(tile, replace(mechanism, images=images))
+        centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
     return np.ascontiguousarray(update_state(parent, centers, tiers, is_first_release).T)
 
 
 @dataclass(frozen=True)
-class _NoiseSource:
-    key: bytes
+class _Mechanism:
+    """The only way from a shard's pulls to its state. All that follows is post-processing."""
+
+    settings: AggregationSettings
+    noise_key: bytes
     first_image_index: int
     state_shape: tuple[int, ...]
+    images: NDArray[np.intp] | None = None
+    """The images of the shard that the pulls belong to; None is all."""
 
-    def sample(self, pass_index: int) -> NDArray[np.int16]:
+    def add_noise(
+        self, pulls: Pulls, pass_index: int, precisions: Sequence[int]
+    ) -> tuple[NDArray[np.int64], Integers]:
+        """Return the released integers, and the mean clipped distances that they estimate."""
         image_count, finding_count = self.state_shape
+        first_cell_index = self.first_image_index * finding_count
         samples = noise.sample_noise(
-            self.key,
-            pass_index,
-            self.first_image_index * finding_count,
-            image_count * finding_count,
+            self.noise_key, pass_index, first_cell_index, image_count * finding_count
+        ).reshape(self.state_shape)
+        sensitivities = np.stack(
+            [
+                noise.get_sensitivities(self.settings, precision).take(counts, mode="clip")
+                for precision, counts in zip(precisions, pulls.vote_counts, strict=True)
+            ]
         )
-        return np.ascontiguousarray(samples.reshape(self.state_shape).T)
+        released = _divide_rounding(pulls.sums * sensitivities, pulls.max_changes)
+        released += (samples if self.images is None else samples[self.images]).T
+        shifts = _divide_rounding(
+            released * (pulls.max_changes << CENTER_BITS),
+            sensitivities * np.maximum(pulls.total_weights, 1),
+        )
+        widths = pulls.max_changes // MAX_WEIGHT << CENTER_BITS
+        return released, shifts.clip(-widths, widths).astype(np.int32)
 
 
-def _search_centers(tile: Tile, source: _NoiseSource, is_selected: Mask, output: Integers) -> None:
-    """Write the centers of a first release to the selected cells of `output`."""
-    findings = tile.statistics.findings
-    images: slice | NDArray[np.intp] = slice(None)
-    is_selected_image = is_selected.any(axis=0)
-    if is_selected_image.mean() < 1 / 2:
-        images = np.flatnonzero(is_selected_image)
-        tile = replace(tile, votes=tile.votes.take(images, axis=2))
-    start_codes = np.array([finding.start_code for finding in findings], np.int32)
-    centers = np.repeat(start_codes[:, None] << CENTER_BITS, tile.votes.shape[2], axis=1)
-    schedules = [list_search_passes(create_pass(finding.window_width)) for finding in findings]
-    precisions = [noise.FIRST_RELEASE_PRECISION] * len(findings)
-    for pass_index, passes in enumerate(zip(*schedules, strict=True), start=1):
-        pulls, samples = tile.compute_pulls(centers, passes), source.sample(pass_index)[:, images]
-        centers = _apply_pulls(tile, centers, pulls, passes, precisions, samples)
-    output[:, images] = np.where(is_selected[:, images], centers, output[:, images])
+def _search_centers(tile: Tile, mechanism: _Mechanism) -> Integers:
+    """Return the centers of a first release: bisect for the median, then refine in the window.
 
-
-def _apply_pulls(
-    tile: Tile,
-    centers: Integers,
-    pulls: Pulls,
-    passes: Sequence[Pass],
-    precisions: Sequence[int],
-    samples: NDArray[np.int16],
-) -> Integers:
-    """Add the noise `samples` to `pulls`. All that follows is post-processing."""
-    lower_radii, upper_radii, steps = np.array(passes, np.int32).T[..., None]
-    max_changes = MAX_WEIGHT * (lower_radii + upper_radii)
-    sensitivities = np.stack(
-        [
-            noise.get_sensitivities(tile.inputs.settings, precision).take(counts, mode="clip")
-            for precision, counts in zip(precisions, pulls.vote_counts, strict=True)
-        ]
-    )
-    noisy_sums = _divide_rounding(pulls.sums * sensitivities, max_changes) + samples
-    shifts = _divide_rounding(
-        noisy_sums * (max_changes << CENTER_BITS),
-        sensitivities * np.maximum(pulls.total_weights, 1),
-    )
-    return move_centers(centers, shifts.clip(-MAX_SHIFT, MAX_SHIFT).astype(np.int32), steps)
+    The bisection uses the prior weights, which are larger and so make a wrong turn rarer.
+    """
+    statistics, finding_count = tile.statistics, tile.votes.shape[1]
+    finding_windows = [finding.window for finding in statistics.findings]
+    sign_windows = [windows.SIGN_WINDOW] * finding_count
+    precisions = [noise.FIRST_RELEASE_PRECISION] * finding_count
+    pass_indices = count(1)
+    centers = np.full(tile.votes.shape[1:], windows.START_CENTER, np.int32)
+    for stride in windows.BISECTION_STRIDES:
+        pulls = tile.compute_pulls(centers, sign_windows, statistics.prior_voters)
+        released, _ = mechanism.add_noise(pulls, next(pass_indices), precisions)
+        centers = windows.bisect_centers(centers, released, stride)
+    for step in windows.REFINEMENT_STEPS:
+        pulls = tile.compute_pulls(centers, finding_windows, statistics.voters)
+        _, shifts = mechanism.add_noise(pulls, next(pass_indices), precisions)
+        centers = windows.move_centers(centers, shifts, step)
+    return centers
 
 
 def _divide_rounding(

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -11,12 +11,16 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Voters
 from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, build_tables
+from petrel.aggregation.windows import SIGN_WINDOW, Window
 from petrel.protocol.codes import Codes
 
 FORMAT_VERSION = 2
 MAX_WEIGHT = 32
-SITE_DTYPE = np.dtype([("category", "u1"), ("weight", "u1"), ("gain", "<f4"), ("offset", "<f4")])
-"""A calibrated code is gain * logit + offset. A weight is 0 if and only if no vote counts."""
+SITE_DTYPE = np.dtype(
+    [("category", "u1"), ("weight", "u1"), ("prior", "u1"), ("gain", "<f4"), ("offset", "<f4")]
+)
+"""A calibrated code is gain * logit + offset. `prior` is the weight that the reference labels alone
+give. Both weights are 0 if and only if the site's votes do not count."""
 
 
 class Category(IntEnum):
@@ -44,12 +48,16 @@ COUNTED_CATEGORIES = (
 
 
 class FindingParameters(msgspec.Struct, frozen=True):
-    start_code: int = 0
-    """Where the search of a first release starts."""
-    window_width: int = 3
+    window: Window = SIGN_WINDOW
     step: int = 0
     precision: int = 1
     """The factor by which this round's updates have less noise."""
+
+
+class FindingVoters(NamedTuple):
+    counted: Voters
+    excluded: Voters
+    """A subset of `counted`."""
 
 
 class _StoredStatistics(msgspec.Struct, omit_defaults=True):
@@ -81,13 +89,21 @@ class SiteStatistics:
         return np.isin(self.categories, COUNTED_CATEGORIES)
 
     @cached_property
-    def voters(self) -> list[Voters]:
-        return [Voters.from_weights(weights) for weights in self.weights.T]
+    def voters(self) -> list[FindingVoters]:
+        return self._select_voters("weight")
 
     @cached_property
-    def excluded_voters(self) -> list[Voters]:
-        excluded_weights = self.weights * (self.categories == Category.EXCLUDED)
-        return [Voters.from_weights(weights) for weights in excluded_weights.T]
+    def prior_voters(self) -> list[FindingVoters]:
+        return self._select_voters("prior")
+
+    def _select_voters(self, field: str) -> list[FindingVoters]:
+        return [
+            FindingVoters(
+                Voters.from_weights(sites[field]),
+                Voters.from_weights(sites[field] * (sites["category"] == Category.EXCLUDED)),
+            )
+            for sites in self.sites.T
+        ]
 
     @cached_property
     def tables(self) -> Codes:

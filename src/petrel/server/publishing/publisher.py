@@ -9,6 +9,7 @@ import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel import aggregation
+from petrel.aggregation.inputs import ALGORITHM_VERSION
 from petrel.metadata import publication, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import LatestTeacher
@@ -148,7 +149,7 @@ class Publisher:
                 inputs.settings, version, parent.privacy if parent else None
             ),
             published_at=datetime.now(UTC),
-            algorithm_version=aggregation.ALGORITHM_VERSION,
+            algorithm_version=ALGORITHM_VERSION,
         )
 
 

@@ -260,6 +260,7 @@ def release_images(
         finding = ReferenceFinding(
             np.take_along_axis(statistics.tables[rows, index], votes[rows, index], axis=1),
             statistics.weights[rows, index].astype(np.int64),
+            statistics.sites["prior"][rows, index].astype(np.int64),
             statistics.categories[rows, index] == Category.EXCLUDED,
             inputs.settings,
             inputs.fault_budgets[index],

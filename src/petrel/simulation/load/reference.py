@@ -18,8 +18,8 @@ Integers = NDArray[np.int64]
 
 MAX_WEIGHT, SIGMA = 32, 1024
 WITHHELD, PROVISIONAL, TRUSTED = 1, 2, 3
-SEARCH_RADII = (96, 60, 37, 23, 14, 9, 5, 3, 0, 0)
-MAX_SEARCH_STEPS = (128, 128, 128, 128, 128, 128, 128, 104, 80, 56)
+BISECTION_STRIDES = (60, 34, 19, 11, 6, 3)
+REFINEMENT_STEPS = (128, 104, 80, 56)
 FIRST_RELEASE_PRECISION = 4
 
 
@@ -30,12 +30,12 @@ class ReferenceFinding:
     votes: Codes
     """[counted site, image], calibrated."""
     weights: Integers
+    priors: Integers
     is_excluded: NDArray[np.bool_]
     settings: AggregationSettings
     fault_budget: int
     trusted_vote_count: int
-    start_code: int
-    window_width: int
+    window: tuple[int, int]
     step: int
     precision: int
     sample_noise: Callable[[int], Integers]
@@ -51,12 +51,10 @@ class ReferenceFinding:
         has_contributors = counts >= self.settings.min_contributors
         is_first = (is_trusted & ~was_trusted) | (has_contributors & ~was_released)
 
-        lower_radius = (self.window_width + 1) // 3
-        radii = (lower_radius, self.window_width - lower_radius)
-        moved = self._move_centers(centers, radii, self.step, self.precision, 0)
+        moved = self._move_centers(centers, self.step, self.precision, 0)
         centers = np.where(is_trusted | (has_contributors & ~was_trusted), moved, centers)
         if is_first.any():
-            centers = np.where(is_first, self._search_centers(radii), centers)
+            centers = np.where(is_first, self._search_centers(), centers)
 
         is_in_deadband = (centers - 8 * codes >= -16) & (centers - 8 * codes < 16) & ~is_first
         codes = np.where(is_in_deadband, codes, _divide_rounding(centers, 8))
@@ -66,53 +64,65 @@ class ReferenceFinding:
         )
         return np.where(was_released | is_first, state, 0).astype(np.uint16)
 
-    def _search_centers(self, final_radii: tuple[int, int]) -> Integers:
-        centers = np.full(self.votes.shape[1], 8 * self.start_code)
-        for index, (radius, max_step) in enumerate(
-            zip(SEARCH_RADII, MAX_SEARCH_STEPS, strict=True)
-        ):
-            radii = (max(final_radii[0], radius), max(final_radii[1], radius))
-            step = min(64 + 64 * self.window_width**2 // sum(radii) ** 2, max_step)
-            centers = self._move_centers(centers, radii, step, FIRST_RELEASE_PRECISION, index + 1)
+    def _search_centers(self) -> Integers:
+        centers, precision = np.full(self.votes.shape[1], 8 * 127), FIRST_RELEASE_PRECISION
+        for pass_index, stride in enumerate(BISECTION_STRIDES, start=1):
+            released, _ = self._release_pulls(centers, (1, 1), self.priors, precision, pass_index)
+            centers = (centers + np.where(released < 0, -8, 8) * stride).clip(0, 8 * MAX_CODE)
+        for pass_index, step in enumerate(REFINEMENT_STEPS, start=len(BISECTION_STRIDES) + 1):
+            centers = self._move_centers(centers, step, precision, pass_index)
         return centers
 
     def _move_centers(
-        self, centers: Integers, radii: tuple[int, int], step: int, precision: int, pass_index: int
+        self, centers: Integers, step: int, precision: int, pass_index: int
     ) -> Integers:
-        codes, has_voted = _divide_rounding(centers, 8), self.votes != NAN_CODE
-        max_change = MAX_WEIGHT * sum(radii)
-        pulls = self._compute_pulls(self.votes - codes.astype(np.int16), has_voted, radii)
-        counts, inverse = np.unique(has_voted.sum(axis=0), return_inverse=True)
+        released, sensitivities = self._release_pulls(
+            centers, self.window, self.weights, precision, pass_index
+        )
+        total_weights = np.maximum(np.einsum("i,ij->j", self.weights, self.votes != NAN_CODE), 1)
+        max_change = MAX_WEIGHT * sum(self.window)
+        shifts = _divide_rounding(8 * released * max_change, sensitivities * total_weights)
+        moves = step * shifts.clip(-8 * sum(self.window), 8 * sum(self.window))
+        moves += min(step // 2, 64) * (8 * _divide_rounding(centers, 8) - centers)
+        return np.asarray(np.clip(centers + _divide_rounding(moves, 64), 0, 8 * MAX_CODE))
+
+    def _release_pulls(
+        self,
+        centers: Integers,
+        radii: tuple[int, int],
+        weights: Integers,
+        precision: int,
+        pass_index: int,
+    ) -> tuple[Integers, Integers]:
+        """Return the noisy integers, and their sensitivities."""
+        pulls = self._compute_pulls(_divide_rounding(centers, 8), radii, weights)
+        counts, inverse = np.unique((self.votes != NAN_CODE).sum(axis=0), return_inverse=True)
         sensitivities = np.array([self._get_sensitivity(int(n), precision) for n in counts])[
             inverse
         ]
-        released = _divide_rounding(pulls * sensitivities, max_change) + self.sample_noise(
-            pass_index
-        )
-        total_weights = np.maximum(np.einsum("i,ij->j", self.weights, has_voted), 1)
-        shifts = _divide_rounding(8 * released * max_change, sensitivities * total_weights)
-        moves = step * shifts.clip(-32 * MAX_CODE, 32 * MAX_CODE)
-        moves += min(step // 2, 64) * (8 * codes - centers)
-        return np.asarray(np.clip(centers + _divide_rounding(moves, 64), 0, 8 * MAX_CODE))
+        scaled_pulls = _divide_rounding(pulls * sensitivities, MAX_WEIGHT * sum(radii))
+        return scaled_pulls + self.sample_noise(pass_index), sensitivities
 
     def _compute_pulls(
-        self, distances: NDArray[np.integer], has_voted: NDArray[np.bool_], radii: tuple[int, int]
+        self, codes: Integers, radii: tuple[int, int], weights: Integers
     ) -> Integers:
+        distances, has_voted = self.votes - codes.astype(np.int16), self.votes != NAN_CODE
         clipped = distances.clip(-radii[0], radii[1]) * has_voted
         pulls, group_pulls = (
-            np.einsum("i,ij->j", self.weights * is_member, clipped)
+            np.einsum("i,ij->j", weights * is_member, clipped)
             for is_member in (~self.is_excluded, self.is_excluded)
         )
-        limit = 3 * sum(radii) * isqrt(int((self.weights[self.is_excluded] ** 2).sum())) // 4
+        limit = 3 * sum(radii) * isqrt(int((weights[self.is_excluded] ** 2).sum())) // 4
         sizes = np.abs(group_pulls)
         pulls += np.sign(group_pulls) * np.where(sizes <= limit, sizes, (2 * limit - sizes).clip(0))
 
-        rank = self.fault_budget + self.settings.quorum_margin // 2
+        counts, budget = has_voted.sum(axis=0), self.fault_budget
+        rank = budget + np.maximum((counts - 2 * budget) // 8, self.settings.quorum_margin // 2)
         low_counts = (has_voted & (distances <= radii[1])).sum(axis=0)
         high_counts = (has_voted & (distances >= -radii[0])).sum(axis=0)
         max_change = MAX_WEIGHT * sum(radii)
         guarded = pulls.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
-        return np.where(has_voted.sum(axis=0) >= self.trusted_vote_count, guarded, pulls)
+        return np.asarray(np.where(counts >= self.trusted_vote_count, guarded, pulls))
 
     def _get_sensitivity(self, vote_count: int, precision: int) -> int:
         settings = self.settings
