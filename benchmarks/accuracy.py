@@ -17,9 +17,11 @@ from pathlib import Path
 import click
 from accuracy_suite import plan, tables
 from accuracy_suite.attacks import ATTACKS
+from accuracy_suite.closed_loop import run_closed_loop
 from accuracy_suite.goals import Measurements
 from accuracy_suite.populations import BENCHMARK_DESIGNS
 from accuracy_suite.runs import Contender, Run, load_oracle, measure_run, measure_student_gain
+from accuracy_suite.scaling import measure_statistics
 from accuracy_suite.trials import Scenario
 
 QUICK_POPULATIONS = ("skill", "pretrained", "backbones", "digits")
@@ -127,6 +129,41 @@ def report_goals(
         click.echo(tables.format_goals(by_name, rule, has_details) + "\n")
     if not is_quick:
         click.echo(tables.format_comparison(by_name))
+
+
+@main.command("closed-loop", context_settings={"show_default": True})
+@click.option("--population", "name", type=click.Choice(BENCHMARK_DESIGNS), default="pretrained")
+@click.option("--attack", "attack_name", type=click.Choice(ATTACKS), default="quiet/half-push")
+@click.option("--seed", type=click.IntRange(0), default=0)
+@click.option("--rounds", "round_count", type=click.IntRange(1), default=10)
+def report_closed_loop(name: str, attack_name: str, seed: int, round_count: int) -> None:
+    """Let 200 sites distill in every round, from the oracle, the median and Petrel."""
+    scenario = Scenario(name, seed, 200, finding_count=5, min_known_fraction=0.3)
+    cases = [
+        ("oracle", "none"),
+        ("petrel", "none"),
+        ("petrel", attack_name),
+        ("median", attack_name),
+    ]
+    runs = [Run(scenario, attack, round_count) for _, attack in cases]
+    with ProcessPoolExecutor(len(cases)) as pool:
+        histories = list(pool.map(run_closed_loop, runs, [rule for rule, _ in cases]))
+    rows = [
+        [number, *("{:.4f}, {:+.4f}, {}".format(*record) for record in records)]
+        for number, records in enumerate(zip(*histories, strict=True), start=1)
+    ]
+    header = ["Teacher's AUROC, students' gain, honest exclusions", *map(", ".join, cases)]
+    click.echo(tables.format_table(header, rows))
+
+
+@main.command("scaling")
+def report_scaling() -> None:
+    """Time one finding's statistics, from 625 to 10,000 sites."""
+    rows = []
+    for site_count in (625, 1250, 2500, 5000, 10_000):
+        costs = [measure_statistics(site_count, has_audit) for has_audit in (False, True)]
+        rows.append([site_count, *(f"{time:.3f} s, {size / 1e6:.0f} MB" for time, size in costs)])
+    click.echo(tables.format_table(["Sites", "Without the audit", "With the audit"], rows))
 
 
 if __name__ == "__main__":

@@ -14,6 +14,8 @@ from accuracy_suite.attacks import ATTACKS
 from accuracy_suite.baselines import compute_baselines
 from accuracy_suite.cache import load_or_compute
 from accuracy_suite.trials import Scenario, Trial
+from petrel.protocol.codes import NAN_CODE
+from petrel.simulation.populations import Site
 
 RESULT_FORMAT = 1
 FIRST_SCORED_ROUND = 3
@@ -97,16 +99,21 @@ def load_oracle(scenario: Scenario) -> np.ndarray:
     return load_or_compute(f"oracles/{scenario.name}.npy", compute_oracle)
 
 
+def score_site(site: Site) -> float:
+    """Return the macro AUROC on the findings that the site has seen."""
+    return float(site.evaluate().auroc[site.population.rosters[site.site_index]].mean())
+
+
 def measure_student_gain(scenario: Scenario, labels: np.ndarray) -> float:
-    """Return the median gain in AUROC, on the findings it has seen, of a site that distills."""
+    """Return the median gain in AUROC of the honest sites that distill `labels` once."""
 
     def train_students() -> float:
         population, gains = scenario.create_population(), []
         for site_index in np.flatnonzero(~population.is_bad)[:STUDENT_COUNT]:
             site = population.train_site(site_index)
-            before = site.evaluate().auroc
+            before = score_site(site)
             site.distill(labels)
-            gains.append(np.mean((site.evaluate().auroc - before)[population.rosters[site_index]]))
+            gains.append(score_site(site) - before)
         return float(np.median(gains))
 
     key = hashlib.sha256(labels.tobytes()).hexdigest()
@@ -202,7 +209,7 @@ def _summarize(run: Run, trial: Trial, teachers: list[rules.Teacher], shifts) ->
 
 
 def _compute_group_shares(trial: Trial, weights: np.ndarray) -> np.ndarray:
-    is_voter = trial.is_informed & (trial.votes.min(axis=2) < 255)
+    is_voter = trial.is_informed & (trial.votes.min(axis=2) < NAN_CODE)
     means = (weights * is_voter).sum(axis=0) / is_voter.sum(axis=0)
     relative = weights / means.clip(min=1e-9)
     masks = [
