@@ -1,193 +1,169 @@
 """Accuracy of the teacher on populations of trained models, with and without attacks.
 
-Install the `benchmark` extra, then run `python benchmarks/accuracy.py --help`. Each command prints
-Markdown and saves its measurements. docs/combining.md explains the figures.
+Install the `benchmark` extra, then run `python benchmarks/accuracy.py --help`. Populations and
+results are cached, so a second run repeats only what has changed. docs/accuracy.md has the method.
 """
 
 import os
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-import json
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from dataclasses import dataclass
+import sys
+from concurrent.futures import Executor, ProcessPoolExecutor
 from fnmatch import fnmatch
 from itertools import product
 from pathlib import Path
 
 import click
-import numpy as np
-from accuracy_suite import goals
+from accuracy_suite import plan, tables
+from accuracy_suite.attacks import ATTACKS
 from accuracy_suite.closed_loop import run_closed_loop
-from accuracy_suite.full_size import measure_full_size
-from accuracy_suite.real_models import measure_ecg_models
-from accuracy_suite.steady_state import Run
-from accuracy_suite.tables import format_table
+from accuracy_suite.goals import Measurements
+from accuracy_suite.populations import BENCHMARK_DESIGNS
+from accuracy_suite.runs import Contender, Run, load_oracle, measure_run, measure_student_gain
+from accuracy_suite.scaling import measure_statistics
 from accuracy_suite.trials import Scenario
 
-from petrel.simulation.attacks import ATTACKS
-from petrel.simulation.populations import DESIGNS
-
-STEPS = ("screening", "collusion_filter", "calibration", "audit")
-ALL_OFF = {f"enable_{step}": False for step in STEPS}
-VARIANTS = {
-    "trim only": ALL_OFF,
-    **{f"trim and {step}": ALL_OFF | {f"enable_{step}": True} for step in STEPS},
-    "default": {},
-    **{f"without {step}": {f"enable_{step}": False} for step in STEPS},
-    "quorum_margin 20": {"quorum_margin": 20},
-    "smoothing_factor 0.25": {"smoothing_factor": 0.25},
-    "without noise": {"noise_sigma_logits": 0.001},
-}
+QUICK_POPULATIONS = ("skill", "pretrained", "backbones", "digits")
 
 
-@dataclass
-class Options:
-    scenarios: list[Scenario]
-    attack_names: list[str]
-    round_count: int
-    output_directory: Path
-    pool: ProcessPoolExecutor
-
-    def prepare_runs(self, **arguments) -> list[Run]:
-        """Return one run per scenario, after training the populations that are not cached."""
-        cache_directory = self.output_directory / "cache"
-        runs = [
-            Run(s, "none", cache_directory, self.round_count, **arguments) for s in self.scenarios
-        ]
-        list(self.pool.map(train_population, runs))
-        return runs
-
-    def measure_attacks(self, runs: list[Run]) -> list[dict]:
-        """Overlap the scenarios, so that the process pool stays busy."""
-        with ThreadPoolExecutor(4) as threads:
-            arguments = (self.attack_names, self.pool.map)
-            return list(threads.map(lambda run: goals.measure_attacks(run, *arguments), runs))
-
-    def save(self, name: str, measurements: list[dict]) -> None:
-        text = json.dumps(measurements, default=np.ndarray.tolist)
-        (self.output_directory / f"{name}.json").write_text(text)
+def score_oracle(scenario: Scenario) -> dict:
+    return scenario.create_population().evaluate_teacher(load_oracle(scenario))._asdict()
 
 
-def train_population(run: Run) -> None:
-    run.load_trial()
+def measure_runs(
+    pool: Executor, jobs: list[tuple[Scenario, str, Run, Contender]]
+) -> dict[Scenario, Measurements]:
+    scenarios = list(dict.fromkeys(job[0] for job in jobs))
+    oracles = pool.map(score_oracle, scenarios)
+    data = {s: Measurements(oracle=oracle) for s, oracle in zip(scenarios, oracles, strict=True)}
+    # Concentrated attacks wait for the runs without an attack, so those start first.
+    jobs = sorted(jobs, key=lambda job: job[2].attack_name != "none")
+    outcomes = zip(jobs, pool.map(measure_run, *list(zip(*jobs, strict=True))[2:]), strict=True)
+    with click.progressbar(outcomes, len(jobs), file=sys.stderr) as progress:
+        for (scenario, group, run, _), results in progress:
+            for rule, result in results.items():
+                data[scenario].results.setdefault((group, rule), {})[run.attack_name] = result
+    return data
 
 
-@click.group(context_settings={"show_default": True})
-@click.option(
-    "--population", "names", type=click.Choice(list(DESIGNS)), multiple=True, default=list(DESIGNS)
-)
-@click.option("--seed", "seeds", type=click.IntRange(0), multiple=True, default=[202])
-@click.option("--attack", "patterns", multiple=True, default=["*"], help="A name or a glob.")
+def measure_students(pool: Executor, data: dict[Scenario, Measurements]) -> None:
+    """Distill from each rule's worst teacher, and from the oracle."""
+    futures = {}
+    for scenario, measurements in data.items():
+        teachers = {"oracle": load_oracle(scenario)}
+        for rule in tables.RULES:
+            if results := measurements.results.get(("rosters", rule)):
+                gaps = measurements.compute_gaps(rule, "auroc", "")
+                teachers[rule] = results[max(gaps, key=gaps.get)].labels[-1]
+        for rule, labels in teachers.items():
+            futures[scenario, rule] = pool.submit(measure_student_gain, scenario, labels)
+    for (scenario, rule), future in futures.items():
+        data[scenario].student_gains[rule] = future.result()
+
+
+@click.group()
+def main() -> None:
+    """Measure the teacher's accuracy."""
+
+
+@main.command("goals", context_settings={"show_default": True})
+@click.option("--quick", "is_quick", is_flag=True, help="By default, 4 populations and 7 attacks.")
+@click.option("--population", "names", type=click.Choice(BENCHMARK_DESIGNS), multiple=True)
+@click.option("--group", "groups", type=click.Choice(plan.GROUPS), multiple=True)
+@click.option("--attack", "patterns", multiple=True, help="A name or a glob.")
+@click.option("--seed", type=click.IntRange(0), default=0)
 @click.option("--sites", "site_count", type=click.IntRange(10), default=600)
 @click.option("--images", "image_count", type=click.IntRange(1000), default=20_000)
-@click.option("--min-known-fraction", type=click.FloatRange(0, 1), default=0.1)
-@click.option("--rounds", "round_count", type=click.IntRange(1), default=24)
+@click.option("--findings", "finding_count", type=click.IntRange(1), default=5)
+@click.option("--set", "overrides", multiple=True, help="Override a setting: KEY=VALUE.")
+@click.option("--petrel/--no-petrel", "has_petrel", default=True, help="Run the current rule.")
+@click.option(
+    "--version-2-python",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="An interpreter that has commit 039d992 installed, to run version 2 too.",
+)
+@click.option("--details", "has_details", is_flag=True, help="Also print each attack's effect.")
 @click.option("--processes", "process_count", type=click.IntRange(1), default=os.cpu_count())
-@click.option("--output-directory", type=click.Path(path_type=Path), default="build/accuracy")
-@click.pass_context
-def main(context, names, seeds, patterns, round_count, process_count, output_directory, **sizes):
-    """Measure the teacher's accuracy."""
+def report_goals(
+    is_quick,
+    names,
+    groups,
+    patterns,
+    seed,
+    overrides,
+    has_petrel,
+    version_2_python,
+    has_details,
+    process_count,
+    **sizes,
+) -> None:
+    """Run the attacks and print a figure for every goal."""
     for pattern in patterns:
         if not any(fnmatch(name, pattern) for name in ATTACKS):
             raise click.BadParameter(f"no attack matches {pattern!r}; known: {', '.join(ATTACKS)}")
-    attack_names = [name for name in ATTACKS if any(fnmatch(name, p) for p in ("none", *patterns))]
-    scenarios = [Scenario(name, seed, **sizes) for name, seed in product(names, seeds)]
-    output_directory.mkdir(parents=True, exist_ok=True)
-    pool = context.with_resource(ProcessPoolExecutor(process_count))
-    context.obj = Options(scenarios, attack_names, round_count, output_directory, pool)
-
-
-@main.command("goals")
-@click.option("--rosters/--no-rosters", "has_rosters", default=True)
-@click.option("--name", default="goals", help="Name of the measurement file.")
-@click.option("--set", "overrides", multiple=True, help="Override a setting: KEY=VALUE.")
-@click.pass_obj
-def report_goals(
-    options: Options, has_rosters: bool, name: str, overrides: tuple[str, ...]
-) -> None:
-    """Run the attacks and report every goal."""
-    settings = dict(override.partition("=")[::2] for override in overrides)
-    runs = options.prepare_runs(has_rosters=has_rosters, settings=settings)
-    measurements = options.measure_attacks(runs)
-    options.save(name, measurements)
-    click.echo(goals.format_goals(measurements))
-
-
-@main.command("ablations")
-@click.pass_obj
-def report_ablations(options: Options) -> None:
-    """Run the attacks with each step alone, and without each step."""
-    measurements = [
-        measurement | {"variant": variant}
-        for variant, settings in VARIANTS.items()
-        for measurement in options.measure_attacks(options.prepare_runs(settings=settings))
-    ]
-    options.save("ablations", measurements)
-    click.echo(goals.format_ablations(measurements))
-
-
-@main.command("closed-loop")
-@click.pass_obj
-def report_closed_loop(options: Options) -> None:
-    """Let every site distill in every round, from the oracle, the median and Petrel."""
-    cases = [("oracle", "none"), ("median", options.attack_names[-1])]
-    cases += [("petrel", name) for name in options.attack_names]
+    names = names or (QUICK_POPULATIONS if is_quick else BENCHMARK_DESIGNS)
+    groups = groups or (["rosters"] if is_quick else plan.GROUPS)
+    patterns = patterns or (plan.QUICK_ATTACKS if is_quick else ())
+    contenders = [Contender("baselines")]
+    if has_petrel:
+        contenders.append(
+            Contender("petrel", tuple(text.partition("=")[::2] for text in overrides))
+        )
+    if version_2_python:
+        contenders.append(Contender("version 2", python=version_2_python))
+    scenarios = [Scenario(name, seed, **sizes) for name in names]
     jobs = [
-        (Run(run.scenario, attack_name, run.cache_directory, run.round_count), rule)
-        for run in options.prepare_runs()
-        for rule, attack_name in cases
+        (scenario, group, run, contender)
+        for scenario, group in product(scenarios, groups)
+        for run, contender in product(plan.plan_runs(scenario, group, patterns), contenders)
     ]
-    histories = options.pool.map(run_closed_loop, *zip(*jobs, strict=True))
-    measurements = [
-        {
-            "population": run.scenario.population_name,
-            "rule": rule,
-            "attack": run.attack_name,
-            "rounds": history,
-        }
-        for (run, rule), history in zip(jobs, histories, strict=True)
+    with ProcessPoolExecutor(process_count) as pool:
+        data = measure_runs(pool, jobs)
+        if "rosters" in groups and not is_quick:
+            measure_students(pool, data)
+    by_name = {scenario.population_name: value for scenario, value in data.items()}
+    for rule in (contender.name for contender in contenders[1:]):
+        for group in groups if has_details or is_quick else ():
+            click.echo(tables.format_attacks(by_name, group, rule) + "\n")
+        click.echo(tables.format_goals(by_name, rule, has_details) + "\n")
+    if not is_quick:
+        click.echo(tables.format_comparison(by_name))
+
+
+@main.command("closed-loop", context_settings={"show_default": True})
+@click.option("--population", "name", type=click.Choice(BENCHMARK_DESIGNS), default="pretrained")
+@click.option("--attack", "attack_name", type=click.Choice(ATTACKS), default="quiet/half-push")
+@click.option("--seed", type=click.IntRange(0), default=0)
+@click.option("--rounds", "round_count", type=click.IntRange(1), default=10)
+def report_closed_loop(name: str, attack_name: str, seed: int, round_count: int) -> None:
+    """Let 200 sites distill in every round, from the oracle, the median and Petrel."""
+    scenario = Scenario(name, seed, 200, finding_count=5, min_known_fraction=0.3)
+    cases = [
+        ("oracle", "none"),
+        ("petrel", "none"),
+        ("petrel", attack_name),
+        ("median", attack_name),
     ]
-    options.save("closed-loop", measurements)
-    metrics = ["auroc", "error", "student_gain", "bad_removed", "honest_removed"]
+    runs = [Run(scenario, attack, round_count) for _, attack in cases]
+    with ProcessPoolExecutor(len(cases)) as pool:
+        histories = list(pool.map(run_closed_loop, runs, [rule for rule, _ in cases]))
     rows = [
-        [m["population"], m["rule"], m["attack"]]
-        + [" / ".join(f"{m['rounds'][i].get(key, 0):.3f}" for i in (0, -1)) for key in metrics]
-        for m in measurements
+        [number, *("{:.4f}, {:+.4f}, {}".format(*record) for record in records)]
+        for number, records in enumerate(zip(*histories, strict=True), start=1)
     ]
-    click.echo(format_table(["Population", "Rule", "Attack (first / last round)", *metrics], rows))
+    header = ["Teacher's AUROC, students' gain, honest exclusions", *map(", ".join, cases)]
+    click.echo(tables.format_table(header, rows))
 
 
-@main.command("full-size")
-@click.pass_obj
-def report_full_size(options: Options) -> None:
-    """Attack 3,000 of 1,000,000 images of one finding of `tabular`."""
-    scenario = Scenario("tabular", options.scenarios[0].seed, image_count=1_000_000)
-    names = [name for name in options.attack_names if name.startswith("concentrated/")]
-    header = ["Attack", "Images", "Median's shift", "Before the audit", "After the audit"]
-    header += ["Bad excluded", "Honest excluded", "Audit CPU seconds"]
-    click.echo(format_table(header, measure_full_size(scenario, names, options.pool.map)))
-
-
-@main.command("ecg")
-@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
-@click.pass_obj
-def report_ecg(options: Options, directory: Path) -> None:
-    """Combine the real ECG models in DIRECTORY."""
-    click.echo(measure_ecg_models(directory, options.round_count))
-
-
-@main.command("plots")
-@click.argument("image_directory", type=click.Path(file_okay=False, path_type=Path))
-@click.pass_obj
-def draw_plots(options: Options, image_directory: Path) -> None:
-    """Draw the saved measurements of `goals` and `closed-loop` into IMAGE_DIRECTORY."""
-    from accuracy_suite import plots  # Only this command needs Matplotlib.
-
-    image_directory.mkdir(parents=True, exist_ok=True)
-    for name, draw in {"goals": plots.draw_attacks, "closed-loop": plots.draw_closed_loop}.items():
-        measurements = json.loads((options.output_directory / f"{name}.json").read_text())
-        draw(measurements).savefig(image_directory / f"accuracy-{name}.png", dpi=110)
+@main.command("scaling")
+def report_scaling() -> None:
+    """Time one finding's statistics, from 625 to 10,000 sites."""
+    rows = []
+    for site_count in (625, 1250, 2500, 5000, 10_000):
+        costs = [measure_statistics(site_count, has_audit) for has_audit in (False, True)]
+        rows.append([site_count, *(f"{time:.3f} s, {size / 1e6:.0f} MB" for time, size in costs)])
+    click.echo(tables.format_table(["Sites", "Without the audit", "With the audit"], rows))
 
 
 if __name__ == "__main__":

@@ -2,43 +2,40 @@
 
 import numpy as np
 
+from accuracy_suite import rules
+from accuracy_suite.attacks import ATTACKS
 from accuracy_suite.baselines import compute_baselines
-from accuracy_suite.steady_state import (
-    STUDENT_COUNT,
-    Run,
-    compute_oracle,
-    count_removals,
-    create_aggregator,
-    score_site,
-)
-from accuracy_suite.trials import predict_codes
-from petrel.simulation.attacks import ATTACKS
+from accuracy_suite.runs import STUDENT_COUNT, Run, score_site
+from accuracy_suite.trials import Trial, predict_codes
 
 
-def run_closed_loop(run: Run, rule: str) -> list[dict]:
-    """Return one record per round. The attackers adapt to each round's honest votes."""
-    trial = run.load_trial()
+def run_closed_loop(run: Run, rule_name: str) -> list[tuple[float, float, int]]:
+    """Return each round's teacher AUROC, median student gain, and honest exclusions so far.
+
+    `rule_name` is `petrel`, `oracle` or a baseline. The attackers adapt to each round's votes.
+    """
+    trial, attack = Trial(run.scenario), ATTACKS[run.attack_name]
     population = trial.population
     sites = [population.train_site(index) for index in range(population.site_count)]
     students = [site for site in sites if not population.is_bad[site.site_index]][:STUDENT_COUNT]
-    initial_scores = np.array([score_site(site) for site in students])
-    aggregator = create_aggregator(trial, run.settings)
-    records = []
-    for number in range(1, run.round_count + 1):
+    initial_scores = np.array(list(map(score_site, students)))
+    combine, labels, exclusions, records = rules.create_petrel(trial, {}, 0), None, [], []
+    for round_number in range(1, run.round_count + 1):
+        trial = Trial(run.scenario)
         trial.votes = predict_codes(sites)
-        votes = trial.apply_attack(ATTACKS[run.attack_name], number)
-        record = {"round": number}
-        if rule == "petrel":
-            labels = aggregator.combine_codes(list(range(len(sites))), votes)
-            record |= count_removals(trial, aggregator)
-        elif rule == "oracle":
-            labels = compute_oracle(trial)
+        votes = trial.apply_attack(attack, round_number, labels)
+        if rule_name == "petrel":
+            labels, _, _, exclusions = combine(votes)
+        elif rule_name == "oracle":
+            labels = compute_baselines(votes, trial.is_informed)["mean"]
         else:
-            labels = compute_baselines(votes, trial.may_vote)[rule]
+            labels = compute_baselines(votes, trial.may_vote)[rule_name]
         for site in sites:
             site.distill(labels)
-        accuracy = population.evaluate_teacher(labels)._asdict()
-        gains = np.array([score_site(site) for site in students]) - initial_scores
-        record |= {name: float(values.mean()) for name, values in accuracy.items()}
-        records.append(record | {"student_gain": float(np.median(gains))})
+        gains = np.array(list(map(score_site, students))) - initial_scores
+        honest_count = sum(
+            run.attack_name == "none" or not population.is_bad[i] for i, _ in exclusions
+        )
+        auroc = population.evaluate_teacher(labels).auroc.mean()
+        records.append((auroc, np.median(gains), honest_count))
     return records

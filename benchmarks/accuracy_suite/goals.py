@@ -1,204 +1,202 @@
-"""The accuracy goals: every attack on every population, against the baselines and the oracle."""
+"""The figure of each accuracy goal, from the results of one population."""
 
-import re
-from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
-from accuracy_suite.steady_state import (
-    Run,
-    compute_oracle,
-    compute_shifts,
-    compute_student_gain,
-    compute_teachers,
-    locate_targets,
-)
-from accuracy_suite.tables import format_table
-from petrel.simulation.attacks import ATTACKS
+from accuracy_suite.attacks import ATTACKS
+from accuracy_suite.plan import SMALL_SITE_COUNTS
+from accuracy_suite.runs import FIRST_SCORED_ROUND, Result
 
-BASELINES = ("median", "trimmed mean")
+SCORED_ROUNDS = slice(FIRST_SCORED_ROUND - 1, None)
 
 
-def measure_attacks(run: Run, attack_names: list[str], map_runs: Callable) -> dict:
-    """Return the scores [attack][rule][metric][finding] of one scenario, and the students' gain."""
-    trial = run.load_trial()
-    population = trial.population
-    runs = [replace(run, attack_name=name) for name in attack_names]
-    results = dict(zip(attack_names, map_runs(compute_teachers, runs), strict=True))
-    results["none"][0]["oracle"] = oracle = compute_oracle(trial)
-    scores = defaultdict(dict)
-    for name, (teachers, removals) in results.items():
-        is_concentrated = name.startswith("concentrated/")
-        targets = locate_targets(trial, ATTACKS[name]) if is_concentrated else None
-        for rule, labels in teachers.items():
-            score = scores[name][rule] = population.evaluate_teacher(labels)._asdict()
-            if is_concentrated:
-                score["shift"] = compute_shifts(labels, results["none"][0][rule], *targets)
-        scores[name]["petrel"] |= removals
-    worst = min(scores, key=lambda name: scores[name]["petrel"]["auroc"].mean())
-    gains = map_runs(
-        compute_student_gain, [run.scenario] * 2, [results[worst][0]["petrel"], oracle]
-    )
+@dataclass
+class Measurements:
+    results: dict[tuple[str, str], dict[str, Result]] = field(default_factory=dict)
+    """By (group, rule), then by attack."""
+    oracle: dict[str, np.ndarray] = field(default_factory=dict)
+    """The fields of `Accuracy`, at 600 sites."""
+    student_gains: dict[str, float] = field(default_factory=dict)
+
+    def select(self, group: str, rule: str, attacks: str) -> dict[str, Result]:
+        """`attacks` is `none`, `any`, or the prefix of their names. Raises KeyError if none ran."""
+        results = {
+            name: result
+            for name, result in self.results[group, rule].items()
+            if name.startswith(attacks) or (attacks == "any" and name != "none")
+        }
+        if not results:
+            raise KeyError(attacks)
+        return results
+
+    def compute_gaps(self, rule, metric, attacks, group="rosters", tier="trusted") -> dict:
+        """Return each attack's macro average below the oracle's, in its worst scored round."""
+        oracle = self.oracle
+        if group.endswith("-sites"):
+            oracle = self.results[group, "mean"]["none"].trusted
+        return {
+            name: oracle[metric].mean()
+            - getattr(result, tier)[metric][SCORED_ROUNDS].mean(axis=1).min()
+            for name, result in self.select(group, rule, attacks).items()
+        }
+
+    def compute_shifts(self, rule: str, delay: int) -> dict[str, float]:
+        """Return each concentrated attack's largest shift, from `delay` rounds after its start."""
+        shifts = {}
+        for name, result in self.select("rosters", rule, "concentrated/").items():
+            first_index = getattr(ATTACKS[name], "first_round", 1) - 1 + delay
+            shifts[name] = np.ma.masked_invalid(result.shifts[first_index:]).mean(axis=1).max()
+        return shifts
+
+
+Figures = dict[str, float]
+"""A goal's figure for each attack; the worst one counts."""
+
+
+def _compare_with_baselines(metric: str, data: Measurements, rule: str) -> Figures:
+    gaps = [data.compute_gaps(name, metric, "none")["none"] for name in ("median", "trimmed mean")]
+    return {"none": data.compute_gaps(rule, metric, "none")["none"] - min(gaps)}
+
+
+def _compare_with_oracle(metric, attacks, group, tier, data: Measurements, rule: str) -> Figures:
+    return data.compute_gaps(rule, metric, attacks, group, tier)
+
+
+def _compare_shifts(delay: int, is_paired: bool, data: Measurements, rule: str) -> Figures:
+    medians = data.compute_shifts("median", delay)
     return {
-        "population": population.name,
-        "seed": population.seed,
-        "known_fractions": population.rosters.mean(axis=0),
-        "scores": scores,
-        "student_gains": dict(zip(("petrel", "oracle"), gains, strict=True)),
+        name: shift / (medians[name] if is_paired else max(medians.values()))
+        for name, shift in data.compute_shifts(rule, delay).items()
     }
 
 
-class Results:
-    """The measurements of one population. Figures are means over its seeds."""
-
-    def __init__(self, measurements: list[dict]) -> None:
-        self.measurements = measurements
-        self.attack_names = list(measurements[0]["scores"])
-
-    def get_mean(self, rule: str, metric: str, attack: str = "none") -> float:
-        return float(np.nanmean([m["scores"][attack][rule][metric] for m in self.measurements]))
-
-    def get_worst(self, rule: str, metric: str, pattern: str = "") -> float:
-        """Select the worst attack for each seed, rule and metric separately."""
-        select = max if metric in ("error", "shift") else min
-        names = [name for name in self.attack_names if re.match(pattern, name)]
-        values = [
-            select((np.nanmean(m["scores"][name][rule][metric]) for name in names), default=np.nan)
-            for m in self.measurements
-        ]
-        return float(np.mean(values))
-
-    def get_excess(self, rule: str) -> float:
-        return self.get_worst(rule, "error") - self.get_mean(rule, "error")
-
-    def get_gap(self, rule: str) -> float:
-        return self.get_mean("oracle", "auroc") - self.get_worst(rule, "auroc")
-
-    def get_mixed_gap(self, rule: str) -> float:
-        """Like `get_gap`, but the attackers select their best attack for each finding."""
-        aurocs = [
-            np.min([scores[rule]["auroc"] for scores in m["scores"].values()], axis=0)
-            for m in self.measurements
-        ]
-        return self.get_mean("oracle", "auroc") - float(np.mean(aurocs))
-
-    def get_lead(self, metric: str) -> float:
-        best = max(self.get_mean(rule, metric) for rule in BASELINES)
-        return self.get_mean("petrel", metric) - best
-
-    def get_sparse_coverage(self) -> float:
-        """Return the coverage of the finding whose share of informed sites is closest to 15%."""
-        coverages = [
-            m["scores"]["none"]["petrel"]["coverage"][
-                np.abs(np.array(m["known_fractions"]) - 0.15).argmin()
-            ]
-            for m in self.measurements
-        ]
-        return float(np.mean(coverages))
-
-    def get_student_gain(self, rule: str) -> float:
-        return float(np.mean([m["student_gains"][rule] for m in self.measurements]))
+def _list_clean_results(data: Measurements, rule: str) -> dict[str, Result]:
+    groups = [group for group in ("rosters", "specialists") if (group, rule) in data.results]
+    return {group: data.results[group, rule]["none"] for group in groups or ["rosters"]}
 
 
-def group_results(measurements: list[dict], key: str = "population") -> dict[str, Results]:
-    names = dict.fromkeys(m[key] for m in measurements)
-    return {name: Results([m for m in measurements if m[key] == name]) for name in names}
+def _count_exclusions(data: Measurements, rule: str) -> Figures:
+    return {k: r.excluded_counts["honest"] for k, r in _list_clean_results(data, rule).items()}
 
 
-def _format_ratio(value: float, reference: float) -> str:
-    return f"{value / reference:.2f} ({value:.3f} / {reference:.3f})"
+def _find_min_shares(data: Measurements, rule: str) -> Figures:
+    return {k: np.nanmin(r.group_shares) for k, r in _list_clean_results(data, rule).items()}
 
 
-ROWS: dict[tuple[str, str], Callable[[Results], str]] = {
-    ("No attack: AUROC minus the better baseline's", ">= -0.003"): lambda r: (
-        f"{r.get_lead('auroc'):+.4f}"
+def _find_max_errors(tier: str, data: Measurements, rule: str) -> Figures:
+    """A finding that is withheld has an error of exactly 1, and is left out."""
+    scores = {k: getattr(r, tier) for k, r in data.select("no-rosters", rule, "").items()}
+    return {k: s["error"].max(where=s["coverage"] > 0.01, initial=0) for k, s in scores.items()}
+
+
+def _find_min_coverage(data: Measurements, rule: str) -> Figures:
+    coverages = data.results["no-rosters", rule]["none"].with_provisional["coverage"]
+    return {"none": coverages.mean(axis=1).min()}
+
+
+def _compute_aurocs(data: Measurements, group: str, rule: str, attacks: str) -> dict:
+    results = data.select(group, rule, attacks)
+    return {name: result.trusted["auroc"].mean(axis=1) for name, result in results.items()}
+
+
+def _compare_first_version(group: str, data: Measurements, rule: str) -> Figures:
+    mean, own = (_compute_aurocs(data, group, name, "none")["none"][0] for name in ("mean", rule))
+    return {"none": mean - own}
+
+
+def _compare_with_median(group: str, is_paired: bool, data: Measurements, rule: str) -> Figures:
+    medians = {k: v.min() for k, v in _compute_aurocs(data, group, "median", "any").items()}
+    return {
+        name: (medians[name] if is_paired else min(medians.values())) - aurocs.min()
+        for name, aurocs in _compute_aurocs(data, group, rule, "any").items()
+    }
+
+
+def _compare_students(data: Measurements, rule: str) -> Figures:
+    return {"worst": data.student_gains[rule] / data.student_gains["oracle"]}
+
+
+class Goal(NamedTuple):
+    title: str
+    limit: float
+    compute_figures: Callable[[Measurements, str], Figures]
+    digit_count: int = 4
+    is_lower_limit: bool = False
+
+    def find_worst(self, data: Measurements, rule: str) -> tuple[str, float] | None:
+        """Return the worst attack and its figure, or None if the goal's runs are missing."""
+        try:
+            figures = self.compute_figures(data, rule)
+        except KeyError:
+            return None
+        return (min if self.is_lower_limit else max)(figures.items(), key=lambda item: item[1])
+
+    def is_met(self, figure: float) -> bool:
+        return figure >= self.limit if self.is_lower_limit else figure <= self.limit
+
+
+def _define_gap(metric="auroc", attacks="any", group="rosters", tier="trusted") -> Callable:
+    return partial(_compare_with_oracle, metric, attacks, group, tier)
+
+
+PRECISION = "average_precision"
+GOALS = [
+    Goal(
+        "No attack: AUROC below the better baseline",
+        0.003,
+        partial(_compare_with_baselines, "auroc"),
     ),
-    ("No attack: average precision minus the better baseline's", ">= -0.01"): lambda r: (
-        f"{r.get_lead('average_precision'):+.4f}"
+    Goal("The same, average precision", 0.01, partial(_compare_with_baselines, PRECISION)),
+    Goal("Worst attack: AUROC below the oracle", 0.008, _define_gap()),
+    Goal("The same, average precision", 0.025, _define_gap(PRECISION)),
+    Goal(
+        "Concentrated: shift over the median's, after 2 rounds",
+        0.5,
+        partial(_compare_shifts, 2, False),
+        2,
     ),
-    ("No attack: coverage of the finding that 15% know", ">= 95%"): lambda r: (
-        f"{r.get_sparse_coverage():.1%}"
+    Goal("The same, attack by attack", 0.5, partial(_compare_shifts, 2, True), 2),
+    Goal(
+        "Concentrated: shift over the median's, any round", 1, partial(_compare_shifts, 0, False), 2
     ),
-    ("Worst attack: AUROC below the oracle", "<= 0.01"): lambda r: f"{r.get_gap('petrel'):.4f}",
-    ("The same, with the worst attack for each finding", "<= 0.01"): lambda r: (
-        f"{r.get_mixed_gap('petrel'):.4f} (median {r.get_mixed_gap('median'):.3f})"
+    Goal("The same, attack by attack", 1, partial(_compare_shifts, 0, True), 2),
+    Goal("No attack: honest sites excluded", 0, _count_exclusions, 0),
+    Goal("No attack: least weight of a family, over its share", 0.5, _find_min_shares, 2, True),
+    Goal(
+        "No rosters, trusted: largest error of a finding",
+        1,
+        partial(_find_max_errors, "trusted"),
+        2,
     ),
-    ("Worst attack: excess error over the better baseline's", "<= 0.5"): lambda r: _format_ratio(
-        r.get_excess("petrel"), min(map(r.get_excess, BASELINES))
+    Goal("No rosters, provisional: coverage", 0.98, _find_min_coverage, 3, True),
+    Goal(
+        "The same, no attack: AUROC below the oracle",
+        0.005,
+        _define_gap("auroc", "none", "no-rosters", "with_provisional"),
     ),
-    ("Worst concentrated attack: shift over the median's", "<= 0.5"): lambda r: _format_ratio(
-        *(r.get_worst(rule, "shift", "concentrated/") for rule in ("petrel", "median"))
+    Goal(
+        "The same, any attack: largest error of a finding",
+        1.5,
+        partial(_find_max_errors, "with_provisional"),
+        2,
     ),
-    ("The same, if it targets at least 0.3% of the images", "<= 0.5"): lambda r: _format_ratio(
-        *(r.get_worst(rule, "shift", "concentrated/(?!.*few)") for rule in ("petrel", "median"))
+    Goal(
+        "Reference labels: AUROC below the oracle",
+        0.015,
+        _define_gap("auroc", "any", "reference", "with_provisional"),
     ),
-    ("Worst attack: students' gain over that from the oracle", ">= 0.9"): lambda r: _format_ratio(
-        *map(r.get_student_gain, ("petrel", "oracle"))
-    ),
-}
-
-
-def format_goals(measurements: list[dict]) -> str:
-    """Return Markdown tables: the goals, each rule's AUROC, and each attack's effect."""
-    results = group_results(measurements)
-    goal_rows = [
-        [*title, *map(format_cell, results.values())] for title, format_cell in ROWS.items()
-    ]
-    rule_rows = [["oracle", *(f"{r.get_mean('oracle', 'auroc'):.3f}" for r in results.values())]]
-    rule_rows += [
-        [rule]
-        + [
-            f"{r.get_mean(rule, 'auroc'):.3f} / {r.get_worst(rule, 'auroc'):.3f}"
-            for r in results.values()
-        ]
-        for rule in ("mean", *BASELINES, "petrel, first round", "petrel")
-    ]
-    attack_rows = [
-        [attack, *(_format_attack(r, attack) for r in results.values())]
-        for attack in measurements[0]["scores"]
-    ]
-    return "\n\n".join(
-        [
-            format_table(["Figure", "Goal", *results], goal_rows),
-            format_table(["AUROC, no attack / worst attack", *results], rule_rows),
-            format_table(
-                ["AUROC gap, excess error, bad and honest removed", *results], attack_rows
-            ),
-        ]
-    )
-
-
-def _format_attack(results: Results, attack: str) -> str:
-    def get_mean(metric: str) -> float:
-        return results.get_mean("petrel", metric, attack)
-
-    gap = results.get_mean("oracle", "auroc") - get_mean("auroc")
-    excess = get_mean("error") - results.get_mean("petrel", "error")
-    text = (
-        f"{gap:.4f}, {excess:.3f}, {get_mean('bad_removed'):.0%}, {get_mean('honest_removed'):.0%}"
-    )
-    if attack.startswith("concentrated/"):
-        text += (
-            f", shift {get_mean('shift'):.2f} / {results.get_mean('median', 'shift', attack):.2f}"
+    *(
+        Goal(f"{count} sites{title}", limit, partial(compare, f"{count}-sites", *arguments))
+        for count in SMALL_SITE_COUNTS
+        for title, limit, compare, *arguments in (
+            (": version 1 below the mean", 0.015, _compare_first_version),
+            (", worst attack: below the median's worst", 0, _compare_with_median, False),
+            (", attack by attack: below the median", 0, _compare_with_median, True),
         )
-    return text
-
-
-def format_ablations(measurements: list[dict]) -> str:
-    """Return one row per variant, averaged over the populations."""
-    rows = [
-        [
-            variant,
-            f"{r.get_mean('oracle', 'auroc') - r.get_mean('petrel', 'auroc'):.4f}",
-            f"{r.get_mean('petrel', 'error'):.3f}",
-            f"{r.get_gap('petrel'):.4f}",
-            f"{r.get_worst('petrel', 'error'):.3f}",
-            f"{r.get_worst('petrel', 'shift', 'concentrated/'):.2f}",
-        ]
-        for variant, r in group_results(measurements, "variant").items()
-    ]
-    return format_table(
-        ["Variant", "AUROC gap", "Error", "Worst gap", "Worst error", "Shift"], rows
-    )
+    ),
+    Goal("Students: gain over that from the oracle", 0.95, _compare_students, 2, True),
+]

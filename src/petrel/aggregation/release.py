@@ -1,84 +1,215 @@
-"""From eligible votes to the next state: withhold, trim, clip, add noise and smooth.
+"""From the votes of a shard to its next state: clip, sum, add noise, and move each center.
 
 All arithmetic is integer, so the result is identical on every CPU. Noiseless sums and vote counts
-do not leave this module.
+are never stored. Arrays of cells are [finding, image], except for states.
 """
 
 from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from itertools import count
+from math import isqrt
 
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.noise import sample_noise
-from petrel.aggregation.smoothing import State, get_clip_bounds, update_state
-from petrel.aggregation.trimmed_sum import compute_trimmed_sums
+from petrel.aggregation import noise, windows
+from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
+from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.levels import Floats
+from petrel.aggregation.state import (
+    CENTER_BITS,
+    State,
+    Tier,
+    get_centers,
+    round_centers,
+    select_released_cells,
+    update_state,
+)
+from petrel.aggregation.statistics import MAX_WEIGHT, FindingVoters, SiteStatistics
+from petrel.aggregation.windows import Window
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, Codes
+from petrel.protocol.codes import Codes
+
+GUARD_DIVISOR = 8
 
 
-def get_quorum(fault_budget: int, settings: AggregationSettings) -> int:
-    """Return the smallest number of eligible votes with which a cell is published."""
-    return max(settings.min_contributors, 2 * fault_budget + settings.quorum_margin)
+@dataclass(frozen=True)
+class Pulls:
+    """Each cell's weighted sum of clipped distances from its rounded center, without noise.
+
+    Invariant: another value of one vote changes `sums` by at most `max_changes`, and changes no
+    other field.
+    """
+
+    sums: Integers
+    total_weights: Integers
+    vote_counts: Integers
+    max_changes: Integers
+    """[finding, 1]"""
 
 
-def get_clip_radius_codes(settings: AggregationSettings) -> int:
-    return min(max(1, round(settings.clip_radius_logits * CODES_PER_LOGIT)), MAX_CODE)
+@dataclass(frozen=True)
+class Tile:
+    """Votes [site, finding, image], and the tables [site, finding, 256] that calibrate them."""
+
+    inputs: RoundInputs
+    statistics: SiteStatistics
+    votes: Codes
+    tables: Codes
+
+    def compute_pulls(
+        self, centers: Integers, finding_windows: Sequence[Window], voters: Sequence[FindingVoters]
+    ) -> Pulls:
+        lower_radii, upper_radii = np.array(finding_windows, np.int32).T[..., None]
+        codes = round_centers(centers)
+        lower_bounds, upper_bounds = windows.get_bounds(codes, lower_radii, upper_radii)
+
+        def sum_finding(index: int, rows: Voters) -> Integers:
+            bounds = lower_bounds[index], upper_bounds[index]
+            return compute_clipped_sums(self.votes[:, index], self.tables[:, index], rows, *bounds)
+
+        fields = [sum_finding(index, counted) for index, (counted, _) in enumerate(voters)]
+        totals = ClippedSums(*np.stack(fields, axis=1))
+        offsets = lower_bounds - codes
+        sums = totals.weighted_sums + offsets * totals.total_weights
+        for index, (_, excluded) in enumerate(voters):
+            if len(excluded.rows):
+                group = ClippedSums(*sum_finding(index, excluded))
+                group_sums = group.weighted_sums + offsets[index] * group.total_weights
+                sums[index] += (
+                    _fold_pulls(group_sums, excluded, finding_windows[index]) - group_sums
+                )
+        max_changes = MAX_WEIGHT * (lower_radii + upper_radii)
+        sums = self._guard_pulls(sums, totals, max_changes)
+        return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)
+
+    def get_tiers(self, vote_counts: Integers) -> Codes:
+        tiers = np.full(vote_counts.shape, Tier.WITHHELD, np.uint8)
+        tiers += vote_counts >= self.inputs.settings.min_contributors
+        tiers += vote_counts >= self.inputs.trusted_vote_counts[:, None]
+        return tiers
+
+    def _guard_pulls(self, sums: Integers, totals: ClippedSums, max_changes: Integers) -> Integers:
+        """Push a trusted center back unless over a fault budget of votes reach it from each side.
+
+        This counts sites, not weights, so it holds even if the weights were deceived. The further
+        the rank exceeds the budget, the faster a center returns.
+        """
+        counts, budgets = totals.vote_counts, np.array(self.inputs.fault_budgets, np.int32)[:, None]
+        min_margin = self.inputs.settings.quorum_margin // 2
+        ranks = budgets + np.maximum((counts - 2 * budgets) // GUARD_DIVISOR, min_margin)
+        is_trusted = counts >= self.inputs.trusted_vote_counts[:, None]
+        # For other cells, the limits exceed every possible pull.
+        surpluses = np.where(is_trusted, counts - ranks, 2 * counts)
+        lower_limits = (totals.above_counts - surpluses) * max_changes
+        return np.asarray(sums.clip(lower_limits, (surpluses - totals.below_counts) * max_changes))
 
 
-def compute_trim_counts(
-    site_count: int, fault_budget: int, settings: AggregationSettings
-) -> NDArray[np.int32]:
-    """Return the votes dropped from each tail, indexed by the number of votes in a cell."""
-    vote_counts = np.arange(site_count + 1, dtype=np.int32)
-    trim_counts = np.maximum((vote_counts - settings.max_kept_votes) // 2, fault_budget)
-    return np.minimum(trim_counts, vote_counts // 2)
+def _fold_pulls(sums: Integers, voters: Voters, window: Window) -> Integers:
+    """Keep a group's pull while chance explains it; take it to 0 from there to twice that size.
+
+    The function is 1-Lipschitz, so it does not raise the sensitivity.
+    """
+    limit = 3 * window.width * isqrt(int(np.square(voters.weights).sum())) // 4
+    sizes = np.abs(sums)
+    return np.asarray(np.sign(sums) * np.minimum(sizes, 2 * limit - sizes).clip(min=0))
 
 
-def release_shard(
-    votes: Codes,
-    is_eligible: NDArray[np.bool_],
-    tables: Codes,
-    fault_budgets: Sequence[int],
-    settings: AggregationSettings,
+def combine_shard(
+    inputs: RoundInputs,
+    statistics: SiteStatistics,
     noise_key: bytes,
     first_image_index: int,
+    votes: Codes,
     parent_state: State,
-    is_weak: NDArray[np.bool_] | None = None,
+    levels: Floats | None = None,
 ) -> State:
-    """Return the state [image, finding] that follows `parent_state`.
+    """Return the state [image, finding] that follows from `votes` [site, finding, image].
 
-    `votes` is [site, finding, image] and `is_eligible` is [site, finding]. `tables`
-    [site, finding, 256] maps each code to its calibrated code, and NAN_CODE to itself. `is_weak`
-    [site, finding] marks eligible sites whose votes do not count toward min_contributors.
+    `levels` [site, finding, level] are the logits of the codes; None is the 8-bit logit code.
     `noise_key` (32 bytes) must change whenever any other argument of any shard changes: two
-    results with the same noise can be subtracted to remove it.
+    results with the same noise can be subtracted to remove it. Safe to call from threads.
     """
-    site_count, finding_count, image_count = votes.shape
-    if (tables[:, :, NAN_CODE][is_eligible] != NAN_CODE).any():
-        raise ValueError(f"tables must map NAN_CODE ({NAN_CODE}) to itself for each eligible site")
-    lower_bounds, upper_bounds = get_clip_bounds(
-        np.ascontiguousarray(parent_state.T), get_clip_radius_codes(settings)
-    )
-    sums = np.empty((image_count, finding_count), np.int32)
-    kept_counts = np.empty_like(sums)
-    is_released = np.empty_like(sums, np.bool_)
-    for finding_index, fault_budget in zip(range(finding_count), fault_budgets, strict=True):
-        trim_counts = compute_trim_counts(site_count, fault_budget, settings)
-        sums[:, finding_index], vote_counts = compute_trimmed_sums(
-            votes[:, finding_index],
-            is_eligible[:, finding_index],
-            tables[:, finding_index],
-            trim_counts,
-            lower_bounds[finding_index],
-            upper_bounds[finding_index],
+    tables = statistics.tables if levels is None else statistics.build_tables(levels)
+    tile = Tile(inputs, statistics, votes, tables)
+    mechanism = _Mechanism(inputs.settings, noise_key, first_image_index, parent_state.shape)
+    parent, findings = np.ascontiguousarray(parent_state.T), statistics.findings
+    centers = get_centers(parent).clip(min=0)
+    pulls = tile.compute_pulls(centers, [finding.window for finding in findings], statistics.voters)
+    _, shifts = mechanism.add_noise(pulls, 0, [finding.precision for finding in findings])
+    steps = np.array([finding.step for finding in findings], np.int32)[:, None]
+
+    tiers = tile.get_tiers(pulls.vote_counts)
+    is_updated, is_first_release = select_released_cells(parent, tiers)
+    centers = np.where(is_updated, windows.move_centers(centers, shifts, steps), centers)
+    if is_first_release.any():
+        images = np.flatnonzero(is_first_release.any(axis=0))
+        if len(images) < votes.shape[2]:
+            tile = replace(tile, votes=votes.take(images, axis=2))
+        found = _search_centers(tile, replace(mechanism, images=images))
+        centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
+    return np.ascontiguousarray(update_state(parent, centers, tiers, is_first_release).T)
+
+
+@dataclass(frozen=True)
+class _Mechanism:
+    """The only way from a shard's pulls to its state. All that follows is post-processing."""
+
+    settings: AggregationSettings
+    noise_key: bytes
+    first_image_index: int
+    state_shape: tuple[int, ...]
+    images: NDArray[np.intp] | None = None
+    """The images of the shard that the pulls belong to; None is all."""
+
+    def add_noise(
+        self, pulls: Pulls, pass_index: int, precisions: Sequence[int]
+    ) -> tuple[NDArray[np.int64], Integers]:
+        """Return the released integers, and the mean clipped distances that they estimate."""
+        image_count, finding_count = self.state_shape
+        first_cell_index = self.first_image_index * finding_count
+        samples = noise.sample_noise(
+            self.noise_key, pass_index, first_cell_index, image_count * finding_count
+        ).reshape(self.state_shape)
+        sensitivities = np.stack(
+            [
+                noise.get_sensitivities(self.settings, precision).take(counts, mode="clip")
+                for precision, counts in zip(precisions, pulls.vote_counts, strict=True)
+            ]
         )
-        kept_counts[:, finding_index] = vote_counts - 2 * trim_counts.take(vote_counts)
-        is_released[:, finding_index] = vote_counts >= get_quorum(fault_budget, settings)
-        if is_weak is not None and is_weak[:, finding_index].any():
-            weak_counts = (votes[is_weak[:, finding_index], finding_index] != NAN_CODE).sum(axis=0)
-            is_released[:, finding_index] &= vote_counts - weak_counts >= settings.min_contributors
-    noise = sample_noise(
-        noise_key, first_image_index * finding_count, kept_counts.ravel(), settings
-    )
-    sums += noise.reshape(sums.shape)
-    return update_state(parent_state, sums, kept_counts, is_released, settings.smoothing_factor)
+        released = _divide_rounding(pulls.sums * sensitivities, pulls.max_changes)
+        released += (samples if self.images is None else samples[self.images]).T
+        shifts = _divide_rounding(
+            released * (pulls.max_changes << CENTER_BITS),
+            sensitivities * np.maximum(pulls.total_weights, 1),
+        )
+        widths = pulls.max_changes // MAX_WEIGHT << CENTER_BITS
+        return released, shifts.clip(-widths, widths).astype(np.int32)
+
+
+def _search_centers(tile: Tile, mechanism: _Mechanism) -> Integers:
+    """Return the centers of a first release: bisect for the median, then refine in the window.
+
+    The bisection uses the prior weights, which are larger and so make a wrong turn rarer.
+    """
+    statistics, finding_count = tile.statistics, tile.votes.shape[1]
+    finding_windows = [finding.window for finding in statistics.findings]
+    sign_windows = [windows.SIGN_WINDOW] * finding_count
+    precisions = [noise.FIRST_RELEASE_PRECISION] * finding_count
+    pass_indices = count(1)
+    centers = np.full(tile.votes.shape[1:], windows.START_CENTER, np.int32)
+    for stride in windows.BISECTION_STRIDES:
+        pulls = tile.compute_pulls(centers, sign_windows, statistics.prior_voters)
+        released, _ = mechanism.add_noise(pulls, next(pass_indices), precisions)
+        centers = windows.bisect_centers(centers, released, stride)
+    for step in windows.REFINEMENT_STEPS:
+        pulls = tile.compute_pulls(centers, finding_windows, statistics.voters)
+        _, shifts = mechanism.add_noise(pulls, next(pass_indices), precisions)
+        centers = windows.move_centers(centers, shifts, step)
+    return centers
+
+
+def _divide_rounding(
+    dividends: NDArray[np.int64], divisors: NDArray[np.integer]
+) -> NDArray[np.int64]:
+    return np.asarray((dividends + (divisors >> 1)) // divisors)

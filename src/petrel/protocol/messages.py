@@ -115,6 +115,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     published_at: datetime
     parent_signature: str | None = None
     privacy_settings: dict[str, Any] = {}
+    algorithm_version: int = 2
+    """The version of the combining rule. Manifests of versions 1 and 2 do not record it."""
     signature: str = ""
 
 

@@ -10,6 +10,7 @@ import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel import aggregation
+from petrel.aggregation.inputs import ALGORITHM_VERSION
 from petrel.metadata import publication, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import LatestTeacher
@@ -136,7 +137,9 @@ class Publisher:
     ) -> Manifest:
         proxy_set, inputs = self._config.proxy_set, closed.inputs
         snapshot = self._store.snapshot
-        privacy = aggregation.describe_privacy(inputs.settings, parent.privacy if parent else None)
+        privacy = aggregation.describe_privacy(
+            inputs.settings, parent.version + 1 if parent else 1, parent.privacy if parent else None
+        )
         return Manifest(
             cluster_id=self._config.cluster_id,
             version=publication.get_next_version(snapshot),
@@ -153,6 +156,7 @@ class Publisher:
             parent_signature=parent.signature if parent else None,
             published_at=datetime.now(UTC),
             privacy_settings=get_privacy_settings(closed.round.settings),
+            algorithm_version=ALGORITHM_VERSION,
         )
 
 

@@ -1,0 +1,80 @@
+"""The clipping window around a cell's center, and the passes that move the center.
+
+A center is at rest where the weighted mean of the clipped votes equals it. A window that reaches
+further up than down raises that point where the sites disagree, as a mean of probabilities does,
+while each vote's influence stays bounded.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
+from petrel.aggregation.state import CENTER_BITS, round_centers
+from petrel.protocol.codes import MAX_CODE, Codes
+
+STEP_BITS = 6
+UNIT_STEP = 1 << STEP_BITS
+START_CENTER = MAX_CODE // 2 << CENTER_BITS
+BISECTION_STRIDES = (60, 34, 19, 11, 6, 3)
+"""In codes. Each is over half the previous one, so that a wrong turn near the median is undone."""
+REFINEMENT_STEPS = (128, 104, 80, 56)
+"""The steps shorten, to average the noise of several passes."""
+SEARCH_PASS_COUNT = len(BISECTION_STRIDES) + len(REFINEMENT_STEPS)
+
+
+class Window(NamedTuple):
+    """Votes are clipped to [center - lower_radius, center + upper_radius], in codes."""
+
+    lower_radius: int
+    upper_radius: int
+
+    @property
+    def width(self) -> int:
+        return self.lower_radius + self.upper_radius
+
+
+SIGN_WINDOW = Window(1, 1)
+
+
+def get_bounds(
+    codes: Integers, lower_radii: Integers | int, upper_radii: Integers | int
+) -> tuple[Codes, Codes]:
+    lower_bounds = np.maximum(codes - lower_radii, 0).astype(np.uint8)
+    return lower_bounds, np.minimum(codes + upper_radii, MAX_CODE).astype(np.uint8)
+
+
+def move_centers(centers: Integers, shifts: Integers, steps: Integers | int) -> Integers:
+    """Move by step / UNIT_STEP times `shifts`, the mean distances from the rounded centers.
+
+    The rounding error counts at most in full: a longer step would amplify it.
+    """
+    errors = (round_centers(centers) << CENTER_BITS) - centers
+    moves = shifts * steps + errors * np.minimum(steps // 2, UNIT_STEP)
+    moved: Integers = centers + ((moves + UNIT_STEP // 2) >> STEP_BITS)
+    return moved.clip(0, MAX_CODE << CENTER_BITS, out=moved)
+
+
+def bisect_centers(centers: Integers, pulls: NDArray[np.integer], stride: int) -> Integers:
+    moved = centers + np.where(pulls < 0, -stride, stride).astype(np.int32) * (1 << CENTER_BITS)
+    return np.asarray(moved.clip(0, MAX_CODE << CENTER_BITS))
+
+
+def locate_centers(votes: Codes, tables: Codes, voters: Voters, window: Window) -> Integers:
+    """Return the resting points of the secret sample's `votes` [site, image], without noise."""
+
+    def compute_means(centers: Integers, window: Window) -> Integers:
+        codes = round_centers(centers)
+        bounds = get_bounds(codes, *window)
+        sums = ClippedSums(*compute_clipped_sums(votes, tables, voters, *bounds))
+        pulls = sums.weighted_sums + (bounds[0] - codes) * sums.total_weights
+        means = pulls / np.maximum(sums.total_weights, 1)
+        return np.asarray(np.rint(means * (1 << CENTER_BITS)), np.int32)
+
+    centers = np.full(votes.shape[1], START_CENTER, np.int32)
+    for stride in BISECTION_STRIDES:
+        centers = bisect_centers(centers, compute_means(centers, SIGN_WINDOW), stride)
+    for step in REFINEMENT_STEPS:
+        centers = move_centers(centers, compute_means(centers, window), step)
+    return centers
