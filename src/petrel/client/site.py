@@ -114,7 +114,7 @@ class Client:
         return self._load_proxy_set(self._refresh_enrolment().proxy_set)
 
     def get_current_round(self) -> RoundInfo:
-        """Return the open round or, if none is open, the next one, with a verified signature."""
+        """Return the round that accepts uploads, with a verified signature."""
         response = self.transport.send_request("GET", "/v1/rounds/current")
         return decode_signed(response.body, RoundInfo, self._public_keys)
 

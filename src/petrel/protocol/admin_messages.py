@@ -63,7 +63,7 @@ class NewSite(Request, frozen=True):
 
 
 class SiteEnrolment(Request, frozen=True):
-    """Null `first_round` selects the open round or, if none is open, the next."""
+    """Null `first_round` selects the open round."""
 
     sites: Annotated[list[NewSite], Meta(min_length=1, max_length=MAX_SITES_PER_REQUEST)]
     first_round: Ordinal | None = None

@@ -94,7 +94,7 @@ SITE_OPERATIONS = [
         "/v1/rounds/current",
         "get_current_round",
         "site",
-        "The open round or, if none is open, the next.",
+        "The round that accepts uploads; `scheduled` until its window begins.",
         {200: Content("The round.", messages.RoundInfo)},
     ),
     Operation(
