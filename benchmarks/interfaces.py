@@ -27,9 +27,9 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from petrel import Client, PetrelError
-from petrel.server.provisioning.cluster_directory import read_authorities
+from petrel.provisioning.cluster_directory import read_authorities
+from petrel.provisioning.node_processes import stop_node_processes
 from petrel.simulation.local_cluster import LocalCluster
-from petrel.simulation.node_processes import stop_node_processes
 
 T = TypeVar("T")
 

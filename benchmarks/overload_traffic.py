@@ -15,7 +15,7 @@ from multiprocessing.connection import Connection
 import uvloop
 
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE
-from petrel.server.provisioning.node_addresses import LOOPBACK_HOST
+from petrel.provisioning.node_addresses import LOOPBACK_HOST
 
 CHUNKED_CONNECTION_COUNT = 48
 HEADER_CONNECTION_COUNT = 500

@@ -17,7 +17,7 @@ import msgspec
 
 from petrel.client.operator import OperatorClient
 from petrel.protocol.errors import PetrelError
-from petrel.server.provisioning.cluster_directory import get_node_path
+from petrel.provisioning.cluster_directory import get_node_path
 from petrel.simulation.load.resources import MetricsMonitor, ProcessMonitor
 from petrel.simulation.load.summary import format_table, parse_records, summarize_records
 from petrel.simulation.load.traffic import Traffic

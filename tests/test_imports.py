@@ -11,9 +11,13 @@ ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "petrel"
 # A package imports only from itself and from earlier layers.
 LAYERS = [
+    {"files"},
     {"protocol"},
-    {"storage", "metadata", "aggregation"},
+    {"rpc", "placement", "aggregation"},
+    {"storage", "etcd"},
+    {"metadata"},
     {"server", "client"},
+    {"provisioning"},
     {"simulation"},
     {"cli"},
 ]

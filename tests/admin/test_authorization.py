@@ -7,11 +7,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from petrel.etcd.client import KeyChange
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import administration, enrolment, records, rounds
 from petrel.metadata.authorization import authorize_writes
 from petrel.metadata.bootstrap import initialize_cluster
-from petrel.metadata.etcd_client import KeyChange
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.credentials import generate_token, hash_token
 from petrel.protocol.errors import ApiError

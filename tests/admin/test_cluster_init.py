@@ -8,8 +8,9 @@ from cryptography import x509
 
 from petrel.cli.main import main
 from petrel.protocol.credentials import hash_token, read_credentials
+from petrel.provisioning.certificates import Authority
+from petrel.rpc.addresses import get_expiry
 from petrel.server.config import NodeDirectory
-from petrel.server.provisioning.certificates import Authority, get_expiry
 
 CLEAN_PROXY_SET = "image_id,Edema,Lung Opacity\n007,,\nb.png,,\n"
 FORMULAS = [b"=1+1", b"+1", b"-1", b"@A1", b" =1", b"a;=1+1"]

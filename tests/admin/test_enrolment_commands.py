@@ -13,7 +13,7 @@ from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import SiteInfo
-from petrel.server.admin.calls import ROUTES
+from petrel.server.http.operator.calls import ROUTES
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import run_command, run_json_command
 

@@ -2,7 +2,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 from petrel.protocol.settings import Settings
-from petrel.server.admin.reports import _describe_finding
+from petrel.server.http.operator.reports import _describe_finding
 
 
 def test_weak_votes_do_not_hide_that_too_few_sites_passed_screening():

@@ -6,10 +6,10 @@ import sys
 
 import pytest
 
-from petrel.server.admin.routes import encode_openapi_document
-from petrel.server.api.application import create_application
 from petrel.server.config import NodeDirectory
 from petrel.server.context import NodeContext
+from petrel.server.http.application import create_application
+from petrel.server.http.operator.routes import encode_openapi_document
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, create_predictions, publish_round
 

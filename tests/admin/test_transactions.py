@@ -3,10 +3,10 @@ from datetime import UTC, datetime
 import pytest
 from msgspec.structs import replace
 
+from petrel.etcd.client import KeyChange
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import administration, enrolment, records, rounds
 from petrel.metadata.bootstrap import initialize_cluster
-from petrel.metadata.etcd_client import KeyChange
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.credentials import hash_token
 from petrel.protocol.errors import ApiError

@@ -14,7 +14,7 @@ import pytest
 
 from petrel import Client
 from petrel.client.errors import TransportError
-from petrel.server.provisioning.certificates import Authority
+from petrel.provisioning.certificates import Authority
 from petrel.simulation.local_cluster import LocalCluster, reserve_ports
 from tests.client.network import FINDING_COUNT, SETTINGS, Network, create_predictions
 

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from petrel.metadata.membership.etcd_binary import find_etcd_binary
+from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
 from tests.faults.testbed.isolation import (
     build_isolated_command,
     get_missing_requirements,

@@ -13,9 +13,9 @@ from contextlib import suppress
 
 from petrel import aggregation
 from petrel.cli.main import main
+from petrel.etcd.client import EtcdClient, EtcdError
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import attempts
-from petrel.metadata.etcd_client import EtcdClient, EtcdError
-from petrel.metadata.store import MetadataStore
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing import closed_round

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import click
 
-from petrel.metadata.membership.etcd_binary import find_etcd_binary
+from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
 from tests.faults.injectors import INJECTORS, inject_faults
 from tests.faults.injectors.context import PHASES
 from tests.faults.local_run import LocalRun, run_scenario

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import pytest
 
-from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_prefix
+from petrel.etcd.client import EtcdClient, EtcdError, encode_prefix
 from petrel.server.config import NodeDirectory
 from tests.faults.clients import hostile_traffic
 from tests.faults.clients.progress import wait_until_resolved

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from petrel import Client
-from petrel.metadata.etcd_client import EtcdClient
+from petrel.etcd.client import EtcdClient
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, create_predictions

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from petrel.storage.geometry import Geometry
+from petrel.placement.geometry import Geometry
 from petrel.storage.layout import Layout, choose_data_count
 
 CLUSTERS = list(itertools.product([3, 5, 9], ["replicated", "coded"]))

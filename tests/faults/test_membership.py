@@ -11,10 +11,10 @@ import subprocess
 import psutil
 import pytest
 
-from petrel.metadata.etcd_client import EtcdError
-from petrel.metadata.membership import monitor, recovery, start_rules, wal
-from petrel.metadata.membership.etcd_admin import EtcdAdmin
-from petrel.metadata.membership.slow_disk import SlowDiskDetector
+from petrel.etcd.client import EtcdError
+from petrel.etcd.supervisor import monitor, recovery, start_rules, wal
+from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from tests.metadata.member_cluster import MemberCluster, retry_request
 
 

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import pytest
 
-from petrel.metadata.membership.replacement_rules import (
+from petrel.etcd.supervisor.replacement_rules import (
     Action,
     Member,
     ReplacementRecord,

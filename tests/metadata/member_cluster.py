@@ -9,13 +9,13 @@ from base64 import b64encode
 
 import psutil
 
-from petrel.metadata.addresses import PeerCertificates
-from petrel.metadata.etcd_client import EtcdClient, EtcdError, encode_key
-from petrel.metadata.membership import MemberSupervisor
-from petrel.metadata.membership.etcd_admin import EtcdAdmin
+from petrel.etcd.client import EtcdClient, EtcdError, encode_key
+from petrel.etcd.supervisor import MemberSupervisor
+from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.protocol.errors import UnavailableError
-from petrel.server.provisioning.certificates import Authority
-from petrel.server.provisioning.node_addresses import plan_addresses
+from petrel.provisioning.certificates import Authority
+from petrel.provisioning.node_addresses import plan_addresses
+from petrel.rpc.addresses import PeerCertificates
 from petrel.simulation.local_cluster import reserve_ports
 
 RECEIPT_PREFIX = "/receipts/"

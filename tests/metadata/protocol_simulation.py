@@ -13,9 +13,9 @@ from datetime import UTC, datetime, timedelta
 
 import msgspec
 
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import attempts, bootstrap, enrolment, epochs, publication, records, rounds
 from petrel.metadata.schedule import EPOCH, Observation
-from petrel.metadata.store import MetadataStore
 from petrel.protocol.admin_messages import NewSite, SiteEnrolment, TokenRotation
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, PrivacyParameters

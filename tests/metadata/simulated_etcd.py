@@ -4,8 +4,8 @@ import asyncio
 import selectors
 from base64 import b64decode
 
-from petrel.metadata.etcd_client import EtcdError, KeyChange
-from petrel.metadata.transaction import Snapshot
+from petrel.etcd.client import EtcdError, KeyChange
+from petrel.etcd.transaction import Snapshot
 
 
 class VirtualTimeLoop(asyncio.SelectorEventLoop):

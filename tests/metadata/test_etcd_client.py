@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from petrel.metadata.etcd_client import EtcdClient, EtcdError
+from petrel.etcd.client import EtcdClient, EtcdError
 
 
 @pytest.mark.parametrize(

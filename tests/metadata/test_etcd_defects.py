@@ -8,10 +8,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from petrel.metadata.etcd_client import EtcdClient, EtcdError
-from petrel.metadata.membership.etcd_binary import EtcdBinaryError, find_etcd_binary
-from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Table
+from petrel.etcd.client import EtcdClient, EtcdError
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.supervisor.etcd_binary import EtcdBinaryError, find_etcd_binary
+from petrel.etcd.transaction import Table
 from petrel.protocol.errors import ApiError, ErrorCode
 from tests.metadata.simulated_etcd import SimulatedEtcd, UnreliableClient, VirtualTimeLoop
 

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from petrel.metadata.membership.etcd_process import EtcdProcess
-from petrel.metadata.membership.monitor import MemberMonitor
+from petrel.etcd.supervisor.etcd_process import EtcdProcess
+from petrel.etcd.supervisor.monitor import MemberMonitor
 
 DOWNGRADE = "invalid downgrade; server version is lower than determined cluster version"
 NO_THREAD = "runtime/cgo: pthread_create failed: Resource temporarily unavailable"

@@ -2,8 +2,8 @@
 
 import pytest
 
-from petrel.metadata import compaction
-from petrel.metadata.etcd_client import EtcdError
+from petrel.etcd import compaction
+from petrel.etcd.client import EtcdError
 from tests.metadata.member_cluster import RECEIPT_PREFIX, MemberCluster, retry_request
 
 

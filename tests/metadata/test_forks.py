@@ -5,9 +5,9 @@ from datetime import UTC, datetime, timedelta
 import msgspec
 import pytest
 
+from petrel.etcd.client import KeyChange
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import forks, records
-from petrel.metadata.etcd_client import KeyChange
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.admin_messages import Fork
 from petrel.protocol.messages import Manifest, PrivacyParameters
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from petrel.metadata.membership.etcd_binary import EtcdBinaryError, find_etcd_binary
+from petrel.etcd.supervisor.etcd_binary import EtcdBinaryError, find_etcd_binary
 from petrel.protocol.errors import ApiError, ErrorCode
 from tests.metadata.member_cluster import MemberCluster
 

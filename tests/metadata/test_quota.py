@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from petrel.metadata import quota
-from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Table
+from petrel.etcd import quota
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Table
 from petrel.protocol.errors import ApiError, ErrorCode
 from tests.metadata.member_cluster import MemberCluster
 

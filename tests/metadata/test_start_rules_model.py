@@ -10,8 +10,7 @@ from typing import NamedTuple
 
 import pytest
 
-from petrel.metadata.addresses import get_fault_tolerance
-from petrel.metadata.membership.start_rules import (
+from petrel.etcd.supervisor.start_rules import (
     LogState,
     RecoveryPlan,
     StartGate,
@@ -19,6 +18,7 @@ from petrel.metadata.membership.start_rules import (
     plan_recovery,
     rank_logs,
 )
+from petrel.rpc.addresses import get_fault_tolerance
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
 
 

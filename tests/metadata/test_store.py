@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Table
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Table
 from tests.metadata.member_cluster import MemberCluster
 
 COUNTERS = Table("counters", int)

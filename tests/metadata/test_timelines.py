@@ -2,10 +2,10 @@
 
 import pytest
 
-from petrel.metadata.membership.member_directory import MemberDirectory
-from petrel.metadata.membership.messages import KeyHash
-from petrel.metadata.membership.monitor import find_hash_conflict
-from petrel.metadata.membership.timelines import (
+from petrel.etcd.supervisor.member_directory import MemberDirectory
+from petrel.etcd.supervisor.messages import KeyHash
+from petrel.etcd.supervisor.monitor import find_hash_conflict
+from petrel.etcd.supervisor.timelines import (
     LogEnd,
     Timeline,
     find_divergence,

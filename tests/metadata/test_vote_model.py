@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import pytest
 
-from petrel.metadata.membership.start_rules import get_restart_term
+from petrel.etcd.supervisor.start_rules import get_restart_term
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
 
 QUORUM_SIZE = 3

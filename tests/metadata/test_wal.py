@@ -2,7 +2,7 @@
 
 import pytest
 
-from petrel.metadata.membership import wal
+from petrel.etcd.supervisor import wal
 from tests.metadata.member_cluster import MemberCluster
 
 

@@ -5,12 +5,12 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from petrel.placement.geometry import Geometry
 from petrel.protocol.errors import UnavailableError
-from petrel.server.data.fragment_reader import FragmentReader
+from petrel.server.fragments.reader import FragmentReader
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.encryption import Keyring
 from petrel.storage.fragment_store import FileName, FragmentStore
-from petrel.storage.geometry import Geometry
 from petrel.storage.layout import get_layout
 from petrel.storage.slice_cache import SliceCache
 

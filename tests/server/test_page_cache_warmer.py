@@ -3,12 +3,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from petrel.etcd.client import KeyChange
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
-from petrel.metadata.etcd_client import KeyChange
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.settings import Settings
 from petrel.server.config import ProxySetConfig
-from petrel.server.data.page_cache_warmer import PageCacheWarmer
+from petrel.server.fragments.page_cache_warmer import PageCacheWarmer
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
 

@@ -6,10 +6,10 @@ import dataclasses
 import pytest
 
 from petrel.protocol.errors import ApiError
+from petrel.provisioning.node_addresses import plan_addresses
 from petrel.server.peer import methods, peers
 from petrel.server.peer.methods import Empty, NodeStatus
 from petrel.server.peer.peers import Peers
-from petrel.server.provisioning.node_addresses import plan_addresses
 from petrel.simulation.local_cluster import reserve_ports
 from tests.metadata.member_cluster import create_peer_certificates
 

@@ -15,8 +15,8 @@ import psutil
 import pytest
 
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE
+from petrel.provisioning.node_processes import stop_node_processes
 from petrel.simulation.local_cluster import LocalCluster
-from petrel.simulation.node_processes import stop_node_processes
 from tests.server.raw_http import RawConnection, format_digest
 
 IMAGE_COUNT, FINDING_COUNT = 500_000, 20
@@ -160,8 +160,8 @@ NODE_WITH_DEFECT_AND_SHORT_TIMEOUTS = """
 import sys
 from pathlib import Path
 from petrel.server import node
-from petrel.server.admission import acceptor, connection
-from petrel.server.api import application
+from petrel.server.listener import acceptor, connection
+from petrel.server.http import application
 
 async def raise_error(request):
     raise KeyError("seeded defect")

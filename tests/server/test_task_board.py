@@ -7,11 +7,10 @@ from collections import Counter
 
 import pytest
 
-from petrel.metadata.addresses import get_fault_tolerance
+from petrel.placement.successors import get_assignee, get_owner
 from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.rpc.addresses import get_fault_tolerance
 from petrel.server.publishing.task_board import TaskBoard, distribute_tasks
-from petrel.storage.layout import get_owner
-from petrel.storage.successors import get_assignee
 
 STEP_SECONDS = 1 / 16
 

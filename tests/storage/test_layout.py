@@ -5,9 +5,9 @@ from itertools import combinations, pairwise
 
 import pytest
 
-from petrel.metadata.addresses import get_fault_tolerance
+from petrel.placement.geometry import Geometry
+from petrel.rpc.addresses import get_fault_tolerance
 from petrel.storage.fragment_store import RECORD_HEADER_SIZE
-from petrel.storage.geometry import Geometry
 from petrel.storage.layout import Layout, choose_data_count, get_owner
 
 # 29 shards: each of 27 nodes owns one, the last is short, and no k up to 13 divides the count.

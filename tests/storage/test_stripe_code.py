@@ -5,8 +5,8 @@ from itertools import combinations
 
 import pytest
 
-from petrel.metadata.addresses import get_fault_tolerance
-from petrel.server.provisioning.node_addresses import MAX_NODE_COUNT
+from petrel.provisioning.node_addresses import MAX_NODE_COUNT
+from petrel.rpc.addresses import get_fault_tolerance
 from petrel.storage.layout import SLICE_ALIGNMENT, choose_data_count
 from petrel.storage.stripe_code import get_stripe_code
 

@@ -9,18 +9,18 @@ from pathlib import Path
 import click
 
 from petrel.cli.assignments import parse_assignments
-from petrel.metadata.addresses import get_fault_tolerance
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.protocol.settings import Settings, override_settings
-from petrel.server.config import NodeDirectory
-from petrel.server.provisioning import (
+from petrel.provisioning import (
     certificate_files,
     cluster_directory,
     node_addresses,
     proxy_sets,
 )
-from petrel.server.provisioning.certificates import DEFAULT_VALIDITY_DAYS
-from petrel.simulation.node_processes import start_node_process, stop_node_processes
+from petrel.provisioning.certificates import DEFAULT_VALIDITY_DAYS
+from petrel.provisioning.node_processes import start_node_process, stop_node_processes
+from petrel.rpc.addresses import get_fault_tolerance
+from petrel.server.config import NodeDirectory
 
 DEFAULT_IMAGE_COUNT = 10_000
 DEFAULT_FINDING_COUNT = 20

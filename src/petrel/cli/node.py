@@ -38,6 +38,6 @@ def declare_lost(node_directory: Path, node_indices: tuple[int, ...]) -> None:
     NODE_DIRECTORY is that of a running node. The lost nodes, and those whose disk was erased or
     restored from an older copy, must together be a minority; see docs/recovery.md.
     """
-    from petrel.server.admin.loss_declaration import send_loss_declaration
+    from petrel.server.http.operator.loss_declaration import send_loss_declaration
 
     click.echo(asyncio.run(send_loss_declaration(NodeDirectory(node_directory), node_indices)))

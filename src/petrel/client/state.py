@@ -24,7 +24,7 @@ import msgspec
 import platformdirs
 
 from petrel.client.errors import StateError
-from petrel.protocol.directories import create_directory, sync_directory
+from petrel.files.directories import create_directory, sync_directory
 from petrel.protocol.messages import Manifest, SiteInfo
 
 T = TypeVar("T")

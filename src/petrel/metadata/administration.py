@@ -4,12 +4,12 @@ from collections.abc import Mapping
 from datetime import datetime
 from typing import Any
 
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.publication import get_latest_version, prune_versions
 from petrel.metadata.records import Principal
 from petrel.metadata.rounds import get_settings
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.admin_messages import NewOperator, check_new_name
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.settings import flatten_settings, override_settings

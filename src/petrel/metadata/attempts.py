@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round, is_backlog_full, list_rounds
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.errors import ApiError, ErrorCode
 
 MAX_LIVE_ATTEMPTS = 2

@@ -3,8 +3,8 @@
 from datetime import datetime
 from typing import Any
 
+from petrel.etcd.transaction import Transaction
 from petrel.metadata.records import AUDIT_LOG, AuditRecord
-from petrel.metadata.transaction import Transaction
 
 
 def record_action(

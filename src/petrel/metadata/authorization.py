@@ -16,11 +16,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state, read_newest_round
 from petrel.metadata.records import ChangedSite, ClusterKeyState, Site
 from petrel.metadata.rounds import get_newest_round, get_settings, list_rounds
-from petrel.metadata.transaction import Snapshot, Table, Transaction
 from petrel.protocol.cluster_key import StaleChallengeError
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.privacy_settings import list_weakened_settings

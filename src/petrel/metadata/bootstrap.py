@@ -2,10 +2,10 @@
 
 from datetime import datetime
 
+from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.records import Cluster, Principal
 from petrel.metadata.rounds import RoundRule, open_round
-from petrel.metadata.transaction import Transaction
 from petrel.protocol.settings import Settings
 
 FIRST_OPERATOR_NAME = "admin"

@@ -9,12 +9,12 @@ from datetime import datetime
 
 from msgspec.structs import asdict, replace
 
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.administration import add_token
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.records import Principal, Round, Site
 from petrel.metadata.rounds import get_newest_round
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.admin_messages import (
     RosterChange,
     SiteEnrolment,

@@ -6,8 +6,8 @@ therefore either fails, or precedes the scan, which then finds the committed dat
 
 from collections.abc import Mapping
 
+from petrel.etcd.transaction import Transaction
 from petrel.metadata.records import EPOCHS
-from petrel.metadata.transaction import Transaction
 
 Acknowledgements = Mapping[int, int]
 """Node index -> the storage epoch in which that node synced the data."""

@@ -9,11 +9,11 @@ from datetime import datetime, timedelta
 
 from msgspec.structs import asdict, replace
 
+from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.publication import find_lost_history, get_latest_version
 from petrel.metadata.rounds import RoundRule, get_newest_round, get_settings, open_round
-from petrel.metadata.transaction import Transaction
 from petrel.protocol.admin_messages import Fork, LostHistory
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest

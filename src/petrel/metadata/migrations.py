@@ -10,11 +10,11 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.publication import get_page_index, require_copies
 from petrel.metadata.records import ArchivePointer, KeyRun
-from petrel.metadata.transaction import Snapshot, Table, Transaction
 
 BATCH_RECORD_COUNT = 50
 """etcd accepts 128 operations in a transaction."""

@@ -7,12 +7,12 @@ import math
 
 from msgspec.structs import replace
 
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.records import ArchivePointer, KeyRun, LatestTeacher, Round
 from petrel.metadata.rounds import list_backlog, list_rounds
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.admin_messages import LostHistory
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import PrivacyParameters

@@ -7,7 +7,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Raw, Struct, field
 
-from petrel.metadata.transaction import Table
+from petrel.etcd.transaction import Table
 from petrel.protocol.admin_messages import Fork, LostHistory
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.settings import Settings

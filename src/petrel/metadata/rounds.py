@@ -10,11 +10,11 @@ from datetime import datetime
 
 from msgspec.structs import replace
 
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records, schedule
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.records import Closure, Round, Screening, Site
 from petrel.metadata.schedule import Observation
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION
 from petrel.protocol.errors import ApiError, ErrorCode

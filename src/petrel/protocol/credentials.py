@@ -8,7 +8,7 @@ from typing import Annotated
 
 import msgspec
 
-from petrel.protocol.directories import sync_directory
+from petrel.files.directories import sync_directory
 from petrel.protocol.errors import PetrelError
 
 

@@ -16,9 +16,9 @@ from typing import Literal
 
 import msgspec
 
-from petrel.metadata.addresses import NodeAddress, PeerCertificates
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.settings import Settings
+from petrel.rpc.addresses import NodeAddress, PeerCertificates
 
 CONFIG_FILE = "node.toml"
 SECRETS_FILE = "secrets.toml"

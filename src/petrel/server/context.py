@@ -6,30 +6,30 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from petrel.etcd.client import EtcdClient
+from petrel.etcd.quota import QuotaKeeper
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import migrations, records
 from petrel.metadata.bootstrap import initialize_cluster
-from petrel.metadata.etcd_client import EtcdClient
-from petrel.metadata.membership import MemberSupervisor
 from petrel.metadata.publication import get_latest_version
-from petrel.metadata.quota import QuotaKeeper
 from petrel.metadata.rounds import is_backlog_full
-from petrel.metadata.store import MetadataStore
 from petrel.protocol.errors import ApiError
+from petrel.rpc.handshake import describe_pending_upgrade
+from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.receipts import Receipts
+from petrel.server.blobs.reconciler import BlobReconciler
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import BOOTSTRAP_TOKEN_FILE, ConfigError, NodeDirectory
-from petrel.server.data.archive import Archive
-from petrel.server.data.blob_keeper import BlobKeeper
-from petrel.server.data.epoch import StorageEpoch
-from petrel.server.data.fragment_keeper import FragmentKeeper
-from petrel.server.data.fragment_reader import FragmentReader
-from petrel.server.data.fragment_service import FragmentService
-from petrel.server.data.page_cache_warmer import PageCacheWarmer
-from petrel.server.data.receipts import Receipts
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
-from petrel.server.data.slice_prefetcher import SlicePrefetcher
+from petrel.server.epoch import StorageEpoch
+from petrel.server.fragments.page_cache_warmer import PageCacheWarmer
+from petrel.server.fragments.reader import FragmentReader
+from petrel.server.fragments.reconciler import FragmentReconciler
+from petrel.server.fragments.service import FragmentService
+from petrel.server.fragments.slice_prefetcher import SlicePrefetcher
 from petrel.server.migration import Migration
 from petrel.server.peer import methods
-from petrel.server.peer.handshake import describe_pending_upgrade
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.audit_worker import AuditWorker
 from petrel.server.publishing.auditor import Auditor
@@ -87,10 +87,12 @@ class NodeContext:
         self.archive = archive = Archive(store, blobs, peers.copy_count)
         self.receipts = Receipts(store, blobs, archive, keyring)
         self.migration = Migration(store, blobs, archive, keyring, peers.copy_count)
-        self.blob_keeper = BlobKeeper(store, blobs, archive, epoch)
+        self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
         fragments = FragmentService(peers, data.fragments, epoch)
         reader = FragmentReader(peers, fragments)
-        self.fragment_keeper = FragmentKeeper(index, store, planner, epoch, fragments, reader)
+        self.fragment_reconciler = FragmentReconciler(
+            index, store, planner, epoch, fragments, reader
+        )
         self.resources = PipelineResources(peers, data.temporary_path)
         self.gateway = Gateway(
             config.proxy_set, store, self.receipts, planner, self.resources, keyring, signing_key
@@ -120,7 +122,7 @@ class NodeContext:
             return reason
         if not migrations.is_current(self.store.snapshot):
             return "The cluster is migrating its stored data after an upgrade."
-        if self.blob_keeper.stored_version >= get_latest_version(self.store.snapshot):
+        if self.blob_reconciler.stored_version >= get_latest_version(self.store.snapshot):
             self._has_caught_up = True
         if not self._has_caught_up:
             return "The node is fetching the latest teacher version."
@@ -189,8 +191,8 @@ class NodeContext:
             self.get_unready_reason() or "",
             self.epoch.value,
             self._usable_bytes,
-            self.blob_keeper.stored_version,
-            self.blob_keeper.repair_backlog + self.fragment_keeper.repair_backlog,
+            self.blob_reconciler.stored_version,
+            self.blob_reconciler.repair_backlog + self.fragment_reconciler.repair_backlog,
             self.supervisor.has_slow_disk,
             self.supervisor.is_diverged,
         )

@@ -6,17 +6,17 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import migrations, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.migrations import Members
 from petrel.metadata.records import ArchivedRound, ArchivePointer
-from petrel.metadata.store import MetadataStore
 from petrel.protocol.messages import Receipt
+from petrel.server.blobs.archive import Archive, get_receipts_name, list_pointers
+from petrel.server.blobs.key_index import extend_index
+from petrel.server.blobs.receipts import compute_key_digest, encrypt_receipt
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
-from petrel.server.data.archive import Archive, get_receipts_name, list_pointers
-from petrel.server.data.key_index import extend_index
-from petrel.server.data.receipts import compute_key_digest, encrypt_receipt
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.storage.encryption import Keyring
 
 CONCURRENT_ROUND_COUNT = 8

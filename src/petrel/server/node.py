@@ -15,15 +15,15 @@ import structlog
 import uvloop
 from threadpoolctl import threadpool_limits
 
+from petrel.etcd.compaction import compact_history
 from petrel.metadata import migrations
-from petrel.metadata.compaction import compact_history
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.errors import PetrelError
 from petrel.server.allocator import configure_allocator, release_free_memory
-from petrel.server.api.listener import PublicListener
 from petrel.server.concurrency import repeat_step, run_on_cpu
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.context import NodeContext
+from petrel.server.http.listener import PublicListener
 from petrel.server.logs import configure_logging
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
@@ -142,13 +142,13 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(coordinator.archive_finished_rounds, 0.5),
         repeat_once_joined(compact_if_coordinating, 5),
         repeat_once_joined(context.gateway.expire_attempts, 1),
-        repeat_once_joined(context.fragment_keeper.repair_files, 1),
-        repeat_once_joined(context.fragment_keeper.delete_unneeded_files, 1),
+        repeat_once_joined(context.fragment_reconciler.repair_files, 1),
+        repeat_once_joined(context.fragment_reconciler.delete_unneeded_files, 1),
         repeat_once_joined(context.prefetcher.prefetch_slices, 0.5),
         repeat_once_joined(warm_page_cache, 2),
-        repeat_once_joined(context.blob_keeper.fetch_latest_teacher, 0.25),
-        repeat_once_joined(context.blob_keeper.reconcile_blobs, 1),
-        repeat_once_joined(context.blob_keeper.scrub_blobs, 10),
+        repeat_once_joined(context.blob_reconciler.fetch_latest_teacher, 0.25),
+        repeat_once_joined(context.blob_reconciler.reconcile_blobs, 1),
+        repeat_once_joined(context.blob_reconciler.scrub_blobs, 10),
         repeat_once_joined(release_finished_rounds, 0.5),
         repeat_once_joined(release_memory_if_idle, 5),
         repeat_once_joined(collect_garbage, 30),

@@ -7,14 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel import aggregation
-from petrel.metadata.addresses import get_fault_tolerance
 from petrel.metadata.records import Round, SavedUpload
 from petrel.metadata.rounds import RoundRule
+from petrel.placement.geometry import Geometry
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.rpc.addresses import get_fault_tolerance
 from petrel.server.config import ProxySetConfig
 from petrel.storage.encryption import Keyring, SliceCipher
 from petrel.storage.fragment_store import FileName
-from petrel.storage.geometry import Geometry
 from petrel.storage.layout import Layout, get_layout
 
 

@@ -17,9 +17,9 @@ import urllib3
 from petrel.client.operator import OperatorClient
 from petrel.protocol.credentials import Credentials, read_credentials
 from petrel.protocol.errors import PetrelError
-from petrel.server.provisioning.cluster_directory import ADMIN_CREDENTIALS_FILE, get_node_path
-from petrel.server.provisioning.node_addresses import LOOPBACK_HOST, PORTS_PER_NODE, plan_addresses
-from petrel.simulation.node_processes import start_node_process, stop_node_processes
+from petrel.provisioning.cluster_directory import ADMIN_CREDENTIALS_FILE, get_node_path
+from petrel.provisioning.node_addresses import LOOPBACK_HOST, PORTS_PER_NODE, plan_addresses
+from petrel.provisioning.node_processes import start_node_process, stop_node_processes
 
 BASE_PORTS = range(10_000, 31_000, PORTS_PER_NODE)
 """Below the ephemeral range, so that no outgoing connection takes a stopped node's port."""

@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple, cast, get_args
 
 import xxhash
 
-from petrel.protocol.directories import create_directory, open_descriptor, sync_directory
+from petrel.files.directories import create_directory, open_descriptor, sync_directory
 from petrel.protocol.errors import UnavailableError
 from petrel.storage.disk import raise_if_exhausted, translate_disk_errors
 

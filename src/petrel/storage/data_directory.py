@@ -5,7 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
-from petrel.protocol.directories import create_directory
+from petrel.files.directories import create_directory
 from petrel.protocol.errors import PetrelError
 from petrel.storage.blob_store import BlobStore
 from petrel.storage.fragment_store import FragmentStore

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import xxhash
 
-from petrel.protocol.directories import create_directory, open_descriptor, sync_directory
+from petrel.files.directories import create_directory, open_descriptor, sync_directory
 from petrel.storage.disk import get_usable_bytes, raise_if_exhausted, translate_disk_errors
 
 FORMAT_VERSION = 1

@@ -9,10 +9,11 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 
+from petrel.placement.geometry import Geometry
+from petrel.placement.successors import get_owner
 from petrel.protocol.settings import Redundancy
 from petrel.storage.encryption import TAG_SIZE
 from petrel.storage.fragment_store import RECORD_HEADER_SIZE, Extent
-from petrel.storage.geometry import Geometry
 from petrel.storage.stripe_code import StripeCode, get_stripe_code
 
 SLICE_ALIGNMENT = 64
@@ -87,10 +88,6 @@ class Layout:
         free_nodes = [node for node in other_nodes if node in self.holders]
         data_nodes = [node if node in self.holders else free_nodes.pop(0) for node in data_owners]
         return tuple(data_nodes + free_nodes)[:width]
-
-
-def get_owner(shard_index: int, node_count: int) -> int:
-    return shard_index % node_count
 
 
 def choose_data_count(redundancy: Redundancy, holder_count: int, fault_tolerance: int) -> int:

@@ -15,8 +15,8 @@ import msgspec
 import numpy as np
 
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.rpc import handshake
 from petrel.server.concurrency import spawn_task
-from petrel.server.peer import handshake
 
 FRAME_HEADER = struct.Struct("<BQII")
 """Frame type, request ID, message size, payload size. Types above ERROR are method IDs."""

@@ -12,10 +12,10 @@ from typing import Any
 import msgspec
 import structlog
 
-from petrel.metadata.addresses import NodeAddress, PeerCertificates, get_fault_tolerance
 from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.rpc import handshake
+from petrel.rpc.addresses import NodeAddress, PeerCertificates, get_fault_tolerance
 from petrel.server.concurrency import spawn_task
-from petrel.server.peer import handshake
 from petrel.server.peer.connection import Connection, Payload
 from petrel.server.peer.methods import (
     GET_STATUS,

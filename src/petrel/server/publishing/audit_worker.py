@@ -1,14 +1,14 @@
 """A node's part of an audit: summarizing one owner's shards, and serving that summary."""
 
 from petrel import aggregation
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.rounds import list_backlog
-from petrel.metadata.store import MetadataStore
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
-from petrel.server.data.fragment_reader import FragmentReader
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.fragments.reader import FragmentReader
 from petrel.server.peer import methods
 from petrel.server.peer.connection import Payload
 from petrel.server.peer.methods import RoundTask

@@ -6,12 +6,13 @@ from itertools import accumulate, pairwise
 import structlog
 
 from petrel import aggregation
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import publication, records
 from petrel.metadata.rounds import list_backlog
-from petrel.metadata.store import MetadataStore
+from petrel.placement.geometry import Geometry
 from petrel.protocol.errors import ApiError
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.closed_round import (
@@ -24,7 +25,6 @@ from petrel.server.publishing.exclusions import Exclusion, seal_exclusions, unse
 from petrel.server.publishing.task_board import distribute_tasks
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
-from petrel.storage.geometry import Geometry
 
 TIMEOUT_SECONDS = 300
 # The audit starts once the downloads of the new teacher have had time to finish.

@@ -6,12 +6,12 @@ import numpy as np
 
 from petrel import aggregation
 from petrel.aggregation import RoundInputs, SiteStatistics
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round, SavedUpload
-from petrel.metadata.transaction import Snapshot
 from petrel.protocol.codes import CODE_TABLE_VERSION
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.publishing.exclusions import unseal_exclusions
 from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring

@@ -5,11 +5,11 @@ Invariant: every step ends in a conditional transaction, so any number of nodes 
 
 from datetime import timedelta
 
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import publication, rounds
 from petrel.metadata.retention import find_first_kept_version
-from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Snapshot
-from petrel.server.data.archive import Archive
+from petrel.server.blobs.archive import Archive
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.auditor import Auditor
 from petrel.server.publishing.publisher import Publisher

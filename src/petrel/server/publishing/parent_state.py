@@ -7,13 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel import aggregation
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import LatestTeacher
 from petrel.metadata.rounds import list_backlog
-from petrel.metadata.transaction import Snapshot
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.data.blob_keeper import get_state_name
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.reconciler import get_state_name
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.publishing.teacher_builder import STATE_DTYPE
 
 CELLS_PER_READ = 2**21

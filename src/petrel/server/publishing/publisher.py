@@ -11,18 +11,18 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel import aggregation
 from petrel.aggregation.inputs import ALGORITHM_VERSION
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import publication, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import LatestTeacher
-from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Snapshot, Transaction
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.protocol.signatures import sign_document
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import FanOut, run_on_cpu
 from petrel.server.config import NodeConfig
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
 from petrel.server.peer import methods
 from petrel.server.peer.methods import RoundTask, SealOutcome, TeacherDigests
 from petrel.server.peer.peers import Peers

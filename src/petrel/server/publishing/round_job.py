@@ -8,7 +8,7 @@ import numpy as np
 
 from petrel.protocol.codes import Codes
 from petrel.server.concurrency import CPU_THREAD_COUNT, SingleFlight
-from petrel.server.data.fragment_reader import FragmentReader
+from petrel.server.fragments.reader import FragmentReader
 from petrel.server.publishing.closed_round import ClosedRound
 from petrel.server.round_plans import RoundPlanner
 

@@ -6,8 +6,8 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
+from petrel.placement.successors import get_assignee
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.storage.successors import get_assignee
 
 MIN_TAKEOVER_DELAY_SECONDS = 0.5
 POLL_INTERVAL_SECONDS = 0.05

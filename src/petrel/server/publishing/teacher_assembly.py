@@ -5,12 +5,12 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.store import MetadataStore
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_disk, run_with_fsync, spawn_task
-from petrel.server.data.epoch import StorageEpoch
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.epoch import StorageEpoch
 from petrel.server.peer import methods
 from petrel.server.peer.connection import Payload
 from petrel.server.peer.methods import RoundTask, SealOutcome

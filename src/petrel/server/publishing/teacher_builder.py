@@ -7,12 +7,12 @@ from pathlib import Path
 import numpy as np
 
 from petrel.aggregation import get_teacher_codes
+from petrel.placement.geometry import Geometry
 from petrel.protocol.codes import NAN_CODE, decode_codes
 from petrel.protocol.teacher_files import build_labels_header
 from petrel.server.peer.methods import TeacherDigests
 from petrel.storage.blob_store import BlobKind, BlobStore
 from petrel.storage.disk import translate_disk_errors
-from petrel.storage.geometry import Geometry
 
 STATE_DTYPE = np.dtype("<u2")
 MAX_DEFERRED_BYTES_IN_MEMORY = 48 * 2**20

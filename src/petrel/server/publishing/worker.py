@@ -7,15 +7,15 @@ from numpy.typing import NDArray
 
 from petrel import aggregation
 from petrel.aggregation import SiteStatistics
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.rounds import list_backlog
-from petrel.metadata.store import MetadataStore
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.teacher_files import compress_delta
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import FanOut, SingleFlight, run_on_cpu
-from petrel.server.data.fragment_reader import FragmentReader
-from petrel.server.data.replicated_blobs import ReplicatedBlobs
+from petrel.server.fragments.reader import FragmentReader
 from petrel.server.peer import methods
 from petrel.server.peer.methods import RoundTask
 from petrel.server.peer.peers import Peers

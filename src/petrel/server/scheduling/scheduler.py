@@ -6,12 +6,12 @@ import time
 import structlog
 
 from petrel import aggregation
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Transaction
 from petrel.metadata import records, rounds
 from petrel.metadata.records import Round, SavedUpload, Screening
-from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Transaction
 from petrel.server.concurrency import run_on_cpu
-from petrel.server.data.fragment_reader import FragmentReader
+from petrel.server.fragments.reader import FragmentReader
 from petrel.server.round_plans import RoundPlanner, build_roster_matrix
 from petrel.server.scheduling.monitor import ScheduleMonitor
 

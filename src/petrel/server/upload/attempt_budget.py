@@ -9,12 +9,12 @@ import time
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Table
 from petrel.metadata import migrations, records
 from petrel.metadata.rounds import get_newest_round
-from petrel.metadata.store import MetadataStore
-from petrel.metadata.transaction import Table
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.admission.token_bucket import TokenBucket
+from petrel.server.listener.token_bucket import TokenBucket
 
 # The second is for the retry after a node's failure, which many sites need at once.
 FREE_ATTEMPT_COUNT = 2

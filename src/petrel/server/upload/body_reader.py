@@ -2,10 +2,10 @@
 
 from collections import deque
 
+from petrel.placement.geometry import Geometry
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
-from petrel.storage.geometry import Geometry
 
 # Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
 MAX_JOINED_CHUNK_BYTES = 4096

@@ -11,17 +11,17 @@ import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.aggregation import create_vote_hasher
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import attempts, records
 from petrel.metadata.attempts import AlreadySaved, UploadRequest
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round
-from petrel.metadata.store import MetadataStore
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Receipt
 from petrel.protocol.signatures import sign_document
 from petrel.protocol.upload_body import get_max_body_size
+from petrel.server.blobs.receipts import Receipts, encrypt_receipt
 from petrel.server.config import ProxySetConfig
-from petrel.server.data.receipts import Receipts, encrypt_receipt
 from petrel.server.peer.methods import UploadOutcome
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload.body_reader import BodyReader

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.transaction import Snapshot
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.peer import methods
 from petrel.server.peer.connection import Payload

@@ -1,0 +1,182 @@
+"""A client for one etcd member's JSON gateway, which hides the defects of accepted releases.
+
+The gateway omits default values, writes 64-bit integers as strings and bytes as base64.
+"""
+
+import asyncio
+import ssl
+from base64 import b64decode, b64encode
+from collections.abc import AsyncGenerator, Callable
+from dataclasses import dataclass
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp.http_exceptions import LineTooLong
+
+from petrel.etcd.errors import EtcdError as EtcdError
+from petrel.etcd.errors import EtcdFailure
+from petrel.etcd.versions import SAFE_READ_INDEX_RANGES, is_in_ranges, parse_version
+
+REQUEST_TIMEOUT_SECONDS = 2.0
+# Without this header, a member that has no leader blocks requests and leaves watches silent.
+REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
+RANGE_PAGE_SIZE = 256
+# A watch response is one line, and aiohttp limits a line to twice its read buffer.
+MAX_WATCH_RESPONSE_BYTES = 2**24
+
+
+@dataclass(frozen=True)
+class KeyChange:
+    """The value of `key` since `revision`; None after a deletion."""
+
+    key: str
+    value: bytes | None
+    revision: int
+
+
+def encode_key(key: str) -> str:
+    return b64encode(key.encode()).decode()
+
+
+def encode_prefix(prefix: str) -> dict[str, str]:
+    range_end = prefix[:-1] + chr(ord(prefix[-1]) + 1)
+    return {"key": encode_key(prefix), "range_end": encode_key(range_end)}
+
+
+ABSENT_KEY = encode_key("/")
+
+
+def _decode_change(entry: dict[str, str], is_deletion: bool = False) -> KeyChange:
+    value = None if is_deletion else b64decode(entry.get("value", ""))
+    return KeyChange(b64decode(entry["key"]).decode(), value, int(entry["mod_revision"]))
+
+
+def create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
+    """Callers use `asyncio.timeout`: aiohttp's total timeout drops a simultaneous cancellation."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=ssl_context), timeout=aiohttp.ClientTimeout(total=None)
+    )
+
+
+class EtcdClient:
+    def __init__(
+        self,
+        url: str,
+        ssl_context: ssl.SSLContext,
+        is_single_voter: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """While `is_single_voter()`, no key-value result is returned before it is synced."""
+        self._url = url
+        self._is_single_voter = is_single_voter
+        self._has_safe_read_index: bool | None = None
+        """None after each failure, since the member may restart with another executable."""
+        self._session = create_session(ssl_context)
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def call(
+        self,
+        method: str,
+        request: dict[str, Any],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        requires_leader: bool = True,
+    ) -> dict[str, Any]:
+        """Call a method such as `kv/txn` once; raise EtcdError."""
+        response = await self._send_request(method, request, timeout_seconds, requires_leader)
+        if method.startswith("kv/"):
+            await self._confirm_sync(response["header"])
+        return response
+
+    async def _confirm_sync(self, header: dict[str, str]) -> None:
+        """Return once the log is synced up to the response of `header`; raise EtcdError.
+
+        Before 3.4.21, a single voter applies an entry while it still writes it to the log
+        (etcd-io/etcd#14370). It serves a later linearizable read only after that write. A restart
+        in between, which may have lost the entry, shows as a new term.
+        """
+        if self._is_single_voter():
+            response = await self._send_request("kv/range", {"key": ABSENT_KEY})
+            if response["header"].get("raft_term") != header.get("raft_term"):
+                raise EtcdError("etcd restarted before it confirmed the sync of its log")
+
+    async def _send_request(
+        self,
+        method: str,
+        request: dict[str, Any],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        requires_leader: bool = True,
+    ) -> dict[str, Any]:
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(
+                    f"{self._url}/v3/{method}",
+                    data=msgspec.json.encode(request),
+                    headers=REQUIRE_LEADER_HEADERS if requires_leader else None,
+                ) as response,
+            ):
+                body = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            self._has_safe_read_index = None
+            raise EtcdError(f"etcd {method} failed: {type(error).__name__}") from error
+        if response.status != 200:
+            raise EtcdError(f"etcd {method} failed: {body.decode(errors='replace')}")
+        return msgspec.json.decode(body, type=dict[str, Any])
+
+    async def get_revision(self) -> int:
+        """Return the current revision, by a linearizable read."""
+        if self._has_safe_read_index is None:
+            version = parse_version((await self.call("maintenance/status", {}))["version"])
+            self._has_safe_read_index = is_in_ranges(version, SAFE_READ_INDEX_RANGES)
+        # Deleting an absent key changes nothing, but is ordered by the log like any write.
+        method = "kv/range" if self._has_safe_read_index else "kv/deleterange"
+        response = await self.call(method, {"key": ABSENT_KEY})
+        return int(response["header"]["revision"])
+
+    async def read_prefix(self, prefix: str, revision: int) -> list[KeyChange]:
+        """Return every key under `prefix` as of `revision`, which the member has applied."""
+        entries: list[KeyChange] = []
+        request = {**encode_prefix(prefix), "revision": revision, "serializable": True}
+        page_size = RANGE_PAGE_SIZE
+        while True:
+            try:
+                response = await self.call("kv/range", {**request, "limit": page_size})
+            except EtcdError as error:
+                # The gateway refuses responses above 4 MiB.
+                if error.failure is not EtcdFailure.RESPONSE_TOO_LARGE or page_size == 1:
+                    raise
+                page_size //= 2
+                continue
+            page_size = min(2 * page_size, RANGE_PAGE_SIZE)
+            entries += map(_decode_change, response.get("kvs", []))
+            if not response.get("more"):
+                return entries
+            request["key"] = encode_key(entries[-1].key + "\0")
+
+    async def watch_prefix(
+        self, prefix: str, revision: int
+    ) -> AsyncGenerator[list[KeyChange], None]:
+        """Yield the changes after `revision`, in whole revisions, until EtcdError is raised."""
+        request = {"create_request": {**encode_prefix(prefix), "start_revision": revision + 1}}
+        try:
+            async with self._session.post(
+                f"{self._url}/v3/watch",
+                json=request,
+                headers=REQUIRE_LEADER_HEADERS,
+                timeout=aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_SECONDS),
+                read_bufsize=MAX_WATCH_RESPONSE_BYTES // 2,
+            ) as response:
+                async for line in response.content:
+                    result = msgspec.json.decode(line).get("result")
+                    if result is None or result.get("canceled"):
+                        break
+                    if events := result.get("events"):
+                        await self._confirm_sync(result["header"])
+                        yield [_decode_change(e["kv"], e.get("type") == "DELETE") for e in events]
+        except (aiohttp.ClientError, LineTooLong, OSError, msgspec.DecodeError) as error:
+            raise EtcdError(f"etcd watch failed: {type(error).__name__}") from error
+        finally:
+            self._has_safe_read_index = None
+        raise EtcdError("etcd ended the watch")

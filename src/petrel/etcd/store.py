@@ -1,0 +1,196 @@
+"""A node's watch-fed mirror of etcd, with linearizable reads and transactions on top of it."""
+
+import asyncio
+import random
+from collections.abc import Callable
+from contextlib import aclosing, suppress
+from itertools import groupby
+from typing import Concatenate, ParamSpec, TypeVar
+
+import structlog
+
+from petrel.etcd.client import EtcdClient, KeyChange
+from petrel.etcd.commit_queue import CommitQueue
+from petrel.etcd.errors import EtcdError, EtcdFailure
+from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+
+# Both timeouts outlast an etcd election.
+READ_TIMEOUT_SECONDS = 5.0
+TRANSACTION_TIMEOUT_SECONDS = 15.0
+RETRY_DELAY_SECONDS = 0.05
+QUORUM_CHECK_INTERVAL_SECONDS = 5.0
+# A watch that delivers nothing for this long, while etcd is known to be ahead, has lost events.
+WATCH_STALL_SECONDS = 2.5
+# The mirror covers every key, so every revision of etcd has a change for it.
+MIRRORED_PREFIX = "/"
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+logger = structlog.get_logger()
+
+
+class MetadataStore:
+    """`snapshot` may be stale, and changes at every `await`; `read_snapshot` makes it current."""
+
+    def __init__(self, client: EtcdClient, is_member_serving: Callable[[], bool]) -> None:
+        self.snapshot = Snapshot()
+        self._client = client
+        self._commits = CommitQueue(client)
+        self._is_member_serving = is_member_serving
+        self._confirmed_at = float("-inf")
+        self._changed = asyncio.Event()
+        self._read_requested = asyncio.Event()
+        self._next_read: asyncio.Future[int] = asyncio.Future()
+        self._watch_timeout: asyncio.Timeout | None = None
+        self._expected_revision = 0
+
+    async def run(self) -> None:
+        await asyncio.gather(self._mirror_changes(), self._serve_reads(), self._commits.run())
+
+    @property
+    def is_quorum_check_due(self) -> bool:
+        """Whether the last linearizable read is old, or a read or the watch has failed since."""
+        age_seconds = asyncio.get_running_loop().time() - self._confirmed_at
+        return age_seconds > QUORUM_CHECK_INTERVAL_SECONDS
+
+    async def read_snapshot(self) -> Snapshot:
+        """Return a snapshot with every write committed before this call; raise UnavailableError."""
+        if not self._is_member_serving():
+            raise UnavailableError("this node has not joined the metadata quorum")
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                self._read_requested.set()
+                revision = await asyncio.shield(self._next_read)
+                while self.snapshot.revision < revision:
+                    await self._changed.wait()
+        except TimeoutError:
+            raise UnavailableError("this node cannot reach a metadata quorum") from None
+        self._confirmed_at = asyncio.get_running_loop().time()
+        return self.snapshot
+
+    async def wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> None:
+        """Test `condition` after each change of `snapshot`; also return at the timeout."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while not condition():
+                    await self._changed.wait()
+
+    async def wait_for_change(self, timeout_seconds: float) -> None:
+        revision = self.snapshot.revision
+        await self.wait_until(lambda: self.snapshot.revision > revision, timeout_seconds)
+
+    async def run_transaction(
+        self,
+        decide: Callable[Concatenate[Transaction, Arguments], Result],
+        *args: Arguments.args,
+        **kwargs: Arguments.kwargs,
+    ) -> Result:
+        """Commit the writes of `decide` atomically, and return its result.
+
+        `decide` runs again after a conflict or a lost reply, so it must be deterministic and
+        recognize its own committed writes. An error that it raises then is final: what it read
+        has changed, so the earlier request cannot commit any more.
+
+        Raises UnavailableError or INSUFFICIENT_STORAGE if nothing was written, and
+        OUTCOME_UNKNOWN otherwise.
+        """
+        is_outcome_unknown = was_unknown = is_over_quota = False
+        with suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(TRANSACTION_TIMEOUT_SECONDS):
+                while True:
+                    transaction = Transaction(await self.read_snapshot())
+                    result = decide(transaction, *args, **kwargs)
+                    if not transaction.has_writes:
+                        return result
+                    if is_over_quota and not was_unknown:
+                        raise ApiError(
+                            ErrorCode.INSUFFICIENT_STORAGE,
+                            "nothing was written: etcd is over its quota; the nodes are freeing "
+                            "space, so repeat the request",
+                        )
+                    was_unknown, is_outcome_unknown = is_outcome_unknown, True
+                    try:
+                        if await self._commits.commit_transaction(transaction):
+                            return result
+                        is_outcome_unknown = was_unknown
+                    except EtcdError as error:
+                        # The next read shows whether the refused request was applied.
+                        is_over_quota = error.failure is EtcdFailure.NO_SPACE
+                    await asyncio.sleep(random.uniform(0, RETRY_DELAY_SECONDS))
+        if is_outcome_unknown:
+            raise ApiError(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the metadata quorum did not confirm the write; repeat the same request",
+            )
+        raise UnavailableError("this node cannot reach a metadata quorum")
+
+    async def _serve_reads(self) -> None:
+        """Answer all waiting readers with one linearizable read that began after they arrived."""
+        while True:
+            await self._read_requested.wait()
+            self._read_requested.clear()
+            read, self._next_read = self._next_read, asyncio.Future()
+            while not read.done():
+                await self._wait_for_member()
+                try:
+                    read.set_result(await self._client.get_revision())
+                    self._expect_revision(read.result())
+                except EtcdError:
+                    self._confirmed_at = float("-inf")
+                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _mirror_changes(self) -> None:
+        while True:
+            await self._wait_for_member()
+            with suppress(EtcdError):
+                revision = await self._client.get_revision()
+                snapshot = Snapshot()
+                snapshot.apply_changes(await self._client.read_prefix(MIRRORED_PREFIX, revision))
+                snapshot.revision = revision
+                self.snapshot = snapshot
+                self._notify_waiters()
+                await self._follow_watch()
+            self._confirmed_at = float("-inf")
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _follow_watch(self) -> None:
+        """Apply changes until the watch fails or loses some, as in etcd-io/etcd#17529."""
+        watch = self._client.watch_prefix(MIRRORED_PREFIX, self.snapshot.revision)
+        with suppress(TimeoutError):
+            try:
+                async with aclosing(watch), asyncio.timeout(None) as timeout:
+                    self._watch_timeout = timeout
+                    self._expect_revision(self._expected_revision)
+                    async for changes in watch:
+                        if timeout.expired() or not _is_contiguous(self.snapshot.revision, changes):
+                            break
+                        self.snapshot.apply_changes(changes)
+                        self._notify_waiters()
+                        timeout.reschedule(None)
+                        self._expect_revision(self._expected_revision)
+            finally:
+                self._watch_timeout = None
+        logger.warning("etcd_watch_gap", revision=self.snapshot.revision)
+
+    def _expect_revision(self, revision: int) -> None:
+        """Start the watch's timeout if the mirror lacks `revision`, which etcd has."""
+        self._expected_revision = revision
+        timeout = self._watch_timeout
+        if timeout and timeout.when() is None and self.snapshot.revision < revision:
+            timeout.reschedule(asyncio.get_running_loop().time() + WATCH_STALL_SECONDS)
+
+    async def _wait_for_member(self) -> None:
+        while not self._is_member_serving():
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    def _notify_waiters(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+
+def _is_contiguous(revision: int, changes: list[KeyChange]) -> bool:
+    """Return whether `changes` cover each revision after `revision`, in order."""
+    revisions = [key for key, _ in groupby(change.revision for change in changes)]
+    return revisions == list(range(revision + 1, revision + 1 + len(revisions)))

@@ -1,0 +1,171 @@
+"""The etcd requests that supervision needs. Each is sent once and raises EtcdError."""
+
+import asyncio
+import ssl
+from base64 import b64decode, b64encode
+from collections.abc import Collection
+from ipaddress import IPv4Address
+from typing import Any, NamedTuple
+
+import aiohttp
+import msgspec
+
+from petrel.etcd.client import EtcdClient, EtcdError, create_session, encode_key
+from petrel.etcd.errors import EtcdFailure
+from petrel.etcd.supervisor.messages import KeyHash
+from petrel.etcd.supervisor.replacement_rules import Member, ReplacementRecord
+from petrel.rpc.addresses import NodeAddress
+
+BARRIER_KEY = encode_key("/membership/barrier")
+RECORD_KEY = encode_key("/membership/replacement")
+DETACHED_TIMELINE_KEY = encode_key("/membership/detached-timeline")
+HASH_TIMEOUT_SECONDS = 10.0
+PROBE_TIMEOUT_SECONDS = 1.0
+
+
+class Barrier(NamedTuple):
+    """`member_id` is that of the member that was asked."""
+
+    member_id: int
+    term: int
+
+
+class EtcdAdmin:
+    """A connection to the member of one node."""
+
+    def __init__(self, nodes: list[NodeAddress], node_index: int, context: ssl.SSLContext) -> None:
+        self._nodes = nodes
+        self._peer_url = nodes[node_index].etcd_peer_url
+        self._peer_session = create_session(context)
+        self._client = EtcdClient(nodes[node_index].etcd_client_url, context)
+
+    async def close(self) -> None:
+        await self._client.close()
+        await self._peer_session.close()
+
+    async def has_leader(self) -> bool:
+        """Return whether the member follows a leader, without any traffic between members."""
+        request = {"key": BARRIER_KEY, "serializable": True}
+        try:
+            await self._client.call("kv/range", request)
+        except EtcdError:
+            return False
+        return True
+
+    async def catch_up(self) -> None:
+        """Return once the member has applied every write that was committed before this call."""
+        await self._client.get_revision()
+
+    async def commit_barrier(self) -> Barrier:
+        """Commit and apply a new log entry.
+
+        Deleting an absent key stores nothing, and works even when etcd is over its quota.
+        """
+        header = (await self._client.call("kv/deleterange", {"key": BARRIER_KEY}))["header"]
+        return Barrier(int(header["member_id"]), int(header["raft_term"]))
+
+    async def get_commit_index(self) -> int:
+        return int((await self._client.call("maintenance/status", {}))["raftIndex"])
+
+    async def list_members(self) -> list[Member]:
+        """The list is the member's local one: as recent as its last linearizable request."""
+        response = await self._client.call("cluster/member/list", {})
+        node_indices = {node.etcd_peer_url: index for index, node in enumerate(self._nodes)}
+        return [
+            Member(int(m["ID"]), node_indices.get(m["peerURLs"][0]), m.get("isLearner", False))
+            for m in response["members"]
+        ]
+
+    async def read_record(self) -> tuple[ReplacementRecord, int]:
+        """Return the replacement record and its revision."""
+        response = await self._client.call("kv/range", {"key": RECORD_KEY})
+        for entry in response.get("kvs", []):
+            record = msgspec.json.decode(b64decode(entry["value"]), type=ReplacementRecord)
+            return record, int(entry["mod_revision"])
+        return ReplacementRecord(), 0
+
+    async def swap_record(self, revision: int, record: ReplacementRecord) -> bool:
+        value = b64encode(msgspec.json.encode(record)).decode()
+        request = {
+            "compare": [{"key": RECORD_KEY, "target": "MOD", "mod_revision": revision}],
+            "success": [{"request_put": {"key": RECORD_KEY, "value": value}}],
+        }
+        return bool((await self._client.call("kv/txn", request)).get("succeeded"))
+
+    async def remove_member(self, member_id: int) -> None:
+        await self._client.call("cluster/member/remove", {"ID": str(member_id)})
+
+    async def detach_member(self, member_id: int) -> None:
+        # etcd requires a unique URL for a detached voter too. Nothing can listen on port 0.
+        url = f"https://{IPv4Address('127.0.0.0') + member_id % 2**24}:0"
+        await self._client.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [url]})
+
+    async def detach_lost_voters(self, timeline_number: int, lost_nodes: Collection[int]) -> None:
+        """Keep the leader from sending a snapshot over the data of a lost node that still runs.
+
+        Idempotent. The list precedes the read, so it has no member that rejoined after the write.
+        """
+        members = await self.list_members()
+        value = b64encode(str(timeline_number).encode()).decode()
+        response = await self._client.call("kv/range", {"key": DETACHED_TIMELINE_KEY})
+        if any(entry["value"] == value for entry in response.get("kvs", [])):
+            return
+        for member in members:
+            if member.node_index in lost_nodes and not member.is_learner:
+                await self.detach_member(member.member_id)
+        try:
+            await self._client.call("kv/put", {"key": DETACHED_TIMELINE_KEY, "value": value})
+        except EtcdError as error:
+            # Only a serving node frees space, and no member can rejoin before that.
+            if error.failure is not EtcdFailure.NO_SPACE:
+                raise
+
+    async def add_learner(self, node_index: int) -> tuple[int, int]:
+        """Return the IDs of the cluster and of the new member."""
+        request = {"peerURLs": [self._nodes[node_index].etcd_peer_url], "isLearner": True}
+        response = await self._client.call("cluster/member/add", request)
+        return int(response["header"]["cluster_id"]), int(response["member"]["ID"])
+
+    async def promote_member(self, member_id: int) -> None:
+        """etcd refuses until the learner has caught up."""
+        await self._client.call("cluster/member/promote", {"ID": str(member_id)})
+
+    async def transfer_leadership(self, node_index: int) -> None:
+        """Make the voter of `node_index` the leader. etcd refuses unless this member leads."""
+        for member in await self.list_members():
+            if member.node_index == node_index and not member.is_learner:
+                request = {"targetID": str(member.member_id)}
+                await self._client.call("maintenance/transfer-leadership", request)
+
+    async def compute_key_hash(self, revision: int = 0) -> KeyHash:
+        """Hash the keys up to `revision`, or up to the current one.
+
+        Before 3.6 the JSON gateway cannot reach HashKV, so this uses the peer port.
+        """
+        response = await self._call_peer_port(
+            "/members/hashkv", {"revision": revision}, HASH_TIMEOUT_SECONDS
+        )
+        return KeyHash(
+            revision or response["header"]["revision"],
+            response.get("compact_revision", 0),
+            response.get("hash", 0),
+        )
+
+    async def is_peer_port_open(self) -> bool:
+        try:
+            await self._call_peer_port("/version", None, PROBE_TIMEOUT_SECONDS)
+        except EtcdError:
+            return False
+        return True
+
+    async def _call_peer_port(self, path: str, request: object, timeout_seconds: float) -> Any:
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._peer_session.get(
+                    self._peer_url + path, json=request, raise_for_status=True
+                ) as response,
+            ):
+                return msgspec.json.decode(await response.read())
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(f"etcd {path} failed: {type(error).__name__}") from error

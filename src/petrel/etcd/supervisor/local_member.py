@@ -1,0 +1,204 @@
+"""The node's own member. Every start passes through here, under one lock and the start gate."""
+
+import asyncio
+import time
+from pathlib import Path
+
+import structlog
+
+from petrel.etcd.supervisor import timelines, wal
+from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
+from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
+from petrel.etcd.supervisor.messages import ConfirmRecovery, RecoveryReport, StartMember
+from petrel.etcd.supervisor.start_rules import StartGate
+from petrel.etcd.supervisor.timelines import History, LogEnd
+
+logger = structlog.get_logger()
+
+
+class LocalMember:
+    """Methods that touch the disk raise OSError when it is full or failing."""
+
+    def __init__(
+        self, options: EtcdOptions, directory: MemberDirectory, binary: Path, lock_descriptor: int
+    ) -> None:
+        self.directory = directory
+        self.process: EtcdProcess | None = None
+        self.gate = StartGate()
+        # Why the data is unusable. It is deleted only after the other members commit a barrier.
+        self.damage: str | None = None
+        # The data may be intact, and so still counts in a recovery, but a barrier replaces it.
+        self.needs_replacement = False
+        # Why the log holds commits that the cluster lacks. It is then never started or deleted.
+        self.divergence = directory.read_divergence()
+        self.history = directory.read_history()
+        self.last_report_time = float("-inf")
+        self.recovery_count = 0
+        self.lost_nodes: set[int] = set()
+        self._options = options
+        self._binary = binary
+        self._lock_descriptor = lock_descriptor
+        self._lock = asyncio.Lock()
+        self._is_closed = False
+
+    @property
+    def is_running(self) -> bool:
+        return self.process is not None and not self.process.has_exited
+
+    def has_usable_log(self) -> bool:
+        return self.damage is None and self.divergence is None and self.directory.has_voter_log()
+
+    def get_timeline(self) -> tuple[int, str]:
+        """Return the number and the recovery ID of the newest known timeline."""
+        number = max(self.history, default=0)
+        return number, self.history[number].recovery_id if number else ""
+
+    def record_damage(self, cause: str) -> None:
+        logger.warning("etcd_data_unusable", cause=cause)
+        self.damage = cause
+
+    def end_outage(self) -> None:
+        self.recovery_count = 0
+        self.lost_nodes.clear()
+
+    async def close(self) -> None:
+        self._is_closed = True
+        async with self._lock:
+            if self.process is not None:
+                await self.process.terminate()
+
+    async def adopt_history(self, generation: int, history: History, barrier_term: int) -> bool:
+        """Return whether the barrier is still valid, and the log is part of `history`."""
+        async with self._lock:
+            if not self._is_barrier_valid(generation):
+                return False
+            await self._compare_log(history, barrier_term)
+            if self.divergence is None:
+                await self._store_history(history)
+            return self.divergence is None
+
+    async def restart_after_barrier(self, generation: int, min_term: int) -> None:
+        async with self._lock:
+            if not self._is_barrier_valid(generation):
+                return
+            tail = await self._read_usable_tail()
+            if tail is None:
+                self.needs_replacement = True
+                return
+            if tail.state.current_term < min_term:
+                await asyncio.to_thread(wal.raise_term, tail, min_term)
+            await self._start_process()
+
+    async def discard_after_barrier(self, generation: int) -> bool:
+        async with self._lock:
+            if not self._is_barrier_valid(generation):
+                return False
+            await asyncio.to_thread(self.directory.discard_member)
+            self.damage, self.needs_replacement = None, False
+            return True
+
+    async def start_learner(
+        self, generation: int, cluster_id: int, member_id: int
+    ) -> EtcdProcess | None:
+        """Without a log, etcd would ask any peer for its ID, and a lagging one has the old ID."""
+        async with self._lock:
+            if not self._is_barrier_valid(generation):
+                return None
+            await asyncio.to_thread(self.directory.create_member, cluster_id, member_id)
+            await self._start_process()
+            return self.process
+
+    async def record_commit(self, process: EtcdProcess, member_id: int) -> None:
+        """Record that `process` has applied a commit as the voter `member_id`."""
+        async with self._lock:
+            if process is self.process and not process.has_exited:
+                await asyncio.to_thread(self.directory.record_first_commit, member_id)
+
+    async def join_recovery(self, recovery_id: str) -> RecoveryReport:
+        async with self._lock:
+            if self.process is not None:
+                await self.process.kill()
+            self.gate = self.gate.join_recovery(recovery_id)
+            tail = await self._read_usable_tail()
+            self.last_report_time = time.monotonic()
+            log = tail.state if tail else None
+            return RecoveryReport(log, self.directory.can_bootstrap(), self.history)
+
+    async def confirm_recovery(self, request: ConfirmRecovery) -> bool:
+        async with self._lock:
+            gate = self.gate.confirm_recovery(request.recovery_id)
+            if gate is None:
+                return False
+            self.gate = gate
+            self.recovery_count += 1
+            if not self.has_usable_log():
+                return True
+            await self._compare_log(request.history, request.last_term)
+            return self.divergence is None
+
+    async def start_in_recovery(self, request: StartMember) -> bool:
+        async with self._lock:
+            if not self.gate.is_in_recovery(request.recovery_id):
+                return False
+            tail = await self._read_usable_tail()
+            if (tail.state if tail else None) != request.log or self.divergence is not None:
+                return False
+            await self._store_history(request.history)
+            if tail is not None:
+                await asyncio.to_thread(wal.raise_term, tail, request.term)
+                await self._start_process()
+            else:
+                await asyncio.to_thread(self.directory.discard_member)
+                await asyncio.to_thread(self.directory.write_marker, VoterMarker(None))
+                self.damage = None
+                await self._start_process(is_new_cluster=True)
+            return True
+
+    def _is_barrier_valid(self, generation: int) -> bool:
+        is_startable = not self.is_running and self.divergence is None
+        return is_startable and self.gate.is_barrier_valid(generation)
+
+    async def _compare_log(self, history: History, cluster_term: int) -> None:
+        """Record a divergence, also of a readable log whose database is damaged."""
+        tail = await self._read_log_tail()
+        if tail is None:
+            return
+        node_index = self._options.node_index
+        log = LogEnd(tail.state.last_term, tail.state.last_index, tail.commit_index)
+        if timelines.was_declared_lost(node_index, log, history):
+            self.needs_replacement = True
+        if reason := timelines.find_divergence(
+            node_index, log, self.history, history, cluster_term
+        ):
+            logger.error("etcd_history_diverged", reason=reason)
+            self.divergence = reason
+            await asyncio.to_thread(self.directory.write_divergence, reason)
+
+    async def _store_history(self, history: History) -> None:
+        if history != await asyncio.to_thread(self.directory.read_history):
+            await asyncio.to_thread(self.directory.write_history, history)
+        self.history = history
+
+    async def _read_usable_tail(self) -> wal.LogTail | None:
+        return await self._read_log_tail() if self.has_usable_log() else None
+
+    async def _read_log_tail(self) -> wal.LogTail | None:
+        try:
+            return await asyncio.to_thread(self.directory.read_log_tail)
+        except wal.CorruptLogError as error:
+            self.record_damage(str(error))
+            return None
+
+    async def _start_process(self, is_new_cluster: bool = False) -> None:
+        assert not self.is_running
+        if self._is_closed:
+            return
+        peer_urls = [node.etcd_peer_url for node in self._options.nodes] if is_new_cluster else []
+        arguments = await asyncio.to_thread(
+            self._options.format_arguments, self.directory.path, peer_urls, is_new_cluster
+        )
+        self.process = await EtcdProcess.start(
+            self._binary, arguments, self._lock_descriptor, len(self._options.nodes)
+        )
+        self.gate = self.gate.record_start()
+        logger.info("etcd_started", process_id=self.process.process_id)

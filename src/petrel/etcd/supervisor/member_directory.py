@@ -1,0 +1,166 @@
+"""What a member keeps on disk.
+
+etcd/lock          held by the node and by its etcd process
+etcd/voter.json    present only if member/ belongs to a voter
+etcd/history.json  the timelines that the node knows
+etcd/diverged      present only if member/ holds commits that the cluster lacks; it has the reason
+etcd/probe         synced at intervals, to time the disk
+etcd/member/       etcd's own files
+"""
+
+import asyncio
+import fcntl
+import os
+import shutil
+import zlib
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from petrel.etcd.supervisor import wal
+from petrel.etcd.supervisor.resource_errors import is_resource_error
+from petrel.etcd.supervisor.timelines import History
+from petrel.files.directories import sync_directory
+from petrel.protocol.errors import PetrelError
+
+Content = TypeVar("Content")
+
+
+class MemberDirectoryError(PetrelError):
+    """Another process uses the directory."""
+
+
+class VoterMarker(msgspec.Struct, frozen=True):
+    """`member_id` is None from the first start until the member's first commit."""
+
+    member_id: int | None
+    format_version: Literal[1] = 1
+
+
+class StoredHistory(msgspec.Struct, frozen=True):
+    history: History
+    checksum: int
+    format_version: Literal[1] = 1
+
+
+def _compute_checksum(history: History) -> int:
+    return zlib.crc32(msgspec.json.encode(history))
+
+
+class MemberDirectory:
+    def __init__(self, path: Path, bootstrap_token_path: Path) -> None:
+        self.path = path
+        self._token_path = bootstrap_token_path
+        self._marker_path = path / "voter.json"
+        self._history_path = path / "history.json"
+        self._divergence_path = path / "diverged"
+        self._wal_directory = path / "member" / "wal"
+        self._cached_tail: tuple[object, wal.LogTail | None] = (None, None)
+
+    @asynccontextmanager
+    async def acquire_lock(self, timeout_seconds: float = 30) -> AsyncIterator[int]:
+        """Yield the lock's descriptor. The etcd of a killed node may hold it a little longer."""
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        with (self.path / "lock").open("a") as lock_file:
+            while True:
+                try:
+                    fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                except BlockingIOError:
+                    if asyncio.get_running_loop().time() > deadline:
+                        raise MemberDirectoryError(f"another process uses {self.path}") from None
+                    await asyncio.sleep(0.05)
+            yield lock_file.fileno()
+
+    def read_marker(self) -> VoterMarker | None:
+        if not self._marker_path.exists():
+            return None
+        # Only a voter has this file, so its log is valid even if the content is damaged.
+        return _read_json(self._marker_path, VoterMarker) or VoterMarker(None)
+
+    def read_history(self) -> History:
+        """Return an empty history if the file is missing or damaged."""
+        stored = _read_json(self._history_path, StoredHistory)
+        is_intact = stored is not None and stored.checksum == _compute_checksum(stored.history)
+        return stored.history if stored and is_intact else {}
+
+    def write_history(self, history: History) -> None:
+        stored = StoredHistory(history, _compute_checksum(history))
+        self._write_file(self._history_path, msgspec.json.encode(stored))
+
+    def read_divergence(self) -> str | None:
+        if not self._divergence_path.exists():
+            return None
+        return self._divergence_path.read_text(errors="replace")
+
+    def write_divergence(self, reason: str) -> None:
+        self._write_file(self._divergence_path, reason.encode())
+
+    def has_voter_log(self) -> bool:
+        return self._marker_path.exists() and bool(wal.list_segments(self._wal_directory))
+
+    def can_bootstrap(self) -> bool:
+        """Return whether this node has certainly never seen a commit."""
+        marker = self.read_marker()
+        return self._token_path.exists() and (marker is None or marker.member_id is None)
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self.path).free
+
+    def read_log_tail(self) -> wal.LogTail | None:
+        """Return None unless the directory holds a voter's log. Raises CorruptLogError."""
+        if not self.has_voter_log():
+            return None
+        statuses = map(Path.stat, wal.list_segments(self._wal_directory))
+        version = [(status.st_ino, status.st_size, status.st_ctime_ns) for status in statuses]
+        if version != self._cached_tail[0]:
+            self._cached_tail = (version, wal.read_log_tail(self._wal_directory))
+        return self._cached_tail[1]
+
+    def write_marker(self, marker: VoterMarker) -> None:
+        self._write_file(self._marker_path, msgspec.json.encode(marker))
+
+    def record_first_commit(self, member_id: int) -> None:
+        """Mark the member as a voter and use up the bootstrap token. Idempotent."""
+        if self.read_marker() != VoterMarker(member_id):
+            self.write_marker(VoterMarker(member_id))
+        if self._token_path.exists():
+            self._token_path.unlink()
+            sync_directory(self._token_path.parent)
+
+    def create_member(self, cluster_id: int, member_id: int) -> None:
+        wal.create_empty_log(self._wal_directory, cluster_id, member_id)
+
+    def discard_member(self) -> None:
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._marker_path.unlink(missing_ok=True)
+        sync_directory(self.path)
+        if (self.path / "member").exists():
+            shutil.rmtree(self.path / "member")
+
+    def _write_file(self, path: Path, content: bytes) -> None:
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        temporary_path = path.with_suffix(".tmp")
+        with temporary_path.open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+        # etcd syncs its files, but not the entries of the directories above them.
+        for directory in (self.path / "member", self.path, self.path.parent):
+            if directory.exists():
+                sync_directory(directory)
+
+
+def _read_json(path: Path, content_type: type[Content]) -> Content | None:
+    """Return None if the file is missing or damaged. Raises OSError if the node lacks resources."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=content_type)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        if is_resource_error(error):
+            raise
+        return None

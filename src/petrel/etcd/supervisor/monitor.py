@@ -1,0 +1,229 @@
+"""Watching one run of etcd: when it may serve, and when its data must be replaced."""
+
+import asyncio
+import contextlib
+import random
+import time
+
+import structlog
+
+from petrel.etcd.client import EtcdError
+from petrel.etcd.supervisor.damage import is_damage_report
+from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.etcd.supervisor.etcd_process import EtcdProcess
+from petrel.etcd.supervisor.local_member import LocalMember
+from petrel.etcd.supervisor.messages import (
+    HashRequest,
+    KeyHash,
+    NodeStatus,
+    Peers,
+    StatusRequest,
+)
+from petrel.etcd.supervisor.resource_errors import (
+    is_resource_error,
+    retry_after_resource_errors,
+)
+from petrel.etcd.supervisor.start_rules import get_quorum_size
+from petrel.etcd.supervisor.timeline_guard import TimelineGuard
+from petrel.rpc.addresses import get_fault_tolerance
+
+STARTUP_POLL_INTERVAL_SECONDS = 0.1
+PROBE_INTERVAL_SECONDS = 0.5
+HASH_INTERVAL_SECONDS = 10.0
+MAX_INCONCLUSIVE_COUNT = 6
+HASH_REUSE_SECONDS = 1.0
+MAX_COMPARISON_DELAY_SECONDS = 3.0
+STALL_CHECK_INTERVAL_SECONDS = 3.0
+MAX_STALL_COUNT = 10
+
+logger = structlog.get_logger()
+
+
+def find_hash_conflict(
+    own_hash: KeyHash, peer_hashes: list[KeyHash], quorum_size: int
+) -> str | None:
+    """Return how a quorum contradicts `own_hash`. Hashes of other ranges are not comparable."""
+    if sum(peer.revision < own_hash.revision for peer in peer_hashes) >= quorum_size:
+        return f"a quorum lacks revision {own_hash.revision} of the etcd database"
+    own_range = (own_hash.revision, own_hash.compact_revision)
+    checksums = [p.checksum for p in peer_hashes if (p.revision, p.compact_revision) == own_range]
+    if any(checksums.count(c) >= quorum_size for c in checksums if c != own_hash.checksum):
+        return "the etcd database differs from that of a quorum"
+    return None
+
+
+class MemberMonitor:
+    def __init__(
+        self,
+        member: LocalMember,
+        process: EtcdProcess,
+        admin: EtcdAdmin,
+        peers: Peers,
+    ) -> None:
+        self.process = process
+        self.has_leader = False
+        self.has_committed = False
+        self.is_verified = False
+        self.status = "The etcd member is starting."
+        self._member = member
+        self._admin = admin
+        self._peers = peers
+        self._hash_lock = asyncio.Lock()
+        self._last_hash: KeyHash | None = None
+        self._last_hash_time = 0.0
+        self._guard = TimelineGuard(member.get_timeline(), peers)
+        self._stall_count = 0
+
+    @property
+    def is_serving(self) -> bool:
+        return self.is_verified and self._guard.is_confirmed
+
+    async def run(self) -> None:
+        """Return once the process has ended."""
+        checks = (self._track_leader, self._verify_data, self._detect_stall, self._guard_timeline)
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(retry_after_resource_errors(check)) for check in checks]
+            await self.process.wait()
+            for task in tasks:
+                task.cancel()
+
+    def classify_exit(self) -> None:
+        """A member that fails twice in a row fails before it serves, and is then replaced."""
+        process = self.process
+        cause = process.get_exit_cause()
+        has_failed_to_start = process.has_failed and not self.is_verified
+        if has_failed_to_start and is_damage_report(f"{process.get_output()}\n{cause}"):
+            self._member.record_damage(f"etcd failed to start: {cause}")
+
+    async def answer_hash_request(self, revision: int) -> KeyHash | None:
+        """After a recovery, all members ask at once, mostly for the same revision."""
+        if not self.has_committed:
+            return None
+        async with self._hash_lock:
+            is_recent = time.monotonic() < self._last_hash_time + HASH_REUSE_SECONDS
+            if is_recent and self._last_hash and self._last_hash.revision == revision:
+                return self._last_hash
+            try:
+                await self._admin.catch_up()
+            except EtcdError:
+                return None
+            # etcd refuses a revision that it has compacted, even if it is the current one.
+            for requested_revision in (revision, 0):
+                with contextlib.suppress(EtcdError):
+                    self._last_hash = await self._admin.compute_key_hash(requested_revision)
+                    self._last_hash_time = time.monotonic()
+                    return self._last_hash
+        return None
+
+    async def _track_leader(self) -> None:
+        while True:
+            self.has_leader = await self._admin.has_leader()
+            self._guard.record_probe(self.has_leader)
+            if not self.has_leader:
+                self.status = "The etcd member is running, but cannot reach a quorum."
+            elif self.is_serving:
+                self.status = "The etcd member is serving."
+                self._member.end_outage()
+            elif self.is_verified:
+                self.status = "The etcd member is comparing its history with the other members."
+            await asyncio.sleep(
+                PROBE_INTERVAL_SECONDS if self.is_serving else STARTUP_POLL_INTERVAL_SECONDS
+            )
+
+    async def _guard_timeline(self) -> None:
+        """The next start compares the member's log with the cluster's history."""
+        await self._guard.wait_for_newer_timeline()
+        await self.process.kill()
+
+    async def _verify_data(self) -> None:
+        """etcd's database has no checksums, so compare its content with the other members'."""
+        delay_seconds = STARTUP_POLL_INTERVAL_SECONDS
+        while not self.is_verified:
+            try:
+                await self._catch_up()
+                delay_seconds = min(1.5 * delay_seconds, MAX_COMPARISON_DELAY_SECONDS)
+                self.status = "The etcd member is comparing its data with the other members."
+                match_count = get_fault_tolerance(self._peers.node_count)
+                is_match = await self._compare_hashes(self._peers.other_indices, match_count)
+                self.is_verified = bool(is_match)
+            except (EtcdError, OSError) as error:
+                if is_resource_error(error):
+                    self._stall_count = 0
+                if isinstance(error, OSError):
+                    self.status = f"The etcd member cannot record its start: {error}."
+            await asyncio.sleep(0 if self.is_verified else delay_seconds)
+        logger.info("etcd_serving")
+        self.has_leader = True
+        self.status = "The etcd member is serving."
+        await self._repeat_comparisons()
+
+    async def _repeat_comparisons(self) -> None:
+        """Restart a member that no answering peer confirms: it then serves only after a match."""
+        inconclusive_count = 0
+        while other_indices := self._peers.other_indices:
+            await asyncio.sleep(HASH_INTERVAL_SECONDS)
+            with contextlib.suppress(EtcdError, OSError):
+                if not self._member.directory.has_voter_log():
+                    await self._reject_data("the etcd files were deleted")
+                is_match = await self._compare_hashes([random.choice(other_indices)], 1)
+                is_match = is_match or await self._compare_hashes(other_indices, 1)
+                inconclusive_count = inconclusive_count + 1 if is_match is False else 0
+            if inconclusive_count >= MAX_INCONCLUSIVE_COUNT:
+                logger.warning("etcd_data_unconfirmed")
+                await self.process.kill()
+
+    async def _catch_up(self) -> None:
+        if self.has_committed:
+            return
+        # The write also makes the voter's promotion durable on the node with the highest log.
+        member_id = (await self._admin.commit_barrier()).member_id
+        number, _ = self._member.get_timeline()
+        if number and (lost_nodes := self._member.history[number].lost_nodes):
+            await self._admin.detach_lost_voters(number, lost_nodes)
+        await self._member.record_commit(self.process, member_id)
+        self.has_committed = not self.process.has_exited
+
+    async def _compare_hashes(self, node_indices: list[int], match_count: int) -> bool | None:
+        """Return whether `match_count` peers agree, or None if neither they nor a quorum answer.
+
+        Reject the data if a quorum agrees on another hash, or lacks this member's revision.
+        """
+        if match_count == 0:
+            return True
+        quorum_size = get_quorum_size(self._peers.node_count)
+        own_hash = await self._admin.compute_key_hash()
+        peer_hashes = []
+        request = HashRequest(own_hash.revision)
+        async with self._peers.stream_replies(node_indices, request, KeyHash) as replies:
+            async for _, peer_hash in replies:
+                peer_hashes.append(peer_hash)
+                if peer_hashes.count(own_hash) >= match_count:
+                    return True
+                if cause := find_hash_conflict(own_hash, peer_hashes, quorum_size):
+                    await self._reject_data(cause)
+                    break
+        return False if len(peer_hashes) >= quorum_size else None
+
+    async def _detect_stall(self) -> None:
+        """Stop a member that stays unusable next to a reachable quorum of other members.
+
+        Counting checks, not seconds, keeps a pause or a partition from looking like a stall.
+        """
+        while self._stall_count < MAX_STALL_COUNT:
+            await asyncio.sleep(STALL_CHECK_INTERVAL_SECONDS)
+            statuses = {}
+            if not (self.is_serving and self.has_leader):
+                peers = self._peers
+                statuses = await peers.collect_replies(
+                    peers.other_indices, StatusRequest(), NodeStatus
+                )
+            follower_count = sum(status.has_leader for status in statuses.values())
+            is_stalled = follower_count >= get_quorum_size(self._peers.node_count)
+            self._stall_count = self._stall_count + 1 if is_stalled else 0
+        logger.warning("etcd_stalled")
+        self._member.needs_replacement |= not self.is_verified
+        await self.process.kill()
+
+    async def _reject_data(self, cause: str) -> None:
+        self._member.record_damage(cause)
+        await self.process.kill()

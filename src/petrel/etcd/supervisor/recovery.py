@@ -1,0 +1,155 @@
+"""Starting a cluster that has no quorum: the first start, and every later recovery."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Callable, Set
+
+import structlog
+
+from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.etcd.supervisor.local_member import LocalMember
+from petrel.etcd.supervisor.messages import (
+    ConfirmRecovery,
+    JoinRecovery,
+    NodeStatus,
+    Peers,
+    RecoveryReport,
+    StartMember,
+)
+from petrel.etcd.supervisor.start_rules import (
+    LogState,
+    RecoveryPlan,
+    get_quorum_size,
+    get_silent_nodes,
+    plan_recovery,
+    rank_logs,
+)
+from petrel.etcd.supervisor.timelines import (
+    Timeline,
+    get_timeline_number,
+    select_history,
+)
+from petrel.rpc.addresses import NodeAddress
+
+GRACE_PERIOD_SECONDS = 10.0
+RETRY_DELAY_SECONDS = 2.0
+MAX_BACKOFF_FACTOR = 8
+FIRST_MEMBER_POLL_COUNT = 100
+
+logger = structlog.get_logger()
+
+
+def describe_obstacle(
+    voters: Set[int], statuses: dict[int, NodeStatus], lost_nodes: set[int]
+) -> str | None:
+    """Return why a recovery would fail, so that it stops no member in vain."""
+    silent_nodes = get_silent_nodes(voters, statuses.keys(), lost_nodes)
+    if all(status.can_bootstrap for status in statuses.values()):
+        if missing_nodes := get_silent_nodes(voters, statuses.keys(), set()):
+            return f"The first start needs all nodes, and nodes {missing_nodes} do not answer."
+        return None
+    log_count = sum(status.has_log for status in statuses.values())
+    quorum_size = get_quorum_size(len(voters))
+    if log_count >= quorum_size and not silent_nodes:
+        return None
+    if log_count >= quorum_size:
+        return (
+            f"There is no quorum, and nodes {silent_nodes} do not answer and may hold the newest "
+            "data: start them or, if their disks are gone, run `petrel node declare-lost`."
+        )
+    empty_nodes = sorted(index for index, status in statuses.items() if not status.has_log)
+    causes = {"do not answer": silent_nodes, "have no usable data": empty_nodes}
+    details = " and ".join(f"nodes {nodes} {cause}" for cause, nodes in causes.items() if nodes)
+    return (
+        f"There is no quorum: {log_count} of the required {quorum_size} nodes have etcd data; "
+        f"{details or 'the others are declared lost'}."
+    )
+
+
+class RecoveryCoordinator:
+    """Any stopped node may coordinate. Timers only keep recoveries rare and apart."""
+
+    def __init__(
+        self,
+        nodes: list[NodeAddress],
+        member: LocalMember,
+        peers: Peers,
+        get_admin: Callable[[int], EtcdAdmin],
+    ) -> None:
+        self._nodes = nodes
+        self._member = member
+        self._peers = peers
+        self._get_admin = get_admin
+        self._possible_since: float | None = None
+
+    def reset_timer(self) -> None:
+        self._possible_since = None
+
+    async def recover_if_due(self, statuses: dict[int, NodeStatus]) -> str:
+        """Return a status sentence. `statuses` includes this node and shows no leader."""
+        voters = self._peers.voters
+        lost_nodes = set[int]().union(*(status.lost_nodes for status in statuses.values()))
+        if obstacle := describe_obstacle(voters, statuses, lost_nodes):
+            self.reset_timer()
+            return obstacle
+        now = time.monotonic()
+        if self._possible_since is None:
+            self._possible_since = now
+        backoff_factor = min(2 ** max(0, self._member.recovery_count - 1), MAX_BACKOFF_FACTOR)
+        waited_seconds = now - max(self._possible_since, self._member.last_report_time)
+        is_grace_over = waited_seconds > GRACE_PERIOD_SECONDS * backoff_factor
+        running_count = sum(status.is_running and status.has_log for status in statuses.values())
+        if not is_grace_over and running_count >= get_quorum_size(len(voters)):
+            return "The other etcd members are electing a leader."
+        # The stopped node with the lowest index goes first. It may reach fewer nodes than this one.
+        coordinators = [i for i, s in statuses.items() if not s.is_running and not s.is_diverged]
+        rank = sum(index < self._peers.node_index for index in coordinators)
+        is_first = rank == 0 or waited_seconds > (1 + rank) * GRACE_PERIOD_SECONDS * backoff_factor
+        if is_first and now > self._member.last_report_time + RETRY_DELAY_SECONDS * backoff_factor:
+            await self._recover(list(statuses), lost_nodes)
+        return "The nodes are comparing their etcd logs."
+
+    async def _recover(self, node_indices: list[int], lost_nodes: set[int]) -> None:
+        recovery_id = secrets.token_hex(16)
+        peers = self._peers
+        reports = await peers.collect_replies(
+            node_indices, JoinRecovery(recovery_id), RecoveryReport
+        )
+        if len(reports) < len(node_indices):
+            return
+        logs = {index: reports[index].log for index in sorted(reports)}
+        ranking = rank_logs(logs)
+        base = (logs[ranking[0]] if ranking else None) or LogState(0, 0, 0)
+        history = select_history((reports[i].history for i in ranking), base.last_term) or {}
+        confirmation = ConfirmRecovery(recovery_id, history, base.last_term)
+        is_first_start = {i for i in reports if reports[i].can_bootstrap} == peers.voters
+        plan = plan_recovery(peers.voters, logs, lost_nodes)
+        if plan is None and is_first_start:
+            term = max(log.current_term if log else 0 for log in logs.values()) + 1
+            plan = RecoveryPlan(tuple(logs), term)
+        if plan is None:
+            return
+        if number := get_timeline_number(plan.term):
+            silent_nodes = tuple(get_silent_nodes(peers.voters, reports.keys(), set()))
+            timeline = Timeline(recovery_id, base.last_term, base.last_index, silent_nodes)
+            history = history | {number: timeline}
+        confirmations = await peers.collect_replies(reports, confirmation, bool)
+        if sum(confirmations.values()) < len(reports):
+            return
+        logger.info("etcd_recovery", logs=list(logs.items()), starting_nodes=plan.node_indices)
+
+        async def start_member(index: int) -> None:
+            await peers.ask(index, StartMember(recovery_id, logs[index], plan.term, history), bool)
+
+        pending_indices = sorted(plan.node_indices, key=lambda i: self._nodes[i].etcd_peer_url)
+        if is_first_start:
+            # A founding member asks its peers, in URL order, until one answers, and loses a
+            # second on each that is also starting. With 27 nodes that would take 27 seconds.
+            first_index = pending_indices.pop(0)
+            await start_member(first_index)
+            for _ in range(FIRST_MEMBER_POLL_COUNT):
+                if await self._get_admin(first_index).is_peer_port_open():
+                    break
+                await asyncio.sleep(0.02)
+        await asyncio.gather(*map(start_member, pending_indices))

@@ -1,0 +1,86 @@
+"""Noticing that this node's disk is much slower than the others', and giving up etcd leadership.
+
+Raft tolerates slow followers. A leader that waits for its disk delays every request, yet it may
+still send enough heartbeats to stay the leader.
+"""
+
+import asyncio
+import contextlib
+import os
+import statistics
+import time
+from collections import deque
+from collections.abc import Mapping
+from pathlib import Path
+
+import structlog
+
+from petrel.etcd.client import EtcdError
+from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.etcd.supervisor.messages import NodeStatus, Peers, StatusRequest
+from petrel.etcd.supervisor.start_rules import get_quorum_size
+
+PROBE_INTERVAL_SECONDS = 0.5
+SAMPLE_COUNT = 3
+MIN_SLOW_SYNC_SECONDS = 0.15
+# A burst slows every disk, and moving the leadership would then only drop proposals.
+MIN_SLOWDOWN_FACTOR = 4
+
+logger = structlog.get_logger()
+
+
+def find_faster_node(
+    node_count: int, own_seconds: float, peer_seconds: Mapping[int, float]
+) -> int | None:
+    """Return the peer with the fastest disk, if a whole quorum is much faster than this node."""
+    faster_indices = [
+        index
+        for index, seconds in peer_seconds.items()
+        if own_seconds > max(MIN_SLOW_SYNC_SECONDS, MIN_SLOWDOWN_FACTOR * seconds)
+    ]
+    if len(faster_indices) < get_quorum_size(node_count):
+        return None
+    return min(faster_indices, key=peer_seconds.__getitem__)
+
+
+class SlowDiskDetector:
+    def __init__(self, probe_path: Path, peers: Peers) -> None:
+        self.is_slow = False
+        self._probe_path = probe_path
+        self._peers = peers
+        self._samples = deque([0.0] * SAMPLE_COUNT, maxlen=SAMPLE_COUNT)
+
+    def get_sync_seconds(self) -> float:
+        """Return the typical duration of a recent small sync."""
+        return statistics.median(self._samples)
+
+    async def run(self, admin: EtcdAdmin) -> None:
+        """`admin` is the local member."""
+        peers = self._peers
+        while peers.other_indices:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            with contextlib.suppress(OSError):
+                self._samples.append(await asyncio.to_thread(self._time_sync))
+            own_seconds, statuses = self.get_sync_seconds(), {}
+            if own_seconds > MIN_SLOW_SYNC_SECONDS:
+                statuses = await peers.collect_replies(
+                    peers.other_indices, StatusRequest(), NodeStatus
+                )
+            peer_seconds = {i: s.sync_seconds for i, s in statuses.items() if s.is_serving}
+            faster_index = find_faster_node(peers.node_count, own_seconds, peer_seconds)
+            if faster_index is not None and not self.is_slow:
+                logger.warning("slow_disk", sync_seconds=round(own_seconds, 3))
+            self.is_slow = faster_index is not None
+            if faster_index is not None:
+                with contextlib.suppress(EtcdError):
+                    await admin.transfer_leadership(faster_index)
+
+    def _time_sync(self) -> float:
+        descriptor = os.open(self._probe_path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            os.write(descriptor, b"\0")
+            started_at = time.monotonic()
+            os.fdatasync(descriptor)
+            return time.monotonic() - started_at
+        finally:
+            os.close(descriptor)

@@ -1,0 +1,108 @@
+"""Pure rules for starting a member whose disk may be older than what it acknowledged.
+
+A member starts in one of two ways. After a *barrier*, a write that the other members committed
+while it was stopped, no commit depends on its disk. Without a quorum, a *recovery* stops all
+members, collects their logs, and starts a set that cannot elect a leader that lacks a commit.
+"""
+
+from collections.abc import Mapping, Set
+from typing import NamedTuple
+
+from petrel.etcd.supervisor.timelines import get_first_term, get_timeline_number
+
+# More than the candidacies that can fail in a row while one leader keeps its quorum.
+TERMS_PER_LOG_INDEX = 100
+
+
+class LogState(NamedTuple):
+    """The end of a Raft log and the member's term. Tuple order is Raft's order of logs."""
+
+    last_term: int
+    last_index: int
+    current_term: int
+
+
+class RecoveryPlan(NamedTuple):
+    """Start `node_indices` at `term`, which no earlier leader can have had."""
+
+    node_indices: tuple[int, ...]
+    term: int
+
+
+class StartGate(NamedTuple):
+    """Which permissions to start are still valid. Never stored, so no disk can replay one.
+
+    A recovery relies on every reporter staying stopped unless its plan names it. So each of its
+    steps revokes earlier recoveries, and every barrier that began before that step.
+    """
+
+    generation: int = 0
+    recovery_id: str | None = None
+
+    def join_recovery(self, recovery_id: str) -> "StartGate":
+        return self._replace(generation=self.generation + 1, recovery_id=recovery_id)
+
+    def confirm_recovery(self, recovery_id: str) -> "StartGate | None":
+        """Return None if the member has started or joined another recovery since its report.
+
+        Once all reporters confirm, there was an instant at which all were stopped and in this
+        recovery. Those instants order concurrent recoveries without any stored ballot.
+        """
+        return self.join_recovery(recovery_id) if self.is_in_recovery(recovery_id) else None
+
+    def is_in_recovery(self, recovery_id: str) -> bool:
+        return self.recovery_id == recovery_id
+
+    def is_barrier_valid(self, generation: int) -> bool:
+        """`generation` is the gate's value from before the barrier was sent."""
+        return self.generation == generation
+
+    def record_start(self) -> "StartGate":
+        return self._replace(generation=self.generation + 1, recovery_id=None)
+
+
+def get_quorum_size(node_count: int) -> int:
+    return node_count // 2 + 1
+
+
+def get_silent_nodes(voters: Set[int], reporters: Set[int], lost_nodes: Set[int]) -> list[int]:
+    return sorted(voters - reporters - lost_nodes)
+
+
+def get_restart_term(barrier_term: int, barrier_index: int, may_have_candidate: bool) -> int:
+    """Return the lowest term in which a member may restart after its barrier.
+
+    An old disk has forgotten votes and entries. A candidate from before the barrier could count a
+    forgotten vote together with a new one, and win without a commit or as a second leader. So
+    unless every node has denied being a candidate, the member skips all terms in use, those of
+    earlier restarts included. That costs an election.
+    """
+    if not may_have_candidate:
+        return 0
+    first_term = get_first_term(get_timeline_number(barrier_term))
+    return max(barrier_term + 1, first_term + TERMS_PER_LOG_INDEX * barrier_index)
+
+
+def rank_logs(logs: Mapping[int, LogState | None]) -> list[int]:
+    """Return the nodes that have a log, from the highest log to the lowest."""
+    present_logs = {index: log for index, log in logs.items() if log is not None}
+    return sorted(present_logs, key=present_logs.__getitem__, reverse=True)
+
+
+def plan_recovery(
+    voters: Set[int], logs: Mapping[int, LogState | None], lost_nodes: Set[int]
+) -> RecoveryPlan | None:
+    """Choose the members to start, or return None to wait. `logs` has one entry per reporter.
+
+    Of the quorum that acknowledged a commit, f disks may have forgotten it, so a single silent node
+    may be its only holder. With every report, a holder has the highest log. Each member of a bare
+    quorum is needed for an election, so the leader's log is at least as high as that one.
+    """
+    ranking, quorum_size = rank_logs(logs), get_quorum_size(len(voters))
+    if get_silent_nodes(voters, logs.keys(), lost_nodes) or len(ranking) < quorum_size:
+        return None
+    highest_term = max(log.current_term for log in logs.values() if log)
+    return RecoveryPlan(
+        node_indices=tuple(sorted(ranking[:quorum_size])),
+        term=get_first_term(get_timeline_number(highest_term) + 1),
+    )

@@ -1,0 +1,71 @@
+"""Stopping a running member that a recovery has left behind.
+
+A node that was declared lost may only have been cut off. When it reconnects, Raft takes its
+commits for those of the new leader, and it would answer reads from its own history.
+"""
+
+import asyncio
+import random
+import time
+
+import structlog
+
+from petrel.etcd.supervisor.messages import NodeStatus, Peers, StatusRequest
+from petrel.rpc.addresses import get_fault_tolerance
+
+# Longer than an election, and shorter than any outage in which an operator declares a node lost.
+MAX_LEADERLESS_SECONDS = 5.0
+CHECK_INTERVAL_SECONDS = 10.0
+POLL_INTERVAL_SECONDS = 0.1
+
+logger = structlog.get_logger()
+
+
+class TimelineGuard:
+    """`timeline` is the one in which the member started."""
+
+    def __init__(self, timeline: tuple[int, str], peers: Peers) -> None:
+        self._timeline = timeline
+        self._peers = peers
+        self._has_leader = False
+        self._confirmed_at = time.monotonic()
+
+    @property
+    def is_confirmed(self) -> bool:
+        """False after a time without a leader, until f other nodes report the same timeline."""
+        return time.monotonic() < self._confirmed_at + MAX_LEADERLESS_SECONDS
+
+    def record_probe(self, has_leader: bool) -> None:
+        self._has_leader = has_leader
+        if has_leader and self.is_confirmed:
+            self._confirmed_at = time.monotonic()
+
+    async def wait_for_newer_timeline(self) -> None:
+        """Return once a serving node reports a timeline that began without this member."""
+        checked_at = time.monotonic()
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            node_indices = self._peers.other_indices
+            if self.is_confirmed or not self._has_leader:
+                if time.monotonic() < checked_at + CHECK_INTERVAL_SECONDS:
+                    continue
+                node_indices = random.sample(node_indices, min(1, len(node_indices)))
+            checked_at = time.monotonic()
+            if await self._compare_timelines(node_indices):
+                return
+
+    async def _compare_timelines(self, node_indices: list[int]) -> bool:
+        """Return whether a node serves a newer timeline. Any f others include one that knows it."""
+        had_leader = self._has_leader
+        missing_count = get_fault_tolerance(self._peers.node_count)
+        async with self._peers.stream_replies(node_indices, StatusRequest(), NodeStatus) as replies:
+            async for node_index, status in replies:
+                if status.is_serving and status.timeline > self._timeline:
+                    logger.warning("etcd_timeline_outdated", newer_node_index=node_index)
+                    return True
+                missing_count -= status.timeline == self._timeline
+                if missing_count <= 0:
+                    break
+        if had_leader and missing_count <= 0:
+            self._confirmed_at = time.monotonic()
+        return False

@@ -1,0 +1,200 @@
+"""Reading the end of a stopped member's write-ahead log, raising its term, and creating one.
+
+etcd answers no request without a quorum, so a recovery has to read the files. A segment is a
+sequence of frames: a little-endian 64-bit header, a protobuf record (type, CRC, data), and padding
+to 8 bytes. The CRC-32C runs over the data of all records. Accepted releases share this format.
+"""
+
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+from enum import IntEnum
+from pathlib import Path
+
+import google_crc32c
+
+from petrel.etcd.supervisor.start_rules import LogState
+from petrel.files.directories import create_directory, sync_directory
+from petrel.protocol.errors import PetrelError
+
+FRAME_HEADER_BYTES = 8
+SECTOR_BYTES = 512
+SEGMENT_BYTES = 64_000_000
+FIRST_SEGMENT_NAME = f"{0:016x}-{0:016x}.wal"
+
+
+class RecordType(IntEnum):
+    METADATA = 1
+    ENTRY = 2
+    HARD_STATE = 3
+    CRC = 4
+    SNAPSHOT = 5
+
+
+class CorruptLogError(PetrelError):
+    """The log is damaged in a way that an interrupted write cannot explain."""
+
+
+@dataclass(frozen=True)
+class LogTail:
+    """`end_offset` and `crc` are those after the last whole record of the segment at `path`."""
+
+    state: LogState
+    commit_index: int
+    path: Path
+    end_offset: int
+    crc: int
+
+
+def list_segments(wal_directory: Path) -> list[Path]:
+    """Raises OSError if the directory exists but cannot be listed, which `glob` would hide."""
+    try:
+        return sorted(path for path in wal_directory.iterdir() if path.suffix == ".wal")
+    except FileNotFoundError:
+        return []
+
+
+def read_log_tail(wal_directory: Path) -> LogTail | None:
+    """Return None if the log has no entry. Raises CorruptLogError."""
+    hard_state: dict[int, int] = {}
+    snapshots = [(0, 0)]
+    tail = None
+    for path in reversed(list_segments(wal_directory)):
+        last_data: dict[int, bytes] = {}
+        end = (path, 0, 0)
+        for record_type, data, end_offset, crc in _read_records(path):
+            last_data[record_type] = data
+            end = (path, end_offset, crc)
+            if record_type == RecordType.SNAPSHOT:
+                snapshot, _ = _decode_message(data)
+                snapshots.append((snapshot.get(2, 0), snapshot.get(1, 0)))
+        if RecordType.CRC not in last_data:
+            raise CorruptLogError(f"{path} has no header")
+        tail = tail or end
+        hard_state = hard_state or _decode_message(last_data.get(RecordType.HARD_STATE, b""))[0]
+        # An entry replaces all entries from its index on, so the last one written ends the log.
+        entry, _ = _decode_message(last_data.get(RecordType.ENTRY, b""))
+        if entry:
+            break
+    if tail is None:
+        return None
+    commit_index = hard_state.get(3, 0)
+    # etcd ignores a snapshot whose hard state was not written.
+    last_term, last_index = max(
+        (entry.get(2, 0), entry.get(3, 0)), *(s for s in snapshots if s[1] <= commit_index)
+    )
+    if last_index == 0:
+        return None
+    state = LogState(last_term, last_index, max(last_term, hard_state.get(1, 0)))
+    return LogTail(state, commit_index, *tail)
+
+
+def raise_term(tail: LogTail, term: int) -> None:
+    """Append the hard state that Raft writes when it learns of `term`: no vote, same commit."""
+    assert term > tail.state.current_term
+    frame, _ = _encode_frame(RecordType.HARD_STATE, (term, 0, tail.commit_index), tail.crc)
+    with tail.path.open("r+b") as file:
+        # Like etcd, zero the remains of an interrupted write.
+        file_size = file.seek(0, os.SEEK_END)
+        file.truncate(tail.end_offset)
+        file.truncate(file_size)
+        file.seek(tail.end_offset)
+        file.write(frame)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def create_empty_log(wal_directory: Path, cluster_id: int, member_id: int) -> None:
+    """Write the log with which etcd starts a new member, so that it asks no peer for its ID."""
+    create_directory(wal_directory)
+    records = {
+        RecordType.CRC: (),
+        RecordType.METADATA: (member_id, cluster_id),
+        RecordType.SNAPSHOT: (0, 0),
+    }
+    crc = 0
+    with (wal_directory / FIRST_SEGMENT_NAME).open("xb") as file:
+        for record_type, fields in records.items():
+            frame, crc = _encode_frame(record_type, fields, crc)
+            file.write(frame)
+        # As in etcd's own segments, an interrupted write then leaves zeros, not a shorter file.
+        file.flush()
+        os.posix_fallocate(file.fileno(), 0, SEGMENT_BYTES)
+        os.fsync(file.fileno())
+    sync_directory(wal_directory)
+
+
+def _encode_frame(record_type: RecordType, fields: tuple[int, ...], crc: int) -> tuple[bytes, int]:
+    """Return the frame of a message with integer `fields` numbered from 1, and the CRC after it."""
+    data = _encode_message(fields)
+    crc = google_crc32c.extend(crc, data)
+    record = _encode_message((record_type, crc)) + bytes([0x1A, len(data)]) + data
+    padding_size = -len(record) % 8
+    header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
+    return header.to_bytes(FRAME_HEADER_BYTES, "little") + record + bytes(padding_size), crc
+
+
+def _read_records(path: Path) -> Iterator[tuple[int, bytes, int, int]]:
+    """Yield (type, data, end offset, CRC) up to the end of the log or an interrupted write."""
+    file_size = path.stat().st_size
+    offset = crc = 0
+    with path.open("rb") as file:
+        while header := int.from_bytes(file.read(FRAME_HEADER_BYTES), "little"):
+            record_size = header & (2**56 - 1)
+            frame_size = record_size + (header >> 56 & 7 if header >> 63 else 0)
+            offset += FRAME_HEADER_BYTES
+            if offset + frame_size > file_size:
+                return
+            frame = file.read(frame_size)
+            try:
+                fields, data = _decode_message(frame[:record_size])
+                crc = fields[2] if fields[1] == RecordType.CRC else google_crc32c.extend(crc, data)
+                is_intact = crc == fields[2]
+            except (IndexError, KeyError):
+                is_intact = False
+            if not is_intact:
+                if _has_unwritten_sector(frame, offset):
+                    return
+                raise CorruptLogError(f"{path} has a damaged record at offset {offset}")
+            offset += frame_size
+            yield fields[1], data, offset, crc
+
+
+def _has_unwritten_sector(frame: bytes, offset: int) -> bool:
+    starts = range(-(offset % SECTOR_BYTES), len(frame), SECTOR_BYTES)
+    return any(not any(frame[max(0, start) : start + SECTOR_BYTES]) for start in starts)
+
+
+def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
+    """Return a protobuf message's integer fields by number, and its only bytes field."""
+    fields = {}
+    data = b""
+    offset = 0
+    while offset < len(message):
+        tag = message[offset]
+        value = shift = 0
+        while True:
+            offset += 1
+            value |= (message[offset] & 0x7F) << shift
+            shift += 7
+            if message[offset] < 0x80:
+                break
+        offset += 1
+        if tag & 7 == 0:
+            fields[tag >> 3] = value
+        else:
+            data = message[offset : offset + value]
+            offset += value
+    return fields, data
+
+
+def _encode_message(fields: tuple[int, ...]) -> bytes:
+    return b"".join(bytes([n << 3]) + _encode_varint(value) for n, value in enumerate(fields, 1))
+
+
+def _encode_varint(value: int) -> bytes:
+    return (
+        bytes([value])
+        if value < 0x80
+        else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)
+    )

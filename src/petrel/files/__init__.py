@@ -1,0 +1,1 @@
+"""Durable file operations that sites and nodes share."""

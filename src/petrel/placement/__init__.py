@@ -1,0 +1,1 @@
+"""Which node owns a shard and stores a fragment, as pure functions."""

@@ -1,0 +1,1 @@
+"""Calls between nodes: addresses, the version handshake, frames and failure detection."""

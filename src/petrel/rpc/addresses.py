@@ -1,0 +1,55 @@
+"""How nodes reach and authenticate each other."""
+
+import ssl
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+
+
+class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`endpoint` is the URL that sites use; `host` is the name that peers use."""
+
+    endpoint: str
+    host: str
+    public_port: int
+    peer_port: int
+    etcd_client_port: int
+    etcd_peer_port: int
+
+    @property
+    def etcd_client_url(self) -> str:
+        return f"https://{self.host}:{self.etcd_client_port}"
+
+    @property
+    def etcd_peer_url(self) -> str:
+        return f"https://{self.host}:{self.etcd_peer_port}"
+
+
+@dataclass(frozen=True)
+class PeerCertificates:
+    """The mutual TLS identity of a node, towards both peers and etcd."""
+
+    authority_path: Path
+    certificate_path: Path
+    key_path: Path
+
+    def create_context(self, purpose: ssl.Purpose) -> ssl.SSLContext:
+        context = ssl.create_default_context(purpose, cafile=self.authority_path)
+        context.load_cert_chain(self.certificate_path, self.key_path)
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        return context
+
+
+def get_fault_tolerance(node_count: int) -> int:
+    """Return f, the size of the largest minority."""
+    return (node_count - 1) // 2
+
+
+def get_expiry(certificate_chain: bytes) -> datetime:
+    """Return the time at which the first certificate of the chain to expire does so."""
+    certificates = x509.load_pem_x509_certificates(certificate_chain)
+    return min(certificate.not_valid_after_utc for certificate in certificates)

@@ -1,0 +1,1 @@
+"""Replicated immutable files: teachers, statistics, archived receipts and their index."""

@@ -1,0 +1,87 @@
+"""Signed receipts, which are stored only encrypted, and their lookup by round or by key.
+
+A receipt's digest of the body, its signature and its idempotency key would each let the reader of
+a stolen disk confirm a guessed upload.
+"""
+
+import hashlib
+from dataclasses import dataclass
+
+import msgspec
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import attempts, records
+from petrel.metadata.records import Round
+from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.key_index import find_indexed_round
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.storage.encryption import Keyring
+from petrel.storage.key_runs import DIGEST_SIZE
+
+ENCRYPTION_PURPOSE = "receipt"
+
+
+@dataclass(frozen=True)
+class StoredReceipt:
+    """A signed receipt in its original bytes, and the round that it belongs to."""
+
+    document: bytes
+    round: Round
+
+    def encode_with_state(self) -> bytes:
+        """Return the document with the unsigned members that describe its round."""
+        members = {"round_state": self.round.state} | (
+            {"teacher_version": self.round.manifest.version} if self.round.manifest else {}
+        )
+        signed_members = msgspec.json.decode(self.document, type=dict[str, msgspec.Raw])
+        return msgspec.json.encode({**signed_members, **members})
+
+    def encode_for_retry(self) -> bytes:
+        """Return the original document; if the upload counts in no round, also say so."""
+        return self.encode_with_state() if self.round.is_abandoned else self.document
+
+
+def compute_key_digest(keyring: Keyring, site_name: str, idempotency_key: str) -> str:
+    key_sha256 = hashlib.sha256(idempotency_key.encode()).hexdigest()
+    return keyring.compute_digest("idempotency-key", key_sha256 + site_name)[:DIGEST_SIZE].hex()
+
+
+def encrypt_receipt(keyring: Keyring, document: bytes) -> bytes:
+    return keyring.seal(ENCRYPTION_PURPOSE, document)
+
+
+class Receipts:
+    """Each lookup is as current as the last linearizable read before it. All raise ApiError."""
+
+    def __init__(
+        self, store: MetadataStore, blobs: ReplicatedBlobs, archive: Archive, keyring: Keyring
+    ) -> None:
+        self._store = store
+        self._blobs = blobs
+        self._archive = archive
+        self._keyring = keyring
+
+    async def find_receipt(
+        self, site_name: str, round_number: int
+    ) -> tuple[Round | None, StoredReceipt | None]:
+        """Return the round if it has opened, and the site's receipt in it if there is one."""
+        round_, encrypted = await self._archive.find_encrypted_receipt(
+            self._store.snapshot, round_number, site_name
+        )
+        if round_ is None or encrypted is None:
+            return round_, None
+        return round_, StoredReceipt(self._keyring.unseal(ENCRYPTION_PURPOSE, encrypted), round_)
+
+    async def get_receipt(self, site_name: str, round_number: int) -> StoredReceipt:
+        """Return a receipt that is known to exist."""
+        _, receipt = await self.find_receipt(site_name, round_number)
+        assert receipt is not None, f"round {round_number} lacks the receipt of {site_name!r}"
+        return receipt
+
+    async def find_saved_round(self, site_name: str, idempotency_key: str) -> int | None:
+        """Return the round in which the site saved an upload with this key, however long ago."""
+        snapshot = self._store.snapshot
+        digest = compute_key_digest(self._keyring, site_name, idempotency_key)
+        return attempts.find_saved_round(snapshot, site_name, digest) or await find_indexed_round(
+            self._blobs, snapshot.get(records.KEY_INDEX) or [], digest
+        )

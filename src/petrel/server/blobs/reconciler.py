@@ -1,0 +1,132 @@
+"""Keeping this node's blobs equal to what the metadata refers to: catch-up, scrubbing, deletion."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records
+from petrel.metadata.publication import get_first_kept_version
+from petrel.metadata.records import LatestTeacher
+from petrel.metadata.rounds import list_rounds
+from petrel.protocol.errors import ApiError
+from petrel.protocol.messages import Manifest
+from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
+from petrel.server.blobs.key_index import get_run_name
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_disk
+from petrel.server.epoch import StorageEpoch
+from petrel.storage.blob_store import BlobName
+
+RECONCILE_INTERVAL_SECONDS = 60
+SCRUB_BYTES_PER_SECOND = 10 * 2**20
+MIN_SCRUB_PAUSE_SECONDS = 0.05
+
+
+def get_codes_name(manifest: Manifest) -> BlobName:
+    return BlobName("codes", manifest.round, manifest.codes_sha256)
+
+
+def get_delta_name(manifest: Manifest) -> BlobName | None:
+    return (
+        BlobName("delta", manifest.round, manifest.delta_sha256) if manifest.delta_sha256 else None
+    )
+
+
+def get_state_name(teacher: LatestTeacher) -> BlobName:
+    return BlobName("state", teacher.manifest.round, teacher.state_sha256)
+
+
+def list_teacher_blobs(manifest: Manifest) -> list[BlobName]:
+    return list(filter(None, [get_codes_name(manifest), get_delta_name(manifest)]))
+
+
+class BlobReconciler:
+    def __init__(
+        self, store: MetadataStore, blobs: ReplicatedBlobs, archive: Archive, epoch: StorageEpoch
+    ) -> None:
+        self.stored_version = 0
+        """The newest version whose files this node has verified."""
+        self.repair_backlog = 1
+        """Not 0 before the first scan: operators wait for 0 before they replace another disk."""
+        self._store = store
+        self._blobs = blobs
+        self._archive = archive
+        self._epoch = epoch
+        self._referenced: dict[BlobName, None] = {}
+        self._damaged: set[BlobName] = set()
+        """Blobs that a scrub could neither verify nor replace."""
+        self._reconciled_state: object = None
+
+    async def fetch_latest_teacher(self) -> None:
+        if latest := self._store.snapshot.get(records.LATEST_TEACHER):
+            for name in [*list_teacher_blobs(latest.manifest), get_state_name(latest)]:
+                await self._blobs.ensure_blob(name)
+            self.stored_version = latest.manifest.version
+
+    async def reconcile_blobs(self) -> None:
+        """Fetch every referenced blob that is absent, and delete those that never can be."""
+        await self._epoch.increment_if_due()
+        snapshot = self._store.snapshot
+        pointers = list_pointers(snapshot)
+        state = (
+            pointers[-1:],
+            snapshot.get_all(records.STATISTICS),
+            get_first_kept_version(snapshot),
+            self._epoch.value,
+            time.monotonic() // RECONCILE_INTERVAL_SECONDS,
+        )
+        if state == self._reconciled_state and not self._damaged:
+            return
+        snapshot = await self._store.read_snapshot()
+        pointers = list_pointers(snapshot)
+        self._referenced = dict.fromkeys(await self._list_referenced_blobs(snapshot))
+        present = await run_on_disk(self._blobs.store.list_blobs)
+        # Only a transaction on a round that is still in etcd can add a reference to its blobs.
+        last_archived_round = pointers[-1].last_round if pointers else 0
+        for name in present.difference(self._referenced):
+            if name.round_number <= last_archived_round:
+                await run_on_disk(self._blobs.store.delete_blob, name)
+        self._damaged.intersection_update(self._referenced)
+        intact = present - self._damaged
+        missing = [name for name in self._referenced if name not in intact]
+        self.repair_backlog = len(missing)
+        for name in missing:
+            with suppress(ApiError):
+                await self._blobs.scrub_blob(name)
+                self._damaged.discard(name)
+                self.repair_backlog -= 1
+        if self.repair_backlog == 0:
+            self._reconciled_state = state
+
+    async def scrub_blobs(self) -> None:
+        """Verify every referenced blob once, newest first, at a limited rate."""
+        for name in self._referenced:
+            if name in self._referenced:
+                try:
+                    await self._blobs.scrub_blob(name)
+                except ApiError:
+                    self._damaged.add(name)
+            size = self._blobs.store.get_verified_size(name) or 0
+            await asyncio.sleep(max(MIN_SCRUB_PAUSE_SECONDS, size / SCRUB_BYTES_PER_SECOND))
+
+    async def _list_referenced_blobs(self, snapshot: Snapshot) -> list[BlobName]:
+        """Return the blobs that `snapshot` refers to, newest first."""
+        first_kept_version = get_first_kept_version(snapshot)
+        manifests = [round_.manifest for round_ in list_rounds(snapshot)]
+        names = [
+            BlobName("statistics", int(number), sha256)
+            for number, sha256 in snapshot.get_all(records.STATISTICS).items()
+        ]
+        names += map(get_run_name, snapshot.get(records.KEY_INDEX) or [])
+        if latest := snapshot.get(records.LATEST_TEACHER):
+            names.append(get_state_name(latest))
+        for pointer in list_pointers(snapshot):
+            entries = (await self._archive.read_page(pointer)).rounds
+            names += [get_page_name(pointer), *map(get_receipts_name, entries)]
+            manifests += [entry.round.manifest for entry in entries]
+        for manifest in manifests:
+            if manifest is not None and manifest.version >= first_kept_version:
+                names += list_teacher_blobs(manifest)
+        return sorted(names, key=lambda name: -name.round_number)

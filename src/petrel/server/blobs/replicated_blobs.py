@@ -1,0 +1,132 @@
+"""Blobs across the cluster: writing them to f + 1 nodes, and reading them on any node."""
+
+import asyncio
+import hashlib
+import random
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from petrel.metadata.epochs import Acknowledgements
+from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.server.concurrency import FanOut, SingleFlight, run_on_disk, run_with_fsync
+from petrel.server.epoch import StorageEpoch
+from petrel.server.peer import methods
+from petrel.server.peer.connection import Payload
+from petrel.server.peer.peers import Peers
+from petrel.storage.blob_store import BlobKind, BlobMissingError, BlobName, BlobStore
+
+TRANSFER_CHUNK_SIZE = 2**21
+LOCAL_WRITE_TIMEOUT_SECONDS = 1.0
+
+
+class ReplicatedBlobs:
+    def __init__(self, peers: Peers, store: BlobStore, epoch: StorageEpoch) -> None:
+        self.store = store
+        self._peers = peers
+        self._epoch = epoch
+        self._fetches = SingleFlight[BlobName, int]()
+        self._local_writes: set[asyncio.Future[Any]] = set()
+        peers.register_exchange(methods.WRITE_BLOB, self._handle_write)
+        peers.register_exchange(methods.READ_BLOB, self._handle_read)
+
+    async def replicate_blob(
+        self, kind: BlobKind, round_number: int, content: bytes
+    ) -> tuple[BlobName, Acknowledgements]:
+        """Send a small blob to all nodes; return once f + 1 have synced it, or all have failed."""
+        name = BlobName(kind, round_number, hashlib.sha256(content).hexdigest())
+        nodes = self._peers.list_operational_nodes()
+        writes = FanOut(
+            {i: self._peers.call(i, methods.WRITE_BLOB, name, [content]) for i in nodes}
+        )
+        await writes.wait_until(lambda: len(writes.results) >= self._peers.copy_count)
+        return name, writes.results
+
+    def track_local_write(self, write: asyncio.Future[Any]) -> None:
+        """Let `ensure_blob` wait briefly for `write` before it fetches a possibly equal blob."""
+        self._local_writes.add(write)
+        write.add_done_callback(self._local_writes.discard)
+
+    async def ensure_blob(self, name: BlobName) -> int:
+        """Return the size of a verified local copy, fetched if need be. Raises ApiError."""
+        size = self.store.get_verified_size(name)
+        if size is None:
+            return await self._fetches.run(name, lambda: self._verify_or_fetch(name))
+        return size
+
+    async def read_range(self, name: BlobName, start: int = 0, stop: int = sys.maxsize) -> bytes:
+        """Return verified bytes, replacing a damaged local copy first. Raises ApiError."""
+        await self.ensure_blob(name)
+        with suppress(BlobMissingError), self._report_loss(name):
+            return await run_on_disk(self.store.read_range, name, start, stop)
+        await self.ensure_blob(name)
+        return await run_on_disk(self.store.read_range, name, start, stop)
+
+    async def scrub_blob(self, name: BlobName) -> None:
+        """Hash the local copy again, and fetch the blob if that copy is absent or damaged."""
+        with suppress(BlobMissingError), self._report_loss(name):
+            await run_on_disk(self.store.verify_blob, name)
+        await self.ensure_blob(name)
+
+    @contextmanager
+    def _report_loss(self, name: BlobName) -> Iterator[None]:
+        """Invalidate this node's acknowledgements if a blob that it had verified is missing."""
+        was_verified = self.store.get_verified_size(name) is not None
+        try:
+            yield
+        except BlobMissingError:
+            if was_verified:
+                self._epoch.report_loss(str(name))
+            raise
+
+    async def _verify_or_fetch(self, name: BlobName) -> int:
+        if self._local_writes:
+            await asyncio.wait(self._local_writes, timeout=LOCAL_WRITE_TIMEOUT_SECONDS)
+        if (size := self.store.get_verified_size(name)) is not None:
+            return size
+        with suppress(BlobMissingError):
+            return (await run_on_disk(self.store.verify_blob, name)).size
+        sources = [index for index in self._peers.statuses if index != self._peers.node_index]
+        random.shuffle(sources)
+        for node_index in sorted(sources, key=self._peers.is_suspended):
+            if (size := await self._fetch_blob(node_index, name)) is not None:
+                return size
+        raise UnavailableError(
+            f"no reachable node has the {name.kind} file of round {name.round_number}"
+        )
+
+    async def _fetch_blob(self, node_index: int, name: BlobName) -> int | None:
+        writer = await run_on_disk(self.store.create_writer)
+        while True:
+            start = writer.digests.size
+            request = methods.BlobRange(name, start, start + TRANSFER_CHUNK_SIZE)
+            try:
+                _, chunk = await self._peers.exchange(node_index, methods.READ_BLOB, request)
+            except ApiError:
+                return None
+            await run_on_disk(writer.append, chunk)
+            if len(chunk) < TRANSFER_CHUNK_SIZE:
+                break
+        if writer.digests.sha256.hexdigest() != name.sha256:
+            return None
+        await run_with_fsync(self.store.commit, writer, name.kind, name.round_number)
+        return writer.digests.size
+
+    async def _handle_write(self, name: BlobName, content: memoryview) -> tuple[int, Payload]:
+        epoch = self._epoch.get_value()
+        write = asyncio.ensure_future(
+            run_with_fsync(self.store.write_blob, name.kind, name.round_number, content)
+        )
+        self.track_local_write(write)
+        await write
+        return epoch, ()
+
+    async def _handle_read(
+        self, request: methods.BlobRange, _: memoryview
+    ) -> tuple[methods.Empty, Payload]:
+        with self._report_loss(request.name):
+            data = await run_on_disk(
+                self.store.read_range, request.name, request.start, request.stop
+            )
+        return methods.Empty(), [data]

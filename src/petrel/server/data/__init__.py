@@ -1,1 +1,0 @@
-"""Fragments and blobs across the cluster: storing, reading, repair, archives and deletion."""

@@ -1,0 +1,1 @@
+"""The uploads' fragments on this node: writes, reads, repair and deletion."""

@@ -1,0 +1,128 @@
+"""Keeping this node's fragments equal to what the metadata requires: repair and deletion."""
+
+import time
+
+import structlog
+
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records
+from petrel.metadata.attempts import list_needed_attempts
+from petrel.metadata.rounds import get_newest_round, list_rounds
+from petrel.protocol.errors import ApiError
+from petrel.server.concurrency import run_on_disk
+from petrel.server.epoch import StorageEpoch
+from petrel.server.fragments.reader import BATCH_SIZE, FragmentRead, FragmentReader
+from petrel.server.fragments.service import FragmentService
+from petrel.server.round_plans import RoundPlanner, StoredUpload
+from petrel.storage.fragment_store import FileName
+
+SCRUB_INTERVAL_SECONDS = 300
+
+logger = structlog.get_logger()
+
+
+class FragmentReconciler:
+    def __init__(
+        self,
+        node_index: int,
+        store: MetadataStore,
+        planner: RoundPlanner,
+        epoch: StorageEpoch,
+        service: FragmentService,
+        reader: FragmentReader,
+    ) -> None:
+        self.repair_backlog = 1
+        """Not 0 before the first scan: operators wait for 0 before they replace another disk."""
+        self._node_index = node_index
+        self._store = store
+        self._planner = planner
+        self._epoch = epoch
+        self._service = service
+        self._reader = reader
+        self._scrubbed_at = time.monotonic()
+
+    async def delete_unneeded_files(self) -> None:
+        names = await run_on_disk(self._service.store.list_files)
+        known_names = names | self._service.complete_files
+        snapshot = self._store.snapshot
+        needed = _select_needed_files(snapshot, known_names)
+        if needed != known_names:
+            snapshot = await self._store.read_snapshot()  # Must follow the listing.
+            needed = _select_needed_files(snapshot, known_names)
+        self._service.complete_files -= known_names - needed
+        open_round = get_newest_round(snapshot).number
+        await run_on_disk(self._service.store.delete_files, names - needed, open_round)
+
+    async def repair_files(self) -> None:
+        """Complete this node's file of every saved upload that is not published yet."""
+        complete_before = set(self._service.complete_files)
+        names = await run_on_disk(self._service.store.list_files)
+        for name in complete_before - names:
+            self._service.report_damage(name)
+        await self._report_losses()
+        await self._epoch.increment_if_due()
+        is_scrub_due = time.monotonic() > self._scrubbed_at + SCRUB_INTERVAL_SECONDS
+        if is_scrub_due:
+            self._scrubbed_at = time.monotonic()
+        uploads = self._list_uploads(
+            self._store.snapshot, set() if is_scrub_due else self._service.complete_files
+        )
+        pending_names = {upload.name for upload in uploads} - self._service.complete_files
+        self.repair_backlog = len(pending_names)
+        last_error = None
+        for upload in uploads:
+            round_ = self._store.snapshot.get(records.ROUNDS, upload.name.round_number)
+            try:
+                if round_ is not None and not round_.is_finished:
+                    await self._repair_file(upload)
+                self.repair_backlog -= upload.name in pending_names
+            except ApiError as error:
+                last_error = error
+        if last_error is not None:
+            raise last_error
+
+    async def _report_losses(self) -> None:
+        """A new epoch fails every pending commit, so a deleted file must not count as lost."""
+        if names := set(self._service.damaged_files):
+            for name in _select_needed_files(await self._store.read_snapshot(), names):
+                self._epoch.report_loss(f"fragments of round {name.round_number}")
+            self._service.damaged_files -= names
+
+    def _list_uploads(self, snapshot: Snapshot, skipped: set[FileName]) -> list[StoredUpload]:
+        return [
+            self._planner.describe_upload(round_, upload)
+            for round_ in list_rounds(snapshot)
+            if not round_.is_finished
+            for upload in snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
+            if self._node_index in upload.holders
+            and FileName(round_.number, upload.attempt_id) not in skipped
+        ]
+
+    async def _repair_file(self, upload: StoredUpload) -> None:
+        stripes = {stripe.extent: stripe for stripe in upload.layout.list_stripes(self._node_index)}
+        missing = await self._service.sync_file(upload.name, list(stripes))
+        if not missing:
+            return
+        for start in range(0, len(missing), BATCH_SIZE):
+            reads = [
+                FragmentRead(
+                    upload.name,
+                    stripes[extent],
+                    stripes[extent].nodes.index(self._node_index),
+                    failed_nodes={self._node_index},
+                )
+                for extent in missing[start : start + BATCH_SIZE]
+            ]
+            await self._reader.complete_reads(reads)
+            writes = ((r.name, r.stripe.extent.offset, r.get_fragment()) for r in reads)
+            await run_on_disk(self._service.store.write_fragments, writes)
+        await self._service.sync_file(upload.name, list(stripes))
+        logger.info("fragments rebuilt", round=upload.name.round_number, count=len(missing))
+
+
+def _select_needed_files(snapshot: Snapshot, names: set[FileName]) -> set[FileName]:
+    """Delete the other `names` only if `snapshot` is from a linearizable read after listing."""
+    numbers = {name.round_number for name in names}
+    needed_ids = {number: list_needed_attempts(snapshot, number) for number in numbers}
+    return {name for name in names if name.attempt_id in needed_ids[name.round_number]}

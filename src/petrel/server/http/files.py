@@ -1,0 +1,79 @@
+"""Streaming an immutable file, with ETag and Range."""
+
+import asyncio
+import re
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+
+from petrel.metadata.rounds import get_newest_round
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.server.http.admission import get_connection
+from petrel.server.http.messages import CONTEXT, create_problem_response
+from petrel.server.listener.connection import BULK_WRITE_BYTES
+
+RangeReader = Callable[[int], Awaitable[bytes | memoryview]]
+"""Returns the bytes from an offset to the end of its block; at least one."""
+
+
+async def send_file(
+    request: web.Request,
+    size: int,
+    etag: str,
+    read_block: RangeReader,
+    media_type: str = "application/octet-stream",
+) -> web.StreamResponse:
+    headers = {
+        "ETag": f'"{etag}"',
+        "Accept-Ranges": "bytes",
+        "Cache-Control": "private, max-age=31536000, immutable",
+    }
+    if any(tag.value in (etag, "*") for tag in request.if_none_match or ()):
+        return web.Response(status=304, headers=headers)
+    requested = _get_range(request, headers["ETag"])
+    offset, stop, _ = (requested or slice(None)).indices(size)
+    if offset >= stop:
+        refusal = create_problem_response(
+            ApiError(ErrorCode.RANGE_NOT_SATISFIABLE, f"the range is outside the {size} bytes")
+        )
+        refusal.headers["Content-Range"] = f"bytes */{size}"
+        return refusal
+    if requested:
+        headers["Content-Range"] = f"bytes {offset}-{stop - 1}/{size}"
+    response = web.StreamResponse(status=206 if requested else 200, headers=headers)
+    response.content_type, response.content_length = media_type, stop - offset
+    limits = get_newest_round(request.app[CONTEXT].store.snapshot).settings.limits
+    connection = get_connection(request)
+    try:
+        while offset < stop and request.method == "GET":
+            write_size = min(connection.get_write_size(), stop - offset)
+            await connection.get_account().acquire_response_bytes(write_size)
+            block = (await read_block(offset))[:write_size]
+            if not block:
+                raise UnavailableError("a file is shorter than expected")
+            if write_size < BULK_WRITE_BYTES:
+                block = bytes(block)  # A view would keep its whole block in memory.
+            # A reader that stops would otherwise hold its buffers and request slot for ever.
+            async with asyncio.timeout(limits.idle_timeout_seconds):
+                await response.prepare(request)
+                await response.write(block)
+            offset += len(block)
+    except (ApiError, ConnectionError, TimeoutError) as error:
+        if isinstance(error, ApiError) and not response.prepared:
+            raise
+        if request.transport is not None:
+            request.transport.abort()
+    return response
+
+
+def _get_range(request: web.Request, etag: str) -> slice | None:
+    """Return None, which selects the whole file, for an absent, stale or unsupported range."""
+    header = request.headers.get("Range")
+    if header is None or request.method != "GET" or request.headers.get("If-Range", etag) != etag:
+        return None
+    if re.fullmatch(r"bytes=-0+", header):  # aiohttp reads an empty suffix as the whole file.
+        return slice(0, 0)
+    try:
+        return request.http_range
+    except ValueError:
+        return None

@@ -1,0 +1,130 @@
+"""The public port's socket, TLS and HTTP server."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Coroutine
+from typing import Any
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpVersion11, RawRequestMessage
+
+from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ApiError, ErrorCode
+from petrel.server.config import PUBLIC_CERTIFICATE_FILE, PUBLIC_KEY_FILE
+from petrel.server.context import NodeContext
+from petrel.server.http.admission import EXPECTS_CONTINUE, SCHEDULER
+from petrel.server.http.application import create_application
+from petrel.server.http.messages import create_problem_response
+from petrel.server.http.uploads import ATTEMPT_BUDGET
+from petrel.server.listener.acceptor import Acceptor
+from petrel.server.listener.connection import MAX_HEAD_BYTES, MAX_HEAD_READ_COUNT, PublicConnection
+from petrel.server.listener.cpu_accounts import CpuScheduler
+from petrel.server.listener.handshakes import TimedSslObject
+from petrel.server.listener.registry import ConnectionRegistry
+
+LISTEN_BACKLOG = 4096
+# Below the size of one TLS read, so that a waiting upload buffers one chunk instead of three.
+READ_BUFFER_BYTES = 2**16
+# Otherwise the kernel takes up to 4 MiB of each download that nobody reads.
+MAX_UNSENT_BYTES = 2**18
+
+
+class PublicListener:
+    def __init__(self, context: NodeContext) -> None:
+        self._directory = context.directory
+        self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self._tls_context.sslobject_class = TimedSslObject
+        self._application = create_application(context)
+        # The labels are half of that size, which leaves as much for image IDs and retries.
+        scheduler = CpuScheduler(free_response_bytes=context.gateway.max_body_size)
+        self._application[SCHEDULER] = scheduler
+        self._registry = ConnectionRegistry(scheduler)
+        self._runner = web.AppRunner(
+            self._application, handler_cancellation=True, shutdown_timeout=0.5
+        )
+
+    async def start(self) -> list[Coroutine[Any, Any, None]]:
+        """Return the loops that serve the port until they are cancelled.
+
+        Raises OSError if the certificate cannot be read or the port cannot be bound.
+        """
+        path, config = self._directory.path, self._directory.config
+        self._tls_context.load_cert_chain(path / PUBLIC_CERTIFICATE_FILE, path / PUBLIC_KEY_FILE)
+        await self._runner.setup()
+        assert self._runner.server is not None
+        _defer_expectations(self._runner.server)
+        address = (config.bind_host, config.nodes[config.node_index].public_port)
+        listening_socket = socket.create_server(address, backlog=LISTEN_BACKLOG)
+        listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+        acceptor = Acceptor(listening_socket, self._registry, self._start_connection)
+        return [acceptor.run(), self._application[ATTEMPT_BUDGET].run()]
+
+    async def stop(self) -> None:
+        """Give active requests half a second, and close every connection."""
+        await self._runner.cleanup()
+
+    def _start_connection(self, accepted: socket.socket, address: str) -> None:
+        assert self._runner.server is not None
+        http_protocol = _HttpProtocol(
+            self._runner.server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            read_bufsize=READ_BUFFER_BYTES,
+        )
+        PublicConnection(
+            self._registry, accepted, address, http_protocol, OVERSIZED_HEAD_RESPONSE
+        ).start_handshake(self._tls_context)
+
+
+class _HttpProtocol(web.RequestHandler):
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """Log a malformed request or an unexpected exception, and return a problem document."""
+        super().handle_error(request, status, exc, message)
+        if status == ErrorCode.INVALID_REQUEST.status:
+            error = ApiError(ErrorCode.INVALID_REQUEST, f"malformed HTTP request: {message}")
+        else:
+            error = ApiError(ErrorCode.INTERNAL_ERROR, "unexpected error; see the node's log")
+        response = create_problem_response(error)
+        response.force_close()
+        return response
+
+
+def _defer_expectations(server: web.Server) -> None:
+    """Hide `Expect` from the router, which would send 100 Continue before any check."""
+    create_request = server.request_factory
+
+    def create_request_without_expect(message: RawRequestMessage, *args: Any) -> web.BaseRequest:
+        if "Expect" not in message.headers:
+            return create_request(message, *args)
+        headers = message.headers.copy()
+        expectations = [value.lower() for value in headers.popall("Expect")]
+        request = create_request(message._replace(headers=type(message.headers)(headers)), *args)
+        request[EXPECTS_CONTINUE] = (
+            "100-continue" in expectations and message.version == HttpVersion11
+        )
+        return request
+
+    server.request_factory = create_request_without_expect
+
+
+def _encode_oversized_head_response() -> bytes:
+    detail = (
+        f"the request line and headers exceed {MAX_HEAD_BYTES} bytes, or arrived in more than "
+        f"{MAX_HEAD_READ_COUNT} parts"
+    )
+    body = msgspec.json.encode(ApiError(ErrorCode.INVALID_REQUEST, detail).to_problem())
+    return (
+        f"HTTP/1.1 400 Bad Request\r\nContent-Type: {PROBLEM_MEDIA_TYPE}\r\n"
+        f"Content-Length: {len(body)}\r\nConnection: close\r\n\r\n"
+    ).encode() + body
+
+
+OVERSIZED_HEAD_RESPONSE = _encode_oversized_head_response()

@@ -1,0 +1,51 @@
+"""The site categories and coverage gaps of the latest version, computed once per version."""
+
+from dataclasses import dataclass
+
+from petrel.metadata import records
+from petrel.protocol.admin_messages import FindingReport
+from petrel.protocol.messages import Manifest
+from petrel.server.context import NodeContext
+from petrel.server.http.operator import reports
+from petrel.server.publishing.closed_round import read_statistics
+
+
+@dataclass(frozen=True)
+class Publication:
+    """`sites` has one category per finding, by site name."""
+
+    manifest: Manifest
+    findings: list[FindingReport]
+    sites: dict[str, list[str]]
+
+
+class PublicationReader:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._cached: Publication | None = None
+
+    async def read_latest(self) -> Publication | None:
+        """Describe the latest version in the store's snapshot. Raises ApiError."""
+        context, snapshot = self._context, self._context.store.snapshot
+        latest = snapshot.get(records.LATEST_TEACHER)
+        if latest is None:
+            return None
+        if self._cached is not None and self._cached.manifest == latest.manifest:
+            return self._cached
+        number = latest.manifest.round
+        round_, closure = (
+            snapshot.get(records.ROUNDS, number),
+            snapshot.get(records.CLOSURES, number),
+        )
+        assert round_ is not None and closure is not None, "the latest round is never archived"
+        names = {site.index: name for name, site in snapshot.get_all(records.SITES).items()}
+        uploader_indices = reports.list_uploader_indices(snapshot, number)
+        statistics = await read_statistics(snapshot, number, context.blobs, context.keyring)
+        rows = dict(zip(uploader_indices, statistics.get_categories(), strict=True))
+        categories = reports.categorize_sites(closure, rows)
+        self._cached = Publication(
+            latest.manifest,
+            reports.describe_published_findings(round_, closure, categories),
+            {names[index]: row for index, row in categories.items()},
+        )
+        return self._cached

@@ -1,0 +1,159 @@
+"""Pure functions from the metadata to what operators see.
+
+Invariant: coverage comes only from published manifests, and all that is known of a site's votes
+is a category per finding.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from petrel.aggregation import get_trusted_vote_count
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records
+from petrel.metadata.enrolment import get_current_round_number, get_site_state
+from petrel.metadata.records import Closure, Round
+from petrel.metadata.rounds import (
+    RoundRule,
+    get_enrolled_sites,
+    get_min_uploads,
+    get_newest_round,
+    get_rosters,
+    has_screened_uploads,
+)
+from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
+
+ELIGIBLE = "eligible"
+COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group", "weak", "excluded")
+ABSTAINED = "abstained"
+NOT_APPROVED = "not_approved"
+NO_UPLOAD = "no_upload"
+EXCLUDED = "excluded"
+
+
+def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, SiteDetails]:
+    """Return every site by name, in index order."""
+    round_number = get_current_round_number(snapshot)
+    sites = sorted(snapshot.get_all(records.SITES).items(), key=lambda item: item[1].index)
+    return {
+        name: SiteDetails(
+            name,
+            site.index,
+            get_site_state(site, round_number),
+            None if site.roster is None else [findings[index] for index in site.roster],
+            site.first_round,
+            site.last_round,
+        )
+        for name, site in sites
+    }
+
+
+def describe_archived_round(round_: Round, upload_count: int) -> RoundReport:
+    manifest = round_.manifest
+    return RoundReport(
+        round_.number,
+        round_.state,
+        round_.opened_at,
+        round_.deadline,
+        round_.closed_at,
+        manifest.published_at if manifest else None,
+        manifest.version if manifest else None,
+        upload_count,
+    )
+
+
+def describe_round(snapshot: Snapshot, round_: Round, rule: RoundRule) -> RoundReport:
+    uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
+    sites = get_enrolled_sites(snapshot, round_.number)
+    missing = [name for name, site in sites.items() if name not in uploads and not site.is_revoked]
+    min_uploads = get_min_uploads(snapshot, round_, rule)
+    is_screened = not round_.is_open or has_screened_uploads(snapshot, round_, min_uploads)
+    return replace(
+        describe_archived_round(round_, len(uploads)),
+        enrolled_count=len(sites),
+        min_uploads=min_uploads,
+        awaits_screening=len(uploads) >= min_uploads and not is_screened,
+        missing_sites=sorted(missing),
+    )
+
+
+def list_uploader_indices(snapshot: Snapshot, round_number: int) -> list[int]:
+    uploads = snapshot.get_all(records.UPLOADS.select_round(round_number))
+    return sorted(upload.site_index for upload in uploads.values())
+
+
+def categorize_sites(
+    closure: Closure, uploader_categories: dict[int, list[str]]
+) -> dict[int, list[str]]:
+    """Extend the combining rule's categories, by site index, to every enrolled site."""
+    categories = {}
+    for site_index, mask_text in sorted(closure.roster_masks.items()):
+        mask = int(mask_text, 16)
+        row = uploader_categories.get(site_index) or [NO_UPLOAD] * len(closure.fault_budgets)
+        row = [EXCLUDED if category == "not_permitted" else category for category in row]
+        categories[site_index] = [
+            category if mask >> index & 1 else NOT_APPROVED for index, category in enumerate(row)
+        ]
+    return categories
+
+
+def describe_unpublished_findings(
+    snapshot: Snapshot, findings: Sequence[str], rule: RoundRule
+) -> list[FindingReport]:
+    """Predict the gaps from the rosters alone, as if every vote of the newest round counted."""
+    round_ = get_newest_round(snapshot)
+    rosters = list(get_rosters(snapshot, round_.number, rule).values())
+    sizes = Counter(index for roster in rosters for index in roster)
+    budgets = rule.compute_fault_budgets(rosters, round_.settings.aggregation)
+    return [
+        _describe_finding(finding, None, Counter({ELIGIBLE: sizes[index]}), budgets[index], round_)
+        for index, finding in enumerate(findings)
+    ]
+
+
+def describe_published_findings(
+    round_: Round, closure: Closure, categories: dict[int, list[str]]
+) -> list[FindingReport]:
+    assert round_.manifest is not None
+    return [
+        _describe_finding(
+            finding,
+            round_.manifest.coverage[index],
+            Counter(row[index] for row in categories.values()),
+            closure.fault_budgets[index],
+            round_,
+        )
+        for index, finding in enumerate(round_.manifest.findings)
+    ]
+
+
+def _describe_finding(
+    finding: str, coverage: float | None, counts: Counter[str], fault_budget: int, round_: Round
+) -> FindingReport:
+    roster_size = counts.total() - counts[NOT_APPROVED]
+    quorum = get_trusted_vote_count(
+        roster_size - counts[NO_UPLOAD], fault_budget, round_.settings.aggregation
+    )
+    has_gap = roster_size < quorum if coverage is None else coverage < 1
+    reason, detail = _explain_gap(counts, roster_size, quorum) if has_gap else (None, None)
+    return FindingReport(finding, coverage, roster_size, fault_budget, quorum, reason, detail)
+
+
+def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[GapReason, str]:
+    upload_count = roster_size - counts[NO_UPLOAD]
+    voter_count = upload_count - counts[ABSTAINED]
+    eligible_count = sum(counts[category] for category in COUNTED_CATEGORIES)
+    if roster_size < quorum:
+        return "roster", f"The quorum is {quorum}; approved sites: {roster_size}."
+    if upload_count < quorum:
+        return "uploads", f"The quorum is {quorum}; approved sites that uploaded: {upload_count}."
+    if eligible_count >= quorum:
+        return "abstentions", "On some images, abstentions leave fewer votes than the quorum."
+    advice = "" if counts[NOT_APPROVED] else " Without a roster, the worst-case budget applies."
+    if voter_count < quorum:
+        return (
+            "abstentions",
+            f"The quorum is {quorum}; sites that scored it: {voter_count}.{advice}",
+        )
+    return "screening", f"The quorum is {quorum}; eligible sites: {eligible_count}.{advice}"

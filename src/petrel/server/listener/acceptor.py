@@ -1,0 +1,175 @@
+"""Accepting sockets within the descriptor limit, and starting their TLS handshakes in turn.
+
+A socket that waits here costs one descriptor and no TLS state. The source address sets no limit,
+because all sites may share one. It only orders the handshakes when they have to wait.
+"""
+
+import asyncio
+import resource
+import socket
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+import structlog
+
+from petrel.server.listener.registry import ConnectionRegistry
+
+MAX_SOCKET_COUNT = 65536
+# For peers, etcd and files, beside one for each upload's temporary file.
+RESERVED_DESCRIPTOR_COUNT = 1024
+SILENCE_TIMEOUT_SECONDS = 20.0
+# A client behind a CONNECT proxy sends its first byte one round trip after the accept.
+SILENCE_GRACE_SECONDS = 0.5
+PARKING_SECONDS = 30.0
+EXPIRY_INTERVAL_SECONDS = 1.0
+# Each bounds the work of one event loop iteration.
+MAX_ACCEPT_BATCH_SIZE = 512
+MAX_HANDSHAKE_BATCH_SIZE = 128
+ACCEPT_PAUSE_SECONDS = 0.15
+HANDSHAKE_PAUSE_SECONDS = 0.01
+WARNING_INTERVAL_SECONDS = 60
+
+logger = structlog.get_logger()
+
+
+def get_socket_limit() -> int:
+    descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    reserved_count = min(RESERVED_DESCRIPTOR_COUNT, descriptor_limit // 2)
+    return min(MAX_SOCKET_COUNT, descriptor_limit - reserved_count)
+
+
+class Acceptor:
+    """`start_connection` takes over a socket that has sent data, with its source address."""
+
+    def __init__(
+        self,
+        listening_socket: socket.socket,
+        registry: ConnectionRegistry,
+        start_connection: Callable[[socket.socket, str], None],
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._listening_socket = listening_socket
+        self._registry = registry
+        self._start_connection = start_connection
+        self._silent_since: dict[socket.socket, float] = {}
+        self._queue: deque[tuple[socket.socket, str]] = deque()
+        self._suspect_queue: deque[tuple[socket.socket, str]] = deque()
+        self._is_queued = asyncio.Event()
+        self._warned_at = float("-inf")
+
+    async def run(self) -> None:
+        """Serve until cancelled; then close the listening socket and the waiting ones."""
+        self._listening_socket.setblocking(False)
+        try:
+            await asyncio.gather(
+                self._accept_sockets(), self._start_handshakes(), self._expire_connections()
+            )
+        finally:
+            self._loop.remove_reader(self._listening_socket)
+            self._listening_socket.close()
+            self._close_old_sockets(0, 0)
+            for accepted, _ in self._queue + self._suspect_queue:
+                accepted.close()
+
+    async def _accept_sockets(self) -> None:
+        is_readable = asyncio.Event()
+        while True:
+            is_readable.clear()
+            self._loop.add_reader(self._listening_socket, is_readable.set)
+            await is_readable.wait()
+            self._loop.remove_reader(self._listening_socket)
+            if reason := self._accept_batch():
+                if time.monotonic() > self._warned_at + WARNING_INTERVAL_SECONDS:
+                    self._warned_at = time.monotonic()
+                    logger.warning("public connections limited", reason=reason)
+                await asyncio.sleep(ACCEPT_PAUSE_SECONDS)
+
+    def _accept_batch(self) -> str | None:
+        """Return why accepting must pause, if it must. The kernel's backlog then holds the rest."""
+        socket_limit, reason = get_socket_limit() - self._registry.bulk_count, None
+        for _ in range(MAX_ACCEPT_BATCH_SIZE):
+            if self._count_sockets() >= socket_limit:
+                reason = f"{socket_limit} sockets are open, the most that RLIMIT_NOFILE allows"
+                if not self._release_descriptor():
+                    break
+            try:
+                accepted, (address, _) = self._listening_socket.accept()
+            except BlockingIOError:
+                break
+            except OSError as error:
+                return f"accept failed: {error.strerror}"
+            accepted.setblocking(False)
+            self._silent_since[accepted] = time.monotonic()
+            self._loop.add_reader(accepted, self._queue_handshake, accepted, address)
+        return reason
+
+    def _count_sockets(self) -> int:
+        waiting_count = len(self._silent_since) + len(self._queue) + len(self._suspect_queue)
+        return waiting_count + len(self._registry.connections) + len(self._registry.parked_since)
+
+    def _release_descriptor(self) -> bool:
+        if self._close_oldest_socket(self._silent_since, SILENCE_GRACE_SECONDS):
+            return True
+        if self._silent_since:  # They will soon pass their grace period.
+            return False
+        if self._close_oldest_socket(self._registry.parked_since, 0):
+            return True
+        if len(self._suspect_queue) > len(self._registry.connections):
+            self._suspect_queue.popleft()[0].close()
+            return True
+        return self._registry.evict_unused_connection()
+
+    def _close_old_sockets(self, silence_seconds: float, parking_seconds: float) -> None:
+        while self._close_oldest_socket(self._silent_since, silence_seconds):
+            pass
+        while self._close_oldest_socket(self._registry.parked_since, parking_seconds):
+            pass
+
+    def _close_oldest_socket(
+        self, start_times: dict[socket.socket, float], min_age_seconds: float
+    ) -> bool:
+        """Return False if none has reached `min_age_seconds`."""
+        oldest = next(iter(start_times), None)
+        if oldest is None or time.monotonic() - start_times[oldest] < min_age_seconds:
+            return False
+        del start_times[oldest]
+        self._loop.remove_reader(oldest)
+        oldest.close()
+        return True
+
+    def _queue_handshake(self, accepted: socket.socket, address: str) -> None:
+        del self._silent_since[accepted]
+        self._loop.remove_reader(accepted)
+        if not _has_data(accepted):
+            accepted.close()
+            return
+        is_suspect = self._registry.is_suspect(address)
+        (self._suspect_queue if is_suspect else self._queue).append((accepted, address))
+        self._is_queued.set()
+
+    async def _start_handshakes(self) -> None:
+        while True:
+            await self._is_queued.wait()
+            for _ in range(MAX_HANDSHAKE_BATCH_SIZE):
+                if not (self._queue or self._suspect_queue):
+                    self._is_queued.clear()
+                    break
+                if not self._registry.can_start_handshake():
+                    await asyncio.sleep(HANDSHAKE_PAUSE_SECONDS)
+                    break
+                self._start_connection(*(self._queue or self._suspect_queue).popleft())
+            await asyncio.sleep(0)
+
+    async def _expire_connections(self) -> None:
+        while True:
+            await asyncio.sleep(EXPIRY_INTERVAL_SECONDS)
+            self._close_old_sockets(SILENCE_TIMEOUT_SECONDS, PARKING_SECONDS)
+            self._registry.abort_expired_connections()
+
+
+def _has_data(readable: socket.socket) -> bool:
+    with suppress(OSError):
+        return bool(readable.recv(1, socket.MSG_PEEK))
+    return False

@@ -1,0 +1,263 @@
+"""One TLS connection, between its transport and the HTTP parser.
+
+Invariant: the parser gets one request head at a time, and a body only after `accept_body` or
+`end_request`. So an unauthenticated or pipelined request costs a bounded amount of work.
+"""
+
+import asyncio
+import math
+import socket
+import ssl
+import time
+from contextlib import suppress
+from enum import Enum, auto
+from typing import Any
+
+from petrel.server.concurrency import spawn_task
+from petrel.server.listener.cpu_accounts import (
+    ALLOWANCE_SECONDS,
+    READ_SECONDS,
+    CpuAccount,
+)
+from petrel.server.listener.handshakes import CURRENT_HANDSHAKE, HandshakeCost
+from petrel.server.listener.registry import ANONYMOUS, ConnectionRegistry
+
+MAX_HEAD_BYTES = 2**15
+MAX_HEAD_READ_COUNT = 128
+HEAD_TERMINATOR = b"\r\n\r\n"
+FIRST_REQUEST_TIMEOUT_SECONDS = 30.0
+KEEPALIVE_TIMEOUT_SECONDS = 75.0
+# A client that sends its whole body before it reads would lose the response to an earlier reset.
+LINGER_TIMEOUT_SECONDS = 10.0
+
+TLS_RECORD_BYTES = 2**14
+# Above one read of the TLS transport.
+BULK_READ_BYTES = 2**19
+# Parsing this many bytes of one-byte chunks takes 14 ms.
+CHUNKED_READ_BYTES = 2**16
+BULK_WRITE_BYTES = 2**18
+# Far above the cost of TLS and HTTP per byte, unless records, chunks or reads are tiny.
+STORED_BYTE_CREDIT_SECONDS = 1e-8
+
+# `get_buffer` and `buffer_updated` of one connection run back to back, so all share this buffer.
+_read_buffer = memoryview(bytearray(BULK_READ_BYTES))
+_NO_TRANSPORT = asyncio.Transport()
+
+
+class State(Enum):
+    HEAD = auto()
+    """Reading a request head."""
+    HOLD = auto()
+    """Further input waits for `accept_body` or `end_request`."""
+    BODY = auto()
+    DISCARD = auto()
+    """The last request is answered, and further input is not parsed."""
+
+
+class PublicConnection(asyncio.BufferedProtocol):
+    """`oversized_head_response` is written as it is for a head above MAX_HEAD_BYTES."""
+
+    def __init__(
+        self,
+        registry: ConnectionRegistry,
+        accepted: socket.socket,
+        address: str,
+        http_protocol: asyncio.Protocol,
+        oversized_head_response: bytes,
+    ) -> None:
+        self.address = address
+        self.expires_at = time.monotonic() + FIRST_REQUEST_TIMEOUT_SECONDS
+        self.request_count = 0
+        self._registry = registry
+        self._socket = accepted
+        self._http_protocol = http_protocol
+        self._oversized_head_response = oversized_head_response
+        self._client = ANONYMOUS
+        self._state = State.HEAD
+        self._head = b""
+        self._head_read_count = 0
+        self._held_input = b""
+        self._remaining_body_bytes: float = 0
+        """Infinite for a chunked body, whose end only the parser knows."""
+        self._byte_credit_seconds = 0.0
+        self._handshake = HandshakeCost(registry.handshake_time)
+        self._read_started_at = 0.0
+        self._input_size = 0
+        """The bytes that the transport had buffered at the last read."""
+        self._repayment: asyncio.Task[None] | None = None
+        self._transport = _NO_TRANSPORT
+
+    @property
+    def is_idle(self) -> bool:
+        return self.expires_at != math.inf
+
+    def get_account(self) -> CpuAccount:
+        return self._registry.scheduler.get_account(self._client)
+
+    def start_handshake(self, tls_context: ssl.SSLContext) -> None:
+        self._registry.add_connection(self)
+        spawn_task(self._complete_handshake(tls_context))
+
+    def abort(self) -> None:
+        self._unregister()
+        if self._state is State.DISCARD and (now := time.monotonic()) < self.expires_at:
+            with suppress(OSError):
+                self._registry.parked_since[self._socket.dup()] = now
+        if self._transport is not _NO_TRANSPORT:
+            self._transport.abort()
+        else:
+            with suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
+
+    def begin_request(self, client: str, body_length: int | None) -> None:
+        """`body_length` is None for a chunked body."""
+        self.request_count += 1
+        self.expires_at = math.inf
+        self._remaining_body_bytes = math.inf if body_length is None else body_length
+        self.assign_client(client)
+        self._check_input_size()
+
+    def assign_client(self, client: str) -> None:
+        self._client = client
+        self._registry.assign_client(self, client)
+        is_refundable = client != ANONYMOUS and self._handshake.charged_seconds
+        if is_refundable and self.get_account().consume_free_handshake():
+            self._handshake.refund()
+            self._registry.clear_suspicion(self.address)
+
+    def accept_body(self, is_stored: bool) -> None:
+        """The bytes of a body that `is_stored` are bounded by the attempt budget, not as CPU."""
+        self._byte_credit_seconds = STORED_BYTE_CREDIT_SECONDS if is_stored else 0
+        if self._state is State.HOLD and self._remaining_body_bytes:
+            self._resume_input(State.BODY)
+
+    def end_request(self, is_last: bool) -> None:
+        """`is_last` must hold after a chunked body. Otherwise aiohttp skips an unread body."""
+        self._byte_credit_seconds = 0
+        is_lingering = is_last and self._remaining_body_bytes
+        timeout_seconds = LINGER_TIMEOUT_SECONDS if is_lingering else KEEPALIVE_TIMEOUT_SECONDS
+        self.expires_at = time.monotonic() + timeout_seconds
+        if is_last:
+            self._resume_input(State.DISCARD)
+        elif self._state is State.HOLD:
+            self._resume_input(State.BODY if self._remaining_body_bytes else State.HEAD)
+
+    def get_write_size(self) -> int:
+        """Return how many bytes of a file to write at once. A stalled reader holds about 3 times
+        as many."""
+        has_slot = self._registry.request_bulk_slot(self, self._client)
+        return BULK_WRITE_BYTES if has_slot else TLS_RECORD_BYTES
+
+    def connection_made(self, transport: Any) -> None:
+        self._transport = transport
+        transport.set_read_buffer_limits(high=4 * TLS_RECORD_BYTES, low=2 * TLS_RECORD_BYTES)
+        transport.set_write_buffer_limits(high=2 * TLS_RECORD_BYTES)
+        self._http_protocol.connection_made(transport)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._unregister()
+        self._http_protocol.connection_lost(error)
+        # The reference cycle would keep the TLS buffers until the next full collection.
+        self._transport, self._held_input = _NO_TRANSPORT, b""
+
+    def pause_writing(self) -> None:
+        self._http_protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._http_protocol.resume_writing()
+
+    def get_buffer(self, size_hint: int) -> memoryview:
+        """The transport decrypts after this call, so `buffer_updated` can time that too."""
+        self._read_started_at = time.thread_time()
+        self._input_size = size_hint
+        if self._state in (State.HEAD, State.HOLD):
+            return _read_buffer[:TLS_RECORD_BYTES]
+        if self._state is State.BODY and self._remaining_body_bytes == math.inf:
+            is_in_debt = self.get_account().is_in_debt
+            return _read_buffer[: TLS_RECORD_BYTES if is_in_debt else CHUNKED_READ_BYTES]
+        return _read_buffer
+
+    def buffer_updated(self, byte_count: int) -> None:
+        is_head, credit_seconds = self._state is State.HEAD, byte_count * self._byte_credit_seconds
+        self._process_input(bytes(_read_buffer[:byte_count]))
+        # The cap keeps a garbage collection during this read from indebting the client.
+        cpu_seconds = min(time.thread_time() - self._read_started_at, ALLOWANCE_SECONDS)
+        if is_head and self.request_count == 0 and self._state is not State.DISCARD:
+            self._handshake.add_cpu_time(cpu_seconds)
+            return
+        self._check_input_size()
+        account = self.get_account()
+        account.charge(cpu_seconds + (0 if is_head else READ_SECONDS) - credit_seconds)
+        if not is_head and account.is_in_debt and self._repayment is None:
+            self._repayment = spawn_task(self._repay_debt(account))
+        if self._repayment is not None:
+            self._transport.pause_reading()
+
+    async def _complete_handshake(self, tls_context: ssl.SSLContext) -> None:
+        loop = asyncio.get_running_loop()
+        CURRENT_HANDSHAKE.set(self._handshake)
+        try:
+            await loop.connect_accepted_socket(lambda: self, self._socket, ssl=tls_context)
+        except OSError:
+            self._unregister()
+
+    def _unregister(self) -> None:
+        self._registry.remove_connection(self)
+        if self._handshake.charged_seconds:
+            self._registry.mark_suspect(self.address)
+        if self._repayment is not None:
+            self._repayment.cancel()
+
+    def _check_input_size(self) -> None:
+        if self._input_size > MAX_HEAD_BYTES:
+            self._registry.require_bulk_slot(self, self._client)
+
+    async def _repay_debt(self, account: CpuAccount) -> None:
+        await account.acquire(READ_SECONDS)
+        self._repayment = None
+        if not self._held_input:
+            self._transport.resume_reading()
+
+    def _resume_input(self, state: State) -> None:
+        self._state = state
+        data, self._held_input = self._held_input, b""
+        if self._transport is _NO_TRANSPORT or self._transport.is_closing():
+            return
+        if self._repayment is None:
+            self._transport.resume_reading()
+        self._process_input(data)
+
+    def _process_input(self, data: bytes) -> None:
+        while data and self._state is not State.DISCARD:
+            if self._state is State.HEAD:
+                data = self._process_head(data)
+            elif self._state is State.BODY:
+                data = self._process_body(data)
+            else:
+                self._held_input += data
+                self._transport.pause_reading()
+                return
+
+    def _process_head(self, data: bytes) -> bytes:
+        """Return the bytes after the head."""
+        start, self._head = len(self._head), self._head + data
+        self._head_read_count += 1
+        head, terminator, remainder = self._head.partition(HEAD_TERMINATOR)
+        if len(head) > MAX_HEAD_BYTES or self._head_read_count > MAX_HEAD_READ_COUNT:
+            self._transport.write(self._oversized_head_response)
+            self._head, self._state = b"", State.DISCARD
+            self.expires_at = time.monotonic() + LINGER_TIMEOUT_SECONDS
+            return b""
+        if terminator:
+            self._head, self._head_read_count, self._state = b"", 0, State.HOLD
+        self._http_protocol.data_received((head + terminator)[start:])
+        return remainder
+
+    def _process_body(self, data: bytes) -> bytes:
+        """Return the bytes after the body."""
+        byte_count = int(min(len(data), self._remaining_body_bytes))
+        self._remaining_body_bytes -= byte_count
+        if not self._remaining_body_bytes:
+            self._state = State.HEAD if self.is_idle else State.HOLD
+        self._http_protocol.data_received(data[:byte_count])
+        return data[byte_count:]

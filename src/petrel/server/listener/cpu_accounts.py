@@ -1,0 +1,97 @@
+"""Each client's allowance of CPU time, and the fair sharing of a fixed rate beyond it.
+
+A site that uploads and downloads once per round stays within its allowance and never waits.
+Clients in debt together get SHARED_CPU_FRACTION of one core, however many they are.
+"""
+
+import asyncio
+
+from petrel.server.listener.token_bucket import TokenBucket
+
+# Estimated costs, for work that is spread over several tasks.
+REQUEST_SECONDS = 4e-4
+READ_SECONDS = 5e-5
+SENT_BYTE_SECONDS = 1e-9
+
+ALLOWANCE_SECONDS = 50 * REQUEST_SECONDS
+ALLOWANCE_REFILL_PER_SECOND = REQUEST_SECONDS
+FREE_HANDSHAKE_COUNT = 32
+FREE_HANDSHAKES_PER_SECOND = 0.2
+SHARED_CPU_FRACTION = 0.1
+SHARED_BURST_SECONDS = 0.02
+# The most that one client repays before the next client's turn.
+QUANTUM_SECONDS = 1e-3
+CONTENDED_CLIENT_COUNT = 16
+
+
+class CpuAccount:
+    """`free_response_bytes` of files are sent without a charge."""
+
+    def __init__(self, scheduler: "CpuScheduler", free_response_bytes: int) -> None:
+        self._scheduler = scheduler
+        self._free_response_bytes = free_response_bytes
+        self._balance = TokenBucket(ALLOWANCE_SECONDS, ALLOWANCE_REFILL_PER_SECOND)
+        self._free_handshakes = TokenBucket(FREE_HANDSHAKE_COUNT, FREE_HANDSHAKES_PER_SECOND)
+        self._lock = asyncio.Lock()
+
+    @property
+    def is_in_debt(self) -> bool:
+        return self._balance.get_level() < 0
+
+    def charge(self, cpu_seconds: float) -> None:
+        self._balance.charge(cpu_seconds)
+
+    def consume_free_handshake(self) -> bool:
+        """Return whether one was left. A token must not buy an unlimited rate of handshakes."""
+        if is_left := self._free_handshakes.get_level() >= 1:
+            self._free_handshakes.charge(1)
+        return is_left
+
+    async def acquire(self, cpu_seconds: float) -> None:
+        """Wait until the debt is repaid, then charge `cpu_seconds`."""
+        async with self._lock:
+            while (debt_seconds := -self._balance.get_level()) > 0:
+                repaid_seconds = min(debt_seconds, QUANTUM_SECONDS)
+                await self._scheduler.acquire_shared_time(repaid_seconds)
+                self.charge(-repaid_seconds)
+            self.charge(cpu_seconds)
+
+    async def acquire_response_bytes(self, byte_count: int) -> None:
+        self._free_response_bytes -= byte_count
+        if self._free_response_bytes < 0:
+            await self.acquire(READ_SECONDS + byte_count * SENT_BYTE_SECONDS)
+
+
+class CpuScheduler:
+    def __init__(self, free_response_bytes: int) -> None:
+        self._free_response_bytes = free_response_bytes
+        self._accounts: dict[str, CpuAccount] = {}
+        self._round_number = 0
+        self._shared_time = TokenBucket(SHARED_BURST_SECONDS, SHARED_CPU_FRACTION)
+        self._lock = asyncio.Lock()
+        self._waiting_client_count = 0
+
+    @property
+    def is_contended(self) -> bool:
+        return self._waiting_client_count >= CONTENDED_CLIENT_COUNT
+
+    def set_round(self, round_number: int) -> None:
+        """Every allowance starts full in a new round."""
+        if round_number != self._round_number:
+            self._round_number, self._accounts = round_number, {}
+
+    def get_account(self, client: str) -> CpuAccount:
+        if client not in self._accounts:
+            self._accounts[client] = CpuAccount(self, self._free_response_bytes)
+        return self._accounts[client]
+
+    async def acquire_shared_time(self, cpu_seconds: float) -> None:
+        """The lock is FIFO and each account has one waiter in it, so clients take turns."""
+        self._waiting_client_count += 1
+        try:
+            async with self._lock:
+                if wait_seconds := self._shared_time.get_wait_seconds():
+                    await asyncio.sleep(wait_seconds)
+                self._shared_time.charge(cpu_seconds)
+        finally:
+            self._waiting_client_count -= 1

@@ -1,0 +1,49 @@
+"""The CPU time of TLS handshakes, which come before any client is known."""
+
+import ssl
+import time
+from contextvars import ContextVar
+
+from petrel.server.listener.token_bucket import TokenBucket
+
+# For handshakes that lead to no valid token. The others are refunded.
+HANDSHAKE_CPU_FRACTION = 0.15
+HANDSHAKE_BURST_SECONDS = 1.0
+# Charged in advance. The true cost depends on the key, OpenSSL and the client's choice of group.
+DEPOSIT_SECONDS = 2e-3
+
+
+class HandshakeCost:
+    """What one connection has taken from `budget` before its first valid token."""
+
+    def __init__(self, budget: TokenBucket) -> None:
+        self.charged_seconds = 0.0
+        self._measured_seconds = 0.0
+        self._budget = budget
+        self._set_charge(DEPOSIT_SECONDS)
+
+    def add_cpu_time(self, cpu_seconds: float) -> None:
+        self._measured_seconds += cpu_seconds
+        self._set_charge(max(DEPOSIT_SECONDS, self._measured_seconds))
+
+    def refund(self) -> None:
+        self._set_charge(0)
+
+    def _set_charge(self, cpu_seconds: float) -> None:
+        self._budget.charge(cpu_seconds - self.charged_seconds)
+        self.charged_seconds = cpu_seconds
+
+
+CURRENT_HANDSHAKE = ContextVar[HandshakeCost]("current_handshake")
+"""A transport's callbacks run in the context of the task that created it."""
+
+
+class TimedSslObject(ssl.SSLObject):
+    """The `sslobject_class` of the public port's TLS context."""
+
+    def do_handshake(self) -> None:
+        started_at = time.thread_time()
+        try:
+            super().do_handshake()
+        finally:
+            CURRENT_HANDSHAKE.get().add_cpu_time(time.thread_time() - started_at)

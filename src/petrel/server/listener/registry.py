@@ -1,0 +1,128 @@
+"""The TLS connections of one process, and which of them gives way when a bound is reached."""
+
+import socket
+import time
+from typing import Protocol
+
+from petrel.server.listener.cpu_accounts import CpuScheduler
+from petrel.server.listener.handshakes import HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION
+from petrel.server.listener.pools import Evictable, FairPool
+from petrel.server.listener.token_bucket import TokenBucket
+
+ANONYMOUS = ""
+
+MAX_ANONYMOUS_COUNT = 1024
+# Two round trips of a slow link. A younger connection is never evicted for a new one.
+AUTHENTICATION_GRACE_SECONDS = 3.0
+# An upload or download, and a liveness probe or a retry.
+RESERVED_COUNT_PER_CLIENT = 2
+SHARED_COUNT = 512
+# The TLS buffers of a connection that has moved bulk data stay at about 1 MiB until it closes.
+SHARED_BULK_COUNT = 64
+MAX_SUSPECT_ADDRESS_COUNT = 16384
+
+
+class Registered(Evictable, Protocol):
+    address: str
+    expires_at: float
+
+    def abort(self) -> None: ...
+
+
+class ConnectionRegistry:
+    def __init__(self, scheduler: CpuScheduler) -> None:
+        self.scheduler = scheduler
+        self.handshake_time = TokenBucket(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
+        self.connections: set[Registered] = set()
+        self.parked_since: dict[socket.socket, float] = {}
+        """The unread sockets of evicted connections that were refused but kept sending.
+
+        A reset would destroy the refusal, and bring the client back for another handshake.
+        """
+        self._anonymous_since: dict[Registered, float] = {}
+        self._authenticated = FairPool[Registered](RESERVED_COUNT_PER_CLIENT, SHARED_COUNT)
+        self._bulk = FairPool[Registered](RESERVED_COUNT_PER_CLIENT, SHARED_BULK_COUNT)
+        self._suspect_addresses: dict[str, None] = {}
+
+    @property
+    def bulk_count(self) -> int:
+        return len(self._bulk)
+
+    def add_connection(self, connection: Registered) -> None:
+        self.connections.add(connection)
+        self.assign_client(connection, ANONYMOUS)
+
+    def remove_connection(self, connection: Registered) -> None:
+        """Idempotent."""
+        self.connections.discard(connection)
+        self._anonymous_since.pop(connection, None)
+        self._authenticated.discard_member(connection)
+        self._bulk.discard_member(connection)
+
+    def assign_client(self, connection: Registered, client: str) -> None:
+        """A reverse proxy reuses connections, so each belongs to its latest request's client."""
+        if connection not in self.connections:
+            return
+        if connection in self._bulk:
+            self.require_bulk_slot(connection, client)
+        if client == ANONYMOUS:
+            self._authenticated.discard_member(connection)
+            self._anonymous_since.setdefault(connection, time.monotonic())
+            if len(self._anonymous_since) > MAX_ANONYMOUS_COUNT:
+                next(iter(self._anonymous_since)).abort()
+        else:
+            self._anonymous_since.pop(connection, None)
+            if evicted := self._authenticated.add_member(client, connection):
+                evicted.abort()
+
+    def require_bulk_slot(self, connection: Registered, client: str) -> None:
+        if connection in self.connections and (
+            evicted := self._bulk.add_member(client, connection)
+        ):
+            evicted.abort()
+
+    def request_bulk_slot(self, connection: Registered, client: str) -> bool:
+        """Return whether `connection` now has a slot. Evicts no other."""
+        if connection not in self._bulk and self._bulk.has_free_slot(client):
+            self.require_bulk_slot(connection, client)
+        return connection in self._bulk
+
+    def can_start_handshake(self) -> bool:
+        return self.handshake_time.get_level() > 0 and (
+            len(self._anonymous_since) < MAX_ANONYMOUS_COUNT
+            or self._find_stale_anonymous() is not None
+        )
+
+    def evict_unused_connection(self) -> bool:
+        """Abort one that serves no authenticated request; return whether there was any."""
+        unused = self._find_stale_anonymous() or min(
+            (c for c in self.connections if c.is_idle and c in self._authenticated),
+            key=lambda connection: connection.expires_at,
+            default=None,
+        )
+        if unused is not None:
+            unused.abort()
+        return unused is not None
+
+    def abort_expired_connections(self) -> None:
+        now = time.monotonic()
+        for connection in [c for c in self.connections if c.expires_at < now]:
+            connection.abort()
+
+    def mark_suspect(self, address: str) -> None:
+        """Record that a handshake from `address` led to no valid token."""
+        self._suspect_addresses[address] = None
+        if len(self._suspect_addresses) > MAX_SUSPECT_ADDRESS_COUNT:
+            self.clear_suspicion(next(iter(self._suspect_addresses)))
+
+    def clear_suspicion(self, address: str) -> None:
+        self._suspect_addresses.pop(address, None)
+
+    def is_suspect(self, address: str) -> bool:
+        return address in self._suspect_addresses
+
+    def _find_stale_anonymous(self) -> Registered | None:
+        for connection, anonymous_since in self._anonymous_since.items():
+            is_stale = anonymous_since < time.monotonic() - AUTHENTICATION_GRACE_SECONDS
+            return connection if is_stale else None
+        return None
