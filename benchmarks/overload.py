@@ -59,10 +59,15 @@ class Experiment:
         for node in self._nodes:
             node.rlimit(resource.RLIMIT_NOFILE, (options.descriptors, options.descriptors))
 
+    def fill_first_round(self) -> None:
+        """Upload enough for a teacher, which the misbehaving sites then download."""
+        site_count = self._cluster.operator.get_round(1).min_uploads
+        uvloop.run(self._time_burst(1, self._honest_sites[:site_count]))
+
     def run_round(self, round_number: int, is_overloaded: bool) -> dict:
         status_counts = Counter()
         with self._misbehave(round_number, status_counts) if is_overloaded else nullcontext():
-            result = uvloop.run(self._time_burst(round_number))
+            result = uvloop.run(self._time_burst(round_number, self._honest_sites))
         indices = range(self._cluster.node_count)
         logs = [self._cluster.get_log_path(index).read_text() for index in indices]
         return {
@@ -115,10 +120,12 @@ class Experiment:
                 process.kill()
                 process.join()
 
-    async def _time_burst(self, round_number: int) -> dict:
+    async def _time_burst(self, round_number: int, sites: list) -> dict:
+        # uvloop would log each liveness probe that is cancelled during its handshake.
+        asyncio.get_running_loop().set_exception_handler(lambda *_: None)
         ca_certificate = self._cluster.admin_credentials.ca_certificate
         tls_context, failure_counts = ssl.create_default_context(cadata=ca_certificate), Counter()
-        clients = [SiteClient(site, tls_context, failure_counts) for site in self._honest_sites]
+        clients = [SiteClient(site, tls_context, failure_counts) for site in sites]
         body = SimpleNamespace(media_type=CODES_MEDIA_TYPE, size=len(self._body))
         started_at, receipt_seconds, peak_bytes = time.monotonic(), [], 0
 
@@ -154,7 +161,7 @@ class Experiment:
 @click.command(help=__doc__)
 @click.option("--nodes", default=3, type=POSITIVE)
 @click.option("--sites", default=600, type=POSITIVE)
-@click.option("--images", default=250_000, type=POSITIVE)
+@click.option("--images", default=500_000, type=POSITIVE)
 @click.option("--findings", default=20, type=POSITIVE)
 @click.option("--pairs", default=3, type=POSITIVE, help="Of a quiet and an overloaded burst.")
 @click.option("--lead-seconds", default=0.0, type=SECONDS, help="Misbehaviour before the burst.")
@@ -175,7 +182,7 @@ def main(**values) -> None:
             os.sched_setaffinity(0, os.sched_getaffinity(0) - set(cores))
             cluster.wait_until_ready()
             experiment = Experiment(cluster, options)
-            experiment.run_round(1, is_overloaded=False)
+            experiment.fill_first_round()
             for index, is_overloaded in enumerate([False, True] * options.pairs):
                 experiment.publish_round(index + 1)
                 results.append(experiment.run_round(index + 2, is_overloaded))

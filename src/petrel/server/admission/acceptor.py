@@ -6,11 +6,11 @@ because all sites may share one. It only orders the handshakes when they have to
 
 import asyncio
 import resource
+import select
 import socket
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 
 import structlog
 
@@ -26,9 +26,12 @@ PARKING_SECONDS = 30.0
 EXPIRY_INTERVAL_SECONDS = 1.0
 # Each bounds the work of one event loop iteration.
 MAX_ACCEPT_BATCH_SIZE = 512
-MAX_HANDSHAKE_BATCH_SIZE = 128
+MAX_HANDSHAKE_BATCH_SIZE = 64
 ACCEPT_PAUSE_SECONDS = 0.15
 HANDSHAKE_PAUSE_SECONDS = 0.01
+# Clients give up on a connection after seconds, so in a long queue the newest are worth the most.
+# The oldest still gets one turn in this many.
+OLDEST_FIRST_INTERVAL = 4
 WARNING_INTERVAL_SECONDS = 60
 
 logger = structlog.get_logger()
@@ -57,6 +60,7 @@ class Acceptor:
         self._queue: deque[tuple[socket.socket, str]] = deque()
         self._suspect_queue: deque[tuple[socket.socket, str]] = deque()
         self._is_queued = asyncio.Event()
+        self._turn_count = 0
         self._warned_at = float("-inf")
 
     async def run(self) -> None:
@@ -142,7 +146,7 @@ class Acceptor:
     def _queue_handshake(self, accepted: socket.socket, address: str) -> None:
         del self._silent_since[accepted]
         self._loop.remove_reader(accepted)
-        if not _has_data(accepted):
+        if _is_abandoned(accepted):
             accepted.close()
             return
         is_suspect = self._registry.is_suspect(address)
@@ -159,8 +163,20 @@ class Acceptor:
                 if not self._registry.can_start_handshake():
                     await asyncio.sleep(HANDSHAKE_PAUSE_SECONDS)
                     break
-                self._start_connection(*(self._queue or self._suspect_queue).popleft())
+                self._start_next_handshake()
             await asyncio.sleep(0)
+
+    def _start_next_handshake(self) -> None:
+        queue = self._queue or self._suspect_queue
+        self._turn_count += 1
+        is_oldest_first = (
+            len(queue) <= MAX_HANDSHAKE_BATCH_SIZE or self._turn_count % OLDEST_FIRST_INTERVAL == 0
+        )
+        accepted, address = queue.popleft() if is_oldest_first else queue.pop()
+        if _is_abandoned(accepted):
+            accepted.close()
+        else:
+            self._start_connection(accepted, address)
 
     async def _expire_connections(self) -> None:
         while True:
@@ -169,7 +185,7 @@ class Acceptor:
             self._registry.abort_expired_connections()
 
 
-def _has_data(readable: socket.socket) -> bool:
-    with suppress(OSError):
-        return bool(readable.recv(1, socket.MSG_PEEK))
-    return False
+def _is_abandoned(accepted: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(accepted, select.POLLRDHUP)
+    return bool(poller.poll(0))

@@ -33,8 +33,11 @@ LINGER_TIMEOUT_SECONDS = 10.0
 TLS_RECORD_BYTES = 2**14
 # Above one read of the TLS transport.
 BULK_READ_BYTES = 2**19
-# Parsing this many bytes of one-byte chunks takes 14 ms.
+# For a head and whatever follows it, and for a chunked body until its chunks prove large.
+SMALL_READ_BYTES = 2**12
 CHUNKED_READ_BYTES = 2**16
+# Reading small chunks from aiohttp's buffer takes about three times as long as parsing them.
+CHUNK_COST_FACTOR = 4
 BULK_WRITE_BYTES = 2**18
 # Far above the cost of TLS and HTTP per byte, unless records, chunks or reads are tiny.
 STORED_BYTE_CREDIT_SECONDS = 1e-8
@@ -82,6 +85,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._byte_credit_seconds = 0.0
         self._handshake = HandshakeCost(registry.handshake_time)
         self._read_started_at = 0.0
+        self._chunked_read_size = SMALL_READ_BYTES
         self._input_size = 0
         """The bytes that the transport had buffered at the last read."""
         self._repayment: asyncio.Task[None] | None = None
@@ -100,7 +104,8 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def abort(self) -> None:
         self._unregister()
-        if self._state is State.DISCARD and (now := time.monotonic()) < self.expires_at:
+        is_in_use = self._state is State.DISCARD or not self.is_idle
+        if is_in_use and (now := time.monotonic()) < self.expires_at:
             with suppress(OSError):
                 self._registry.parked_since[self._socket.dup()] = now
         if self._transport is not _NO_TRANSPORT:
@@ -171,27 +176,37 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._read_started_at = time.thread_time()
         self._input_size = size_hint
         if self._state in (State.HEAD, State.HOLD):
-            return _read_buffer[:TLS_RECORD_BYTES]
-        if self._state is State.BODY and self._remaining_body_bytes == math.inf:
-            is_in_debt = self.get_account().is_in_debt
-            return _read_buffer[: TLS_RECORD_BYTES if is_in_debt else CHUNKED_READ_BYTES]
-        return _read_buffer
+            return _read_buffer[:SMALL_READ_BYTES]
+        return _read_buffer[: self._chunked_read_size] if self._is_reading_chunks else _read_buffer
 
     def buffer_updated(self, byte_count: int) -> None:
-        is_head, credit_seconds = self._state is State.HEAD, byte_count * self._byte_credit_seconds
+        is_head = self._state is State.HEAD
         self._process_input(bytes(_read_buffer[:byte_count]))
-        # The cap keeps a garbage collection during this read from indebting the client.
-        cpu_seconds = min(time.thread_time() - self._read_started_at, ALLOWANCE_SECONDS)
         if is_head and self.request_count == 0 and self._state is not State.DISCARD:
-            self._handshake.add_cpu_time(cpu_seconds)
+            self._handshake.add_cpu_time(time.thread_time() - self._read_started_at)
             return
         self._check_input_size()
-        account = self.get_account()
-        account.charge(cpu_seconds + (0 if is_head else READ_SECONDS) - credit_seconds)
+        account = self._charge_read(byte_count, 0 if is_head else READ_SECONDS)
         if not is_head and account.is_in_debt and self._repayment is None:
             self._repayment = spawn_task(self._repay_debt(account))
         if self._repayment is not None:
             self._transport.pause_reading()
+
+    @property
+    def _is_reading_chunks(self) -> bool:
+        return self._state is State.BODY and self._remaining_body_bytes == math.inf
+
+    def _charge_read(self, byte_count: int, fixed_seconds: float) -> CpuAccount:
+        # The cap keeps a garbage collection during this read from indebting the client.
+        cpu_seconds = min(time.thread_time() - self._read_started_at, ALLOWANCE_SECONDS)
+        credit_seconds = byte_count * self._byte_credit_seconds
+        if self._is_reading_chunks:
+            has_large_chunks = cpu_seconds < credit_seconds + READ_SECONDS
+            self._chunked_read_size = CHUNKED_READ_BYTES if has_large_chunks else SMALL_READ_BYTES
+            cpu_seconds *= 1 if has_large_chunks else CHUNK_COST_FACTOR
+        account = self.get_account()
+        account.charge(cpu_seconds + fixed_seconds - credit_seconds)
+        return account
 
     async def _complete_handshake(self, tls_context: ssl.SSLContext) -> None:
         loop = asyncio.get_running_loop()
@@ -225,7 +240,10 @@ class PublicConnection(asyncio.BufferedProtocol):
             return
         if self._repayment is None:
             self._transport.resume_reading()
-        self._process_input(data)
+        if data:
+            self._read_started_at = time.thread_time()
+            self._process_input(data)
+            self._charge_read(len(data), 0)
 
     def _process_input(self, data: bytes) -> None:
         while data and self._state is not State.DISCARD:

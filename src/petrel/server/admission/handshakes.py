@@ -8,7 +8,7 @@ from petrel.server.admission.token_bucket import TokenBucket
 
 # For handshakes that lead to no valid token. The others are refunded.
 HANDSHAKE_CPU_FRACTION = 0.15
-HANDSHAKE_BURST_SECONDS = 1.0
+HANDSHAKE_BURST_SECONDS = 0.5
 # Charged in advance. The true cost depends on the key, OpenSSL and the client's choice of group.
 DEPOSIT_SECONDS = 2e-3
 

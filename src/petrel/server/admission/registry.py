@@ -16,8 +16,9 @@ MAX_ANONYMOUS_COUNT = 1024
 AUTHENTICATION_GRACE_SECONDS = 3.0
 # An upload or download, and a liveness probe or a retry.
 RESERVED_COUNT_PER_CLIENT = 2
-SHARED_COUNT = 512
+SHARED_COUNT = 192
 # The TLS buffers of a connection that has moved bulk data stay at about 1 MiB until it closes.
+RESERVED_BULK_COUNT_PER_CLIENT = 1
 SHARED_BULK_COUNT = 64
 MAX_SUSPECT_ADDRESS_COUNT = 16384
 
@@ -35,13 +36,13 @@ class ConnectionRegistry:
         self.handshake_time = TokenBucket(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
         self.connections: set[Registered] = set()
         self.parked_since: dict[socket.socket, float] = {}
-        """The unread sockets of evicted connections that were refused but kept sending.
+        """The unread sockets of evicted connections that were in use, without their TLS state.
 
-        A reset would destroy the refusal, and bring the client back for another handshake.
+        A reset would destroy an unread refusal, and bring the client back for another handshake.
         """
         self._anonymous_since: dict[Registered, float] = {}
         self._authenticated = FairPool[Registered](RESERVED_COUNT_PER_CLIENT, SHARED_COUNT)
-        self._bulk = FairPool[Registered](RESERVED_COUNT_PER_CLIENT, SHARED_BULK_COUNT)
+        self._bulk = FairPool[Registered](RESERVED_BULK_COUNT_PER_CLIENT, SHARED_BULK_COUNT)
         self._suspect_addresses: dict[str, None] = {}
 
     @property

@@ -16,13 +16,13 @@ from petrel.metadata.transaction import Table
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.admission.token_bucket import TokenBucket
 
-# The second is for the retry after a node's failure, which many sites need at once.
-FREE_ATTEMPT_COUNT = 2
-# A body with more cells per byte gets one free attempt, because it is so cheap to send.
+# Many sites need a retry at once, after a node's failure or a timeout.
+FREE_ATTEMPT_COUNT = 3
+FREE_ATTEMPT_INTERVAL_SECONDS = 45
+# With more cells per byte a body is so cheap to send that it counts as FREE_ATTEMPT_COUNT.
 MAX_CELLS_PER_BYTE = 4
-FREE_ATTEMPT_INTERVAL_SECONDS = 120
-# For the further attempts of all sites on this node: about a tenth of one core.
-SHARED_CELLS_PER_SECOND = 4_000_000
+# For the further attempts of all sites on this node: about a twentieth of one core.
+SHARED_CELLS_PER_SECOND = 2_000_000
 SHARED_BURST_CELLS = 20_000_000
 OBSERVATION_INTERVAL_SECONDS = 0.1
 
@@ -62,8 +62,9 @@ class AttemptBudget:
         history = self._histories[site_name]
         history.attempt_ids.update(attempt.id for attempt in live_attempts)
         is_sparse = body_length * MAX_CELLS_PER_BYTE < self._cell_count
-        free_count = (1 if is_sparse else FREE_ATTEMPT_COUNT) + (
-            (time.monotonic() - history.started_at) // FREE_ATTEMPT_INTERVAL_SECONDS
+        age_seconds = time.monotonic() - history.started_at
+        free_count = (FREE_ATTEMPT_COUNT + age_seconds // FREE_ATTEMPT_INTERVAL_SECONDS) // (
+            FREE_ATTEMPT_COUNT if is_sparse else 1
         )
         earlier_count = len(history.attempt_ids) - (attempt_id in history.attempt_ids)
         uploads = records.UPLOADS.select_round(self._round_number)

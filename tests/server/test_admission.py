@@ -1,0 +1,78 @@
+"""The sharing rules of the public port, without a node."""
+
+import asyncio
+import random
+import socket
+from collections import Counter
+from contextlib import ExitStack
+from dataclasses import dataclass
+
+from petrel.server.admission.acceptor import Acceptor
+from petrel.server.admission.cpu_accounts import REQUEST_SECONDS, CpuScheduler
+from petrel.server.admission.pools import FairPool
+from petrel.server.admission.registry import ConnectionRegistry
+
+
+@dataclass(eq=False)
+class Member:
+    is_idle: bool
+
+
+def test_pool_is_bounded_and_evicts_only_from_the_client_with_the_most():
+    generator, pool, clients = random.Random(0), FairPool(2, 10), {}
+    eviction_count = 0
+    for _ in range(5000):
+        member = Member(generator.random() < 0.3)
+        if clients and generator.random() < 0.5:
+            member = generator.choice(list(clients))
+        if generator.random() < 0.3:
+            pool.discard_member(member)
+            clients.pop(member, None)
+            continue
+        clients[member] = f"client-{int(generator.expovariate(0.3))}"
+        counts = Counter(clients.values())
+        evicted = pool.add_member(clients[member], member)
+        assert (evicted is not None) == (sum(max(0, n - 2) for n in counts.values()) > 10)
+        if evicted is not None:
+            client = clients.pop(evicted)
+            assert counts[client] == max(counts.values()) > 2
+            assert evicted.is_idle or not any(m.is_idle for m in clients if clients[m] == client)
+            eviction_count += 1
+        assert len(pool) == len(clients)
+    assert eviction_count > 100
+
+
+async def test_indebted_client_delays_another_by_turns_and_one_within_its_allowance_not_at_all():
+    scheduler = CpuScheduler(free_response_bytes=0)
+    heavy, light = scheduler.get_account("heavy"), scheduler.get_account("light")
+    heavy.charge(1000)
+    light.charge(60 * REQUEST_SECONDS)
+    heavy_requests = [asyncio.create_task(heavy.acquire(REQUEST_SECONDS)) for _ in range(100)]
+    await asyncio.sleep(0)
+    for _ in range(50):
+        assert list(scheduler.get_account("honest").acquire(REQUEST_SECONDS).__await__()) == []
+    await light.acquire(REQUEST_SECONDS)
+    assert not any(request.done() for request in heavy_requests)
+    for request in heavy_requests:
+        request.cancel()
+    scheduler.set_round(2)
+    assert not scheduler.get_account("heavy").is_in_debt
+
+
+async def test_waiting_handshakes_of_a_suspect_address_go_last():
+    registry, started_addresses = ConnectionRegistry(CpuScheduler(0)), asyncio.Queue()
+    registry.mark_suspect("127.0.0.2")
+
+    def start_connection(accepted, address):
+        accepted.close()
+        started_addresses.put_nowait(address)
+
+    with socket.create_server(("127.0.0.1", 0)) as listening_socket, ExitStack() as stack:
+        for source in ["127.0.0.2", "127.0.0.2", "127.0.0.1"]:
+            client = socket.create_connection(listening_socket.getsockname(), 10, (source, 0))
+            stack.enter_context(client).sendall(b"\x16")
+        task = asyncio.create_task(Acceptor(listening_socket, registry, start_connection).run())
+        addresses = [await started_addresses.get() for _ in range(3)]
+        task.cancel()
+        await asyncio.wait([task])
+    assert addresses == ["127.0.0.1", "127.0.0.2", "127.0.0.2"]
