@@ -6,9 +6,10 @@ from itertools import combinations, pairwise
 import pytest
 
 from petrel.placement.geometry import Geometry
+from petrel.placement.successors import get_owner
 from petrel.rpc.addresses import get_fault_tolerance
 from petrel.storage.fragment_store import RECORD_HEADER_SIZE
-from petrel.storage.layout import Layout, choose_data_count, get_owner
+from petrel.storage.layout import Layout, choose_data_count
 
 # 29 shards: each of 27 nodes owns one, the last is short, and no k up to 13 divides the count.
 GEOMETRY = Geometry(image_count=283, finding_count=3, shard_image_count=10, sample_image_count=16)
