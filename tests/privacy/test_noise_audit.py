@@ -25,6 +25,7 @@ from petrel.aggregation import (
     state,
     windows,
 )
+from petrel.protocol import noise_schedule
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, encode_by_finding
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics
 
@@ -78,7 +79,7 @@ def check_sensitivity(site_count, version, multiplier):
             release_finding(
                 build_polarized_votes(site_count, code),
                 build_central_state(),
-                precision=noise.get_update_precision(version),
+                precision=noise_schedule.get_update_precision(version),
             )
         )
         for code in (0, MAX_CODE)
@@ -246,7 +247,10 @@ DEFECTS = {
         scale_noise(0.9),
         ["sensitivity-40-version-9", "sensitivity-600-version-9", "first-release"],
     ),
-    "early-precision-for-ever": ((noise, "EARLY_VERSION_COUNT", 9), ["sensitivity-240-version-9"]),
+    "early-precision-for-ever": (
+        (noise_schedule, "EARLY_VERSION_COUNT", 9),
+        ["sensitivity-240-version-9"],
+    ),
     "drawn-again-on-retry": ((keys, "derive_noise_key", lambda *_: os.urandom(32)), ["retry"]),
     "constant-key": (
         (keys, "derive_noise_key", lambda *_: KEY),

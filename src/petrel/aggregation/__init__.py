@@ -1,6 +1,5 @@
 """The combining rule as pure functions, and `Aggregator`, which runs it without a cluster."""
 
-from petrel.aggregation.accounting import compute_epsilon, describe_privacy
 from petrel.aggregation.aggregator import Aggregator
 from petrel.aggregation.analysis import FindingSample, analyze_finding, merge_analyses
 from petrel.aggregation.audit import select_audit_findings, select_exclusions
@@ -25,6 +24,7 @@ from petrel.aggregation.release import combine_shard
 from petrel.aggregation.state import convert_version_2_state, get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.aggregation.upload_screening import screen_uploads
+from petrel.protocol.accounting import compute_epsilon, describe_privacy
 from petrel.protocol.aggregation_settings import AggregationSettings
 
 __all__ = [

@@ -42,6 +42,7 @@ from petrel.aggregation.statistics import (
 )
 from petrel.aggregation.windows import UNIT_STEP, Window, get_bounds, locate_centers
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, Codes
+from petrel.protocol.noise_schedule import SIGMA, get_update_precision
 
 MIN_VOTE_SHARE = 1 / 8
 WIDTH_PER_DEVIATION = 1.0
@@ -197,7 +198,7 @@ def _choose_update(
     As in a Kalman filter, the step is long while that distance exceeds the noise, and short after.
     """
     window = _choose_window(inputs, sites["weight"], deviation)
-    precision = noise.get_update_precision(version)
+    precision = get_update_precision(version)
     statistics = SiteStatistics(sites[:, None], [])
     tile = Tile(inputs, statistics, sample.votes[:, None], tables[:, None])
     parent_centers = get_centers(sample.parent_state[None]).clip(min=0)
@@ -212,6 +213,6 @@ def _choose_update(
     pulls = tile.compute_pulls(parent_centers, [window], statistics.voters)
     signal = np.square(pulls.sums[is_updated] / (MAX_WEIGHT * window.width)).mean()
     sensitivities = noise.get_sensitivities(inputs.settings, precision).take(counts, mode="clip")
-    variance = np.square(noise.SIGMA / sensitivities[is_updated]).mean()
+    variance = np.square(SIGMA / sensitivities[is_updated]).mean()
     step = round(FULL_STEP * signal / (signal + variance))
     return FindingParameters(window, min(max(step, MIN_STEP), MAX_STEP), precision)

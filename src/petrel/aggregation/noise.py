@@ -1,7 +1,4 @@
-"""Keyed discrete Gaussian noise, and how much of it a cell gets.
-
-The noise always has the scale SIGMA. A sum is first rescaled so that one vote changes it by at
-most an integer *sensitivity*, so a pass costs exactly (sensitivity / SIGMA)^2 / 2 in zCDP.
+"""Keyed discrete Gaussian noise. `petrel.protocol.noise_schedule` says how much a cell gets.
 
 Cell i of the proxy set takes bytes [8i, 8i + 8) of a pass's BLAKE3 output stream and inverts a
 64-bit cumulative distribution. No step uses floating point, so every CPU and every shard layout
@@ -19,17 +16,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from petrel.protocol.aggregation_settings import AggregationSettings
-
-SIGMA = 1024
-MAX_SENSITIVITY = 2**20
-"""Settings that ask for less noise than this gives get this much."""
-BASE_VOTE_COUNT = 40
-"""Up to this many votes, a sum has the configured noise."""
-MAX_VOTE_COUNT = 480
-"""From BASE_VOTE_COUNT to this many votes, the noise on their mean is constant."""
-FIRST_RELEASE_PRECISION = 4
-EARLY_PRECISION = 8
-EARLY_VERSION_COUNT = 3
+from petrel.protocol.noise_schedule import MAX_VOTE_COUNT, SIGMA, compute_sensitivity
 
 _WORD_BYTES = 8
 _WEIGHT_BITS = 160
@@ -51,21 +38,11 @@ class _Sampler:
         return samples
 
 
-def get_update_precision(version: int) -> int:
-    """The first versions get less noise, so that they can correct the first release quickly."""
-    return EARLY_PRECISION if version <= EARLY_VERSION_COUNT else 1
-
-
 @lru_cache(maxsize=16)
-def get_sensitivities(settings: AggregationSettings, precision: int = 1) -> NDArray[np.int64]:
-    """Return the sensitivity of a pass by the cell's vote count, up to MAX_VOTE_COUNT.
-
-    `precision` divides the noise, but never below the configured one, which is entry 0.
-    """
-    base = SIGMA * 2 * Fraction(settings.clip_radius_logits) / Fraction(settings.noise_sigma_logits)
-    base_count = BASE_VOTE_COUNT * precision
-    ratios = (Fraction(base_count, max(count, base_count)) for count in range(MAX_VOTE_COUNT + 1))
-    return np.array([min(max(int(base * ratio), 1), MAX_SENSITIVITY) for ratio in ratios])
+def get_sensitivities(settings: AggregationSettings, precision: int) -> NDArray[np.int64]:
+    """Return the sensitivity of a pass by the cell's vote count, up to MAX_VOTE_COUNT."""
+    counts = range(MAX_VOTE_COUNT + 1)
+    return np.array([compute_sensitivity(settings, precision, count) for count in counts])
 
 
 def sample_noise(

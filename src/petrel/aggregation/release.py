@@ -29,6 +29,7 @@ from petrel.aggregation.statistics import MAX_WEIGHT, FindingVoters, SiteStatist
 from petrel.aggregation.windows import Window
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import Codes
+from petrel.protocol.noise_schedule import FIRST_RELEASE_PRECISION
 
 GUARD_DIVISOR = 8
 
@@ -195,7 +196,7 @@ def _search_centers(tile: Tile, mechanism: _Mechanism) -> Integers:
     statistics, finding_count = tile.statistics, tile.votes.shape[1]
     finding_windows = [finding.window for finding in statistics.findings]
     sign_windows = [windows.SIGN_WINDOW] * finding_count
-    precisions = [noise.FIRST_RELEASE_PRECISION] * finding_count
+    precisions = [FIRST_RELEASE_PRECISION] * finding_count
     pass_indices = count(1)
     centers = np.full(tile.votes.shape[1:], windows.START_CENTER, np.int32)
     for stride in windows.BISECTION_STRIDES:

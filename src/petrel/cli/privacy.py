@@ -3,9 +3,9 @@
 import click
 import msgspec
 
-from petrel.aggregation.accounting import DEFAULT_DELTA, build_privacy_report
 from petrel.cli.operator_support import Output, format_table, pass_operator_client
 from petrel.client.operator import OperatorClient
+from petrel.protocol.accounting import DEFAULT_DELTA, build_privacy_report
 
 SCOPE = (
     "These bounds cover one value of one site, outside the secret pool. They do not cover a whole\n"

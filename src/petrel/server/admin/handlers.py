@@ -5,10 +5,10 @@ from typing import Annotated
 from msgspec import Meta
 from msgspec.structs import replace
 
-from petrel.aggregation.accounting import PrivacyReport, build_privacy_report
 from petrel.metadata import administration, enrolment, records, rounds
 from petrel.metadata.publication import add_lost_privacy, get_latest_version
 from petrel.protocol import admin_messages as messages
+from petrel.protocol.accounting import PrivacyReport, build_privacy_report
 from petrel.protocol.admin_messages import Ordinal, RoundReport, SiteDetails
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest

@@ -6,7 +6,7 @@ from dp_accounting import ZCDpEvent
 from dp_accounting.pld import privacy_loss_distribution
 from dp_accounting.rdp import RdpAccountant
 
-from petrel.aggregation.accounting import build_privacy_report, compute_epsilon, describe_privacy
+from petrel.protocol.accounting import build_privacy_report, compute_epsilon, describe_privacy
 from petrel.protocol.aggregation_settings import AggregationSettings
 
 DEFAULTS = AggregationSettings()

@@ -1,0 +1,135 @@
+"""The privacy loss of one site's value for one cell, in zero-concentrated differential privacy.
+
+Losses add over passes and versions; docs/privacy.md has the derivation. Each manifest carries the
+ledger, so a site can compute the report without the server's packages.
+"""
+
+import math
+from statistics import NormalDist
+
+import msgspec
+
+from petrel.protocol import noise_schedule
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.messages import PrivacyParameters
+
+MECHANISM = "clipped-weighted-sum+discrete-gaussian"
+REPORTED_VOTE_COUNTS = (1, 60, 120, 240, noise_schedule.MAX_VOTE_COUNT)
+DEFAULT_DELTA = 1e-6
+SURCHARGE_NAME = "surcharge_rho"
+
+_RENYI_ORDERS = [1 + 0.011 * 1.04**index for index in range(410)]
+
+
+class TierLoss(msgspec.Struct, frozen=True):
+    """The loss of one value of a cell that had `min_kept_votes` counted votes whenever it moved.
+
+    `max_guess_accuracy` is how often the best reader of all versions tells two equally likely
+    values apart (0.5 is chance), in the continuous Gaussian approximation.
+    """
+
+    min_kept_votes: int
+    update_epsilon: float
+    first_release_epsilon: float
+    cumulative_epsilon: float
+    max_guess_accuracy: float
+
+
+class PrivacyReport(msgspec.Struct, frozen=True):
+    """`tiers[0]` holds for every cell; later tiers are tighter bounds for cells with more votes."""
+
+    delta: float
+    cumulative_rho: float
+    tiers: list[TierLoss]
+
+
+def describe_privacy(
+    settings: AggregationSettings, version: int, parent: PrivacyParameters | None
+) -> PrivacyParameters:
+    """Return the ledger up to teacher `version`; it depends on no vote and on no vote count.
+
+    `rho` and `cumulative_rho` are the worst case over all cells. A cell that always had N counted
+    votes has lost `discount_rho_N` less. So a loss that has no discount, such as that of version 2
+    of the rule or of a lost history, counts in full for every cell.
+    """
+    previous = parent.parameters if parent else {}
+    parameters = {
+        "noise_sigma_logits": settings.noise_sigma_logits,
+        "clip_radius_logits": settings.clip_radius_logits,
+    }
+    rhos = {}
+    for vote_count in REPORTED_VOTE_COUNTS:
+        update_rho = _compute_pass_rho(
+            settings, noise_schedule.get_update_precision(version), vote_count
+        )
+        first_release_rho = noise_schedule.FIRST_RELEASE_PASS_COUNT * _compute_pass_rho(
+            settings, noise_schedule.FIRST_RELEASE_PRECISION, vote_count
+        )
+        # First releases replace updates in unknown versions; charge the costliest ones so far.
+        parent_surcharge = previous.get(_get_name(SURCHARGE_NAME, vote_count), 0.0)
+        surcharge = noise_schedule.MAX_FIRST_RELEASE_COUNT * (first_release_rho - update_rho)
+        surcharge = max(surcharge, parent_surcharge)
+        rhos[vote_count] = update_rho + (surcharge - parent_surcharge)
+        parameters |= {
+            _get_name("update_rho", vote_count): update_rho,
+            _get_name("first_release_rho", vote_count): first_release_rho,
+            _get_name(SURCHARGE_NAME, vote_count): surcharge,
+        }
+        if vote_count > 1:
+            name = _get_name("discount_rho", vote_count)
+            parameters[name] = previous.get(name, 0.0) + (rhos[1] - rhos[vote_count])
+    parent_rho = parent.cumulative_rho if parent else 0.0
+    return PrivacyParameters(MECHANISM, parameters, rhos[1], parent_rho + rhos[1])
+
+
+def project_privacy(settings: AggregationSettings, version_count: int) -> PrivacyParameters:
+    """Return the ledger of a new cluster after `version_count` versions with `settings`."""
+    privacy = describe_privacy(settings, 1, None)
+    for version in range(2, version_count + 1):
+        privacy = describe_privacy(settings, version, privacy)
+    return privacy
+
+
+def build_privacy_report(privacy: PrivacyParameters, delta: float = DEFAULT_DELTA) -> PrivacyReport:
+    """Return the loss up to the version whose manifest has `privacy`."""
+    tiers = []
+    for vote_count in REPORTED_VOTE_COUNTS if privacy.mechanism == MECHANISM else (1,):
+        update_rho, first_release_rho, discount = (
+            privacy.parameters.get(_get_name(name, vote_count), 0.0)
+            for name in ("update_rho", "first_release_rho", "discount_rho")
+        )
+        cumulative_rho = privacy.cumulative_rho - discount
+        tiers.append(
+            TierLoss(
+                min_kept_votes=vote_count,
+                update_epsilon=compute_epsilon(update_rho, delta),
+                first_release_epsilon=compute_epsilon(first_release_rho, delta),
+                cumulative_epsilon=compute_epsilon(cumulative_rho, delta),
+                max_guess_accuracy=NormalDist().cdf(math.sqrt(cumulative_rho / 2)),
+            )
+        )
+    return PrivacyReport(delta, privacy.cumulative_rho, tiers)
+
+
+def compute_epsilon(rho: float, delta: float) -> float:
+    """Return the epsilon of (epsilon, delta)-differential privacy that rho-zCDP implies.
+
+    Every Renyi order gives a valid bound; this takes the best. The tests check it against
+    dp-accounting, which is too heavy a dependency for nodes and sites (journal/privacy.md).
+    """
+    if not 0 < delta < 1:
+        raise ValueError(f"delta is {delta}; expected a value in (0, 1)")
+    epsilons = (
+        order * rho + math.log1p(-1 / order) - (math.log(delta) + math.log(order)) / (order - 1)
+        for order in _RENYI_ORDERS
+    )
+    return max(min(epsilons), 0.0)
+
+
+def _compute_pass_rho(settings: AggregationSettings, precision: int, vote_count: int) -> float:
+    sensitivity = noise_schedule.compute_sensitivity(settings, precision, vote_count)
+    return (sensitivity / noise_schedule.SIGMA) ** 2 / 2
+
+
+def _get_name(name: str, vote_count: int) -> str:
+    return name if vote_count == 1 else f"{name}_{vote_count}"
