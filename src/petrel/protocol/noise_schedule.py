@@ -34,5 +34,6 @@ def compute_sensitivity(settings: AggregationSettings, precision: int, vote_coun
     `precision` divides the noise, but never below the configured one.
     """
     base = SIGMA * 2 * Fraction(settings.clip_radius_logits) / Fraction(settings.noise_sigma_logits)
-    ratio = min(Fraction(BASE_VOTE_COUNT * precision, min(max(vote_count, 1), MAX_VOTE_COUNT)), 1)
+    base_count = BASE_VOTE_COUNT * precision
+    ratio = Fraction(base_count, max(min(vote_count, MAX_VOTE_COUNT), base_count))
     return min(max(int(base * ratio), 1), MAX_SENSITIVITY)
