@@ -18,7 +18,7 @@ def test_fault_budget_is_the_hypergeometric_quantile_of_each_roster():
     budgets = aggregation.compute_fault_budgets(rosters, DEFAULTS)
 
     assert budgets[0] == 0
-    assert budgets[1:] == [hypergeom.ppf(0.999, 600, 90, count) for count in member_counts[1:]]
+    assert budgets[1:] == [hypergeom.ppf(0.99, 600, 90, count) for count in member_counts[1:]]
 
 
 @pytest.mark.parametrize(("site_count", "expected"), [(1, 1), (20, 3), (41, 7), (1000, 150)])

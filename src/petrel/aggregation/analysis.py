@@ -11,18 +11,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation import noise
+from petrel.aggregation import noise, weighting
 from petrel.aggregation.calibration import (
-    MIN_CORRELATION,
     compute_quantile,
     fit_calibration,
 )
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
-from petrel.aggregation.groups import compute_group_weights
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
-from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables, build_tables
+from petrel.aggregation.levels import CODE_LEVELS, Floats, apply_tables, build_tables
 from petrel.aggregation.reference_labels import compute_reference_weights
 from petrel.aggregation.release import Tile
 from petrel.aggregation.secret_weights import draw_secret_factors
@@ -40,19 +38,17 @@ from petrel.aggregation.statistics import (
     FindingParameters,
     SiteStatistics,
 )
-from petrel.aggregation.windows import UNIT_STEP, Window, get_bounds, locate_centers
-from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, Codes
+from petrel.aggregation.windows import UNIT_STEP, Window, locate_centers
+from petrel.protocol.codes import CODES_PER_LOGIT, Codes
 from petrel.protocol.noise_schedule import SIGMA, get_update_precision
 
 MIN_VOTE_SHARE = 1 / 8
-WIDTH_PER_DEVIATION = 1.0
+MIN_CORRELATION = 0.15
+WIDTH_PER_DEVIATION = 1.25
 MIN_WIDTH = 3
-FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (1 / 3, 1 / 2)
+FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
 """The share of the window below the center, by the likely share of faulty votes, which must stay
 well under it."""
-FULL_WEIGHT_SHARE = 0.4
-"""The share of the sites at the cap, which limits what a site gains by copying the consensus."""
-MAX_BLOCK_SITE_COUNT = 640
 MIN_STEP, MAX_STEP = UNIT_STEP // 8, UNIT_STEP * 9 // 8
 FULL_STEP = UNIT_STEP * 5 // 2
 """The step that reaches the resting point, since about 40% of the votes are in the window."""
@@ -94,19 +90,18 @@ def analyze_finding(
     voters = Voters.from_weights(priors)
     centers = locate_centers(sample.votes, tables, voters, window)
 
-    weights = _cap_weights(1 / (calibration.residual_deviations**2 + 1), priors)
+    weights = weighting.compute_skill_weights(fit.correlations, priors)
     if settings.enable_collusion_filter:
-        group_weights = np.ones(site_count)
-        for rows in _split_sites(secret, inputs.round_number, np.flatnonzero(priors)):
-            residuals = _compute_residuals(
-                apply_tables(tables[rows], sample.votes[rows]), centers, window
-            )
-            group_size = round(inputs.group_sizes[0] * len(rows) / len(voters.rows))
-            group_weights[rows] = compute_group_weights(
-                residuals, calibration.importances, group_size
-            )
+        votes = apply_tables(tables, sample.votes)
+        order = draw_integers(secret, "blocks", inputs.round_number, site_count)
+        residuals = weighting.Residuals(
+            votes, round_centers(centers), window, calibration.importances
+        )
+        group_weights = weighting.compute_group_weights(
+            residuals, priors, inputs.group_sizes[0], order
+        )
         sites["category"][group_weights < 1 / 2] = Category.CORRELATED_GROUP
-        weights = _cap_weights(weights * group_weights, priors)
+        weights *= group_weights
     sites["category"][inputs.is_excluded[:, 0] & (priors > 0)] = Category.EXCLUDED
     weights *= priors
     weights /= weights.max()
@@ -160,28 +155,6 @@ def _choose_window(inputs: RoundInputs, weights: NDArray[np.integer], deviation:
     faulty_share = inputs.group_sizes[0] / np.count_nonzero(weights)
     lower_radius = round(width * np.interp(faulty_share, FAULTY_SHARES, LOWER_SHARES))
     return Window(lower_radius, width - lower_radius)
-
-
-def _cap_weights(weights: Doubles, priors: NDArray[np.int64]) -> Doubles:
-    return np.minimum(weights / compute_quantile(weights, priors, 1 - FULL_WEIGHT_SHARE), 1)
-
-
-def _split_sites(
-    secret: bytes, round_number: int, rows: NDArray[np.intp]
-) -> list[NDArray[np.intp]]:
-    """The search for groups takes cubic time; secret blocks of bounded size make it linear."""
-    block_count = -(-len(rows) // MAX_BLOCK_SITE_COUNT)
-    order = np.argsort(draw_integers(secret, "blocks", round_number, len(rows)), kind="stable")
-    return np.array_split(rows[order], block_count)
-
-
-def _compute_residuals(votes: Codes, centers: Integers, window: Window) -> Floats:
-    """Return the clipped distances of calibrated `votes`, in widths; 0 for an abstention."""
-    codes = round_centers(centers)
-    lower_bounds, upper_bounds = get_bounds(codes, window.lower_radius, window.upper_radius)
-    distances = np.minimum(np.maximum(votes, lower_bounds), upper_bounds) - codes.astype(np.int16)
-    distances *= votes != NAN_CODE
-    return np.asarray(distances * np.float32(1 / window.width))
 
 
 def _choose_update(

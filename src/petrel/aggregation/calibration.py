@@ -1,4 +1,4 @@
-"""Gives every site the same regression line on the consensus."""
+"""Gives every site the same level and the same scale."""
 
 from dataclasses import dataclass
 
@@ -9,7 +9,6 @@ from petrel.aggregation.consensus import ConsensusFit
 from petrel.aggregation.levels import Doubles
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, get_decoding_table
 
-MIN_CORRELATION = 0.2
 MAX_SHARPENING = 1.6
 MIN_TEACHER_DEVIATION_LOGITS = 0.3
 """Keeps the ranking of sites whose scores span less than a teacher's codes can resolve."""
@@ -41,7 +40,7 @@ def fit_calibration(
     """The targets are medians with `weights`. If not `is_enabled`, every logit keeps its value.
 
     The level is measured where logits matter most. Combining votes cancels their independent
-    errors, which shrinks the scale by the typical correlation; the target slope undoes that.
+    errors, which shrinks the scale by the typical correlation; the target scale undoes that.
     """
     scale = compute_quantile(fit.scales, weights)
     typical_logits = compute_quantile(fit.intercepts, weights) + scale * fit.consensus
@@ -49,10 +48,10 @@ def fit_calibration(
     gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
     if is_enabled:
         levels = fit.intercepts + fit.slopes * (importances @ fit.consensus / importances.sum())
-        correlations = fit.correlations.clip(MIN_CORRELATION, 1)
-        slope = scale * min(compute_quantile(correlations, weights) * MAX_SHARPENING, 1)
-        slope = max(slope, MIN_TEACHER_DEVIATION_LOGITS / max(fit.consensus.std(), 1))
-        gains = slope / (fit.scales * correlations)
+        correlation = max(compute_quantile(fit.correlations, weights), 1 / 8)
+        target_scale = scale * min(MAX_SHARPENING, 1 / correlation)
+        min_scale = MIN_TEACHER_DEVIATION_LOGITS / max(fit.consensus.std(), 1) / correlation
+        gains = max(target_scale, min_scale) / fit.scales
         offsets = compute_quantile(levels, weights) - gains * levels
     gains, offsets = gains * CODES_PER_LOGIT, (offsets - MIN_LOGIT) * CODES_PER_LOGIT
     unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))

@@ -14,49 +14,37 @@ from petrel.aggregation.levels import Doubles, Floats
 
 MIN_SEPARATION = 4
 """Distance of a group from the other sites, in standard deviations of those sites."""
-HARMLESS_PULL = 0.12
+HARMLESS_PULL = 0.06
 """The root mean square of a group's mean clipped residual, in window widths."""
-PULL_EXPONENT = 2
-UNIFORM_IMPORTANCE = 0.125
-"""Added to every image, in mean importances, so that no image is free for colluders."""
 SITES_PER_RIDGE = 75
 REFINEMENT_COUNT = 2
 MAX_CANDIDATE_COUNT = 150
 SIMILARITY_STEPS = 2**12
 MEMBERSHIP_STEPS = 16
-MAX_EXACT_FLOAT32 = 2**24
 MAX_DIRECT_INVERSE_SIZE = 80
 
 
-def compute_group_weights(residuals: Floats, importances: Doubles, group_size: int) -> Doubles:
+def compute_group_factors(products: Doubles, wide_products: Doubles, group_size: int) -> Doubles:
     """Return a factor up to 1 for each site. `group_size` is the likely number of colluders.
 
-    `residuals` [site, image] are clipped, in window widths, and 0 for an abstention; they are
-    overwritten. A vote reaches the teacher only through them, so no influence can hide from this.
+    The products [site, site] are of residuals in the rule's window, and in a wider one.
     """
-    if not 2 <= group_size <= len(residuals) // 3:
-        return np.ones(len(residuals))
-    products = _compute_products(residuals, importances)
-    norms = np.sqrt(np.maximum(products.diagonal(), 1))
-    similarities = _whiten_cosines(products / np.outer(norms, norms))
-    memberships, separations = _find_groups(similarities, group_size)
+    cosines = _compute_cosines(products)
+    cosines += _compute_cosines(wide_products)
+    cosines /= 2
+    memberships, separations = _find_groups(_whiten_cosines(cosines), group_size)
     members = np.rint(memberships * MEMBERSHIP_STEPS)
-    squares = ((members @ products) * members).sum(axis=1) / MAX_EXACT_FLOAT32
-    pulls = np.sqrt(squares) / np.maximum(members.sum(axis=1), 1)
-    harms = (pulls / HARMLESS_PULL) ** PULL_EXPONENT
+    squared_pulls = ((members @ products) * members).sum(axis=1) / members.sum(axis=1).clip(1) ** 2
+    harms = squared_pulls / HARMLESS_PULL**2
     evidence = np.square(memberships * (separations[:, None] / MIN_SEPARATION))
     return np.asarray(1 / np.minimum(evidence, harms[:, None]).max(axis=0).clip(min=1))
 
 
-def _compute_products(residuals: Floats, importances: Doubles) -> Doubles:
-    """Return [site, site]: the weighted mean product of residuals, times MAX_EXACT_FLOAT32.
-
-    Residuals are below 1, so every partial sum is an integer that float32 represents exactly.
-    """
-    weights = importances + UNIFORM_IMPORTANCE * importances.mean()
-    residuals *= np.sqrt(weights * (MAX_EXACT_FLOAT32 / weights.sum())).astype(np.float32)
-    np.rint(residuals, out=residuals)
-    return (residuals @ residuals.T).astype(np.float64)
+def _compute_cosines(products: Doubles) -> Doubles:
+    scales = 1 / np.sqrt(np.maximum(products.diagonal(), 1e-9))
+    cosines = products * scales
+    cosines *= scales[:, None]
+    return cosines
 
 
 def _whiten_cosines(cosines: Doubles) -> Floats:

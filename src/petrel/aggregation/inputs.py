@@ -14,7 +14,7 @@ from petrel.protocol.aggregation_settings import AggregationSettings
 ALGORITHM_VERSION = 3
 COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3)
 """Versions whose rounds this release can finish. It finishes all of them with its own rule."""
-BUDGET_CONFIDENCE = Fraction(999, 1000)
+BUDGET_CONFIDENCE = Fraction(99, 100)
 VOTES_PER_LIKELY_FAULT = Fraction(8, 3)
 
 
@@ -76,7 +76,7 @@ def get_trusted_vote_count(
 def compute_fault_budgets(rosters: NDArray[np.bool_], settings: AggregationSettings) -> list[int]:
     """Return each finding's fault budget from the rosters [enrolled site, finding].
 
-    The budget is the 99.9% quantile of the faulty members of a roster that is independent of the
+    The budget is the 99% quantile of the faulty members of a roster that is independent of the
     faults. For a roster of all sites, that is max_faulty_fraction of them, rounded up.
     """
     site_count = len(rosters)

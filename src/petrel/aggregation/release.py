@@ -77,9 +77,10 @@ class Tile:
             if len(excluded.rows):
                 group = ClippedSums(*sum_finding(index, excluded))
                 group_sums = group.weighted_sums + offsets[index] * group.total_weights
-                sums[index] += (
-                    _fold_pulls(group_sums, excluded, finding_windows[index]) - group_sums
-                )
+                # A group that has most of a cell's votes is all that is known about it.
+                is_minority = 2 * group.vote_counts < totals.vote_counts[index]
+                changes = _fold_pulls(group_sums, excluded, finding_windows[index]) - group_sums
+                sums[index] += is_minority * changes
         max_changes = MAX_WEIGHT * (lower_radii + upper_radii)
         sums = self._guard_pulls(sums, totals, max_changes)
         return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)

@@ -114,7 +114,11 @@ class ReferenceFinding:
         )
         limit = 3 * sum(radii) * isqrt(int((weights[self.is_excluded] ** 2).sum())) // 4
         sizes = np.abs(group_pulls)
-        pulls += np.sign(group_pulls) * np.where(sizes <= limit, sizes, (2 * limit - sizes).clip(0))
+        folded = np.sign(group_pulls) * np.minimum(sizes, 2 * limit - sizes).clip(0)
+        is_minority = has_voted[self.is_excluded].sum(axis=0) < has_voted[~self.is_excluded].sum(
+            axis=0
+        )
+        pulls += np.where(is_minority, folded, group_pulls)
 
         counts, budget = has_voted.sum(axis=0), self.fault_budget
         rank = budget + np.maximum((counts - 2 * budget) // 8, self.settings.quorum_margin // 2)

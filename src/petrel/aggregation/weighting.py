@@ -1,0 +1,85 @@
+"""The weights that follow from the sampled votes: for skill, and for membership of a group.
+
+Each is capped at the value that a large share of the sites reach, which limits what colluders gain
+by copying the consensus or by looking independent.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.calibration import compute_quantile
+from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.groups import compute_group_factors
+from petrel.aggregation.levels import Doubles
+from petrel.aggregation.windows import Window, get_bounds
+from petrel.protocol.codes import NAN_CODE, Codes
+
+FULL_SKILL_SHARE = 0.4
+FULL_GROUP_SHARE = 0.8
+MIN_GROUP_CAP = 0.4
+"""Where groups hold over a fifth of the sites, a lower cap would restore the colluders too."""
+CORRELATION_RANGE = (0.05, 0.999)
+WIDE_RADIUS_WIDTHS = 3
+UNIFORM_IMPORTANCE = 0.125
+"""Added to every image, in mean importances, so that no image is free for colluders."""
+MAX_BLOCK_SITE_COUNT = 640
+MAX_EXACT_FLOAT32 = 2**24
+
+
+@dataclass(frozen=True)
+class Residuals:
+    """Calibrated `votes` [site, image], and the codes [image] of their centers."""
+
+    votes: Codes
+    center_codes: Integers
+    window: Window
+    importances: Doubles
+
+    def compute_products(self, rows: NDArray[np.intp], window: Window) -> Doubles:
+        """Return [row, row]: the weighted mean product of the clipped residuals, in widths.
+
+        The scale keeps each partial sum an integer that float32 represents, so every CPU agrees.
+        """
+        weights = self.importances + UNIFORM_IMPORTANCE * self.importances.mean()
+        amplitudes = np.sqrt(weights * (MAX_EXACT_FLOAT32 / weights.sum())) / window.width
+        votes = self.votes[rows]
+        lower_bounds, upper_bounds = get_bounds(self.center_codes, *window)
+        distances = np.minimum(np.maximum(votes, lower_bounds), upper_bounds).astype(np.int16)
+        distances -= self.center_codes.astype(np.int16)
+        distances *= votes != NAN_CODE
+        values = distances.astype(np.float32)
+        values *= amplitudes.astype(np.float32)
+        np.rint(values, out=values)
+        return np.asarray(values @ values.T / MAX_EXACT_FLOAT32, np.float64)
+
+
+def compute_skill_weights(correlations: Doubles, priors: NDArray[np.int64]) -> Doubles:
+    """Return each site's ratio of the variance that the consensus explains to the rest."""
+    squares = correlations.clip(*CORRELATION_RANGE) ** 2
+    ratios = squares / (1 - squares)
+    return np.minimum(ratios / compute_quantile(ratios, priors, 1 - FULL_SKILL_SHARE), 1)
+
+
+def compute_group_weights(
+    residuals: Residuals, priors: NDArray[np.int64], group_size: int, order: NDArray[np.uint64]
+) -> Doubles:
+    """`group_size` is the likely number of colluders, and `order` holds a secret key per site.
+
+    The search takes cubic time, so it runs on random blocks of bounded size. A vote reaches the
+    teacher only through its residual in the rule's window, so no influence can hide from that
+    view; a wide window adds the large residuals, which separate a group on fewer images.
+    """
+    rows = np.flatnonzero(priors)
+    rows = rows[np.argsort(order[rows], kind="stable")]
+    wide_window = Window(*[WIDE_RADIUS_WIDTHS * residuals.window.width] * 2)
+    factors = np.ones(len(priors))
+    for block in np.array_split(rows, -(-len(rows) // MAX_BLOCK_SITE_COUNT)):
+        block_group_size = round(group_size * len(block) / len(rows))
+        if 2 <= block_group_size <= len(block) // 3:
+            products = residuals.compute_products(block, residuals.window)
+            wide_products = residuals.compute_products(block, wide_window)
+            factors[block] = compute_group_factors(products, wide_products, block_group_size)
+    cap = max(compute_quantile(factors, priors, 1 - FULL_GROUP_SHARE), MIN_GROUP_CAP)
+    return np.minimum(factors / cap, 1)
