@@ -59,7 +59,9 @@ def compute_skill_weights(correlations: Doubles, priors: NDArray[np.int64]) -> D
     """Return each site's ratio of the variance that the consensus explains to the rest."""
     squares = correlations.clip(*CORRELATION_RANGE) ** 2
     ratios = squares / (1 - squares)
-    return np.minimum(ratios / compute_quantile(ratios, priors, 1 - FULL_SKILL_SHARE), 1)
+    return np.asarray(
+        np.minimum(ratios / compute_quantile(ratios, priors, 1 - FULL_SKILL_SHARE), 1)
+    )
 
 
 def compute_group_weights(
