@@ -7,9 +7,9 @@ import sys
 import pytest
 
 from petrel.server.config import NodeDirectory
-from petrel.server.context import NodeContext
 from petrel.server.http.application import create_application
 from petrel.server.http.operator.routes import encode_openapi_document
+from petrel.server.services import Services
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, create_predictions, publish_round
 
@@ -103,7 +103,7 @@ def test_malformed_request_is_not_quoted_in_the_log(cluster):
 
 async def test_document_describes_exactly_the_served_routes(tmp_path):
     cluster = LocalCluster(tmp_path, 1)
-    context = NodeContext(NodeDirectory(cluster.get_node_directory(0)), tmp_path / "data")
+    context = Services(NodeDirectory(cluster.get_node_directory(0)), tmp_path / "data")
     routes = create_application(context).router.routes()
     await context.etcd.close()
     cluster.stop()

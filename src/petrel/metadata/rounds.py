@@ -18,7 +18,7 @@ from petrel.metadata.schedule import Observation
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.protocol.settings import Settings
+from petrel.protocol.settings import LimitSettings, Settings
 
 KEY_ID = 1
 
@@ -40,6 +40,11 @@ def list_rounds(snapshot: Snapshot) -> list[Round]:
 
 def get_newest_round(snapshot: Snapshot) -> Round:
     return list_rounds(snapshot)[-1]
+
+
+def get_limits(snapshot: Snapshot) -> LimitSettings:
+    """Return the request limits in force, which are those of the newest round."""
+    return get_newest_round(snapshot).settings.limits
 
 
 def list_backlog(snapshot: Snapshot) -> list[Round]:

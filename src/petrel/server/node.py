@@ -1,4 +1,4 @@
-"""One node's process: its listening ports and its background loops."""
+"""One node's process: its listening ports, its peer methods and its background loops."""
 
 import asyncio
 import faulthandler
@@ -22,9 +22,10 @@ from petrel.protocol.errors import PetrelError
 from petrel.server.allocator import configure_allocator, release_free_memory
 from petrel.server.concurrency import repeat_step, run_on_cpu
 from petrel.server.config import ConfigError, NodeDirectory
-from petrel.server.context import NodeContext
 from petrel.server.http.listener import PublicListener
 from petrel.server.logs import configure_logging
+from petrel.server.peer import methods
+from petrel.server.services import Services
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
 
@@ -49,8 +50,9 @@ def run_node(node_directory: Path, data_directory: Path) -> None:
 async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
     config = directory.config
     address = config.nodes[config.node_index]
-    context = NodeContext(directory, data_directory)
-    listener = PublicListener(context)
+    services = Services(directory, data_directory)
+    _register_peer_methods(services)
+    listener = PublicListener(services)
     is_stopping = asyncio.Event()
 
     def request_stop(received_signal: signal.Signals) -> None:
@@ -64,7 +66,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         asyncio.get_running_loop().add_signal_handler(stop_signal, request_stop, stop_signal)
     tasks: list[asyncio.Task[Any]] = []
     try:
-        loops = [*await listener.start(), is_stopping.wait(), *_list_loops(context)]
+        loops = [*await listener.start(), is_stopping.wait(), *_list_loops(services)]
         logger.info("node started", endpoint=address.endpoint)
         tasks = [asyncio.create_task(loop) for loop in loops]
         finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -81,11 +83,37 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        await context.etcd.close()
+        await services.etcd.close()
 
 
-def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
-    store, coordinator = context.store, context.coordinator
+def _register_peer_methods(services: Services) -> None:
+    peers, supervisor = services.peers, services.supervisor
+
+    async def declare_lost(node_indices: list[int]) -> str:
+        supervisor.declare_lost(node_indices)
+        return supervisor.get_status()
+
+    peers.register_call(methods.GET_STATUS, services.health.get_status)
+    peers.register_call(methods.DESCRIBE_NODE, lambda _: services.node_reporter.describe_own_node())
+    peers.register_call(methods.ASK_MEMBER, supervisor.handle_message)
+    peers.register_call(methods.DECLARE_LOST, declare_lost)
+    peers.register_exchange(methods.WRITE_BLOB, services.blobs.handle_write)
+    peers.register_exchange(methods.READ_BLOB, services.blobs.handle_read)
+    peers.register_exchange(methods.WRITE_FRAGMENTS, services.fragments.handle_write)
+    peers.register_exchange(methods.READ_FRAGMENTS, services.fragments.handle_read)
+    peers.register_call(methods.SYNC_FRAGMENTS, services.fragments.handle_sync)
+    peers.register_call(methods.SUMMARIZE_SHARDS, services.audit_worker.summarize_shards)
+    peers.register_exchange(methods.READ_SUMMARIES, services.audit_worker.read_summaries)
+    peers.register_exchange(methods.STORE_STATE_SLICE, services.assembly.store_slice)
+    peers.register_call(methods.SEAL_TEACHER, services.assembly.seal_teacher)
+    peers.register_call(methods.ANALYZE_FINDING, services.worker.analyze_finding)
+    peers.register_call(methods.COMBINE_SHARD, services.worker.combine_shard)
+    peers.register_call(methods.GET_SCHEDULE_REPORT, services.schedule_monitor.create_report)
+    peers.register_exchange(methods.RESUME_UPLOAD, services.resumption.handle_resume)
+
+
+def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
+    store, coordinator = services.store, services.coordinator
 
     async def repeat_once_joined(
         step: Callable[[], Awaitable[None]], interval_seconds: float, follows_changes: bool = False
@@ -96,15 +124,15 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
         await repeat_step(step, partial(wait, interval_seconds))
 
     async def release_finished_rounds() -> None:
-        context.worker.release_finished_rounds()
-        context.audit_worker.release_finished_rounds()
-        context.assembly.release_finished_rounds()
+        services.worker.release_finished_rounds()
+        services.audit_worker.release_finished_rounds()
+        services.assembly.release_finished_rounds()
 
     async def warm_page_cache() -> None:
-        await context.warmer.read_idle_slices(datetime.now(UTC))
+        await services.warmer.read_idle_slices(datetime.now(UTC))
 
     async def release_memory_if_idle() -> None:
-        if not context.gateway.sessions and not list_backlog(store.snapshot):
+        if not services.gateway.sessions and not list_backlog(store.snapshot):
             await run_on_cpu(release_free_memory)
 
     async def collect_garbage() -> None:
@@ -114,41 +142,41 @@ def _list_loops(context: NodeContext) -> list[Coroutine[Any, Any, None]]:
             await run_on_cpu(release_free_memory)
 
     async def supervise_etcd() -> None:
-        await context.peers.wait_for_upgrade()
-        await context.supervisor.run()
+        await services.peers.wait_for_upgrade()
+        await services.supervisor.run()
 
     async def migrate_if_coordinating() -> None:
         if coordinator.is_active and not migrations.is_current(store.snapshot):
-            await context.migration.migrate_cluster()
+            await services.migration.migrate_cluster()
 
     async def compact_if_coordinating() -> None:
         if coordinator.is_active:
-            await compact_history(context.etcd)
+            await compact_history(services.etcd)
 
     return [
-        context.peers.run(context.directory.config.bind_host),
+        services.peers.run(services.directory.config.bind_host),
         supervise_etcd(),
         store.run(),
-        context.schedule_monitor.run(),
-        *(outbox.run() for outbox in context.resources.outboxes),
-        repeat_step(context.check_quorum, partial(asyncio.sleep, 0.5)),
+        services.schedule_monitor.run(),
+        *(outbox.run() for outbox in services.resources.outboxes),
+        repeat_step(services.health.check_quorum, partial(asyncio.sleep, 0.5)),
         repeat_step(migrate_if_coordinating, partial(store.wait_for_change, 1)),
-        repeat_step(context.quota.check_quota, partial(asyncio.sleep, 2)),
-        repeat_step(context.measure_disk, partial(asyncio.sleep, 0.5)),
+        repeat_step(services.quota.check_quota, partial(asyncio.sleep, 2)),
+        repeat_step(services.health.measure_disk, partial(asyncio.sleep, 0.5)),
         repeat_once_joined(coordinator.advance_schedule, 0.1, follows_changes=True),
         repeat_once_joined(coordinator.screen_uploads, 0.25),
         repeat_once_joined(coordinator.publish_backlog, 0.1, follows_changes=True),
         repeat_once_joined(coordinator.audit_published_rounds, 0.5),
         repeat_once_joined(coordinator.archive_finished_rounds, 0.5),
         repeat_once_joined(compact_if_coordinating, 5),
-        repeat_once_joined(context.gateway.expire_attempts, 1),
-        repeat_once_joined(context.fragment_reconciler.repair_files, 1),
-        repeat_once_joined(context.fragment_reconciler.delete_unneeded_files, 1),
-        repeat_once_joined(context.prefetcher.prefetch_slices, 0.5),
+        repeat_once_joined(services.gateway.expire_attempts, 1),
+        repeat_once_joined(services.fragment_reconciler.repair_files, 1),
+        repeat_once_joined(services.fragment_reconciler.delete_unneeded_files, 1),
+        repeat_once_joined(services.prefetcher.prefetch_slices, 0.5),
         repeat_once_joined(warm_page_cache, 2),
-        repeat_once_joined(context.blob_reconciler.fetch_latest_teacher, 0.25),
-        repeat_once_joined(context.blob_reconciler.reconcile_blobs, 1),
-        repeat_once_joined(context.blob_reconciler.scrub_blobs, 10),
+        repeat_once_joined(services.blob_reconciler.fetch_latest_teacher, 0.25),
+        repeat_once_joined(services.blob_reconciler.reconcile_blobs, 1),
+        repeat_once_joined(services.blob_reconciler.scrub_blobs, 10),
         repeat_once_joined(release_finished_rounds, 0.5),
         repeat_once_joined(release_memory_if_idle, 5),
         repeat_once_joined(collect_garbage, 30),

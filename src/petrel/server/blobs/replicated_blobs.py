@@ -28,8 +28,6 @@ class ReplicatedBlobs:
         self._epoch = epoch
         self._fetches = SingleFlight[BlobName, int]()
         self._local_writes: set[asyncio.Future[Any]] = set()
-        peers.register_exchange(methods.WRITE_BLOB, self._handle_write)
-        peers.register_exchange(methods.READ_BLOB, self._handle_read)
 
     async def replicate_blob(
         self, kind: BlobKind, round_number: int, content: bytes
@@ -113,7 +111,7 @@ class ReplicatedBlobs:
         await run_with_fsync(self.store.commit, writer, name.kind, name.round_number)
         return writer.digests.size
 
-    async def _handle_write(self, name: BlobName, content: memoryview) -> tuple[int, Payload]:
+    async def handle_write(self, name: BlobName, content: memoryview) -> tuple[int, Payload]:
         epoch = self._epoch.get_value()
         write = asyncio.ensure_future(
             run_with_fsync(self.store.write_blob, name.kind, name.round_number, content)
@@ -122,7 +120,7 @@ class ReplicatedBlobs:
         await write
         return epoch, ()
 
-    async def _handle_read(
+    async def handle_read(
         self, request: methods.BlobRange, _: memoryview
     ) -> tuple[methods.Empty, Payload]:
         with self._report_loss(request.name):

@@ -22,9 +22,6 @@ class FragmentService:
         self._epoch = epoch
         self._write_executor = BatchExecutor[None](run_on_disk, max(1, CPU_THREAD_COUNT // 4))
         self._syncs = SingleFlight[FileName, list[Extent]]()
-        peers.register_exchange(methods.WRITE_FRAGMENTS, self._handle_write)
-        peers.register_exchange(methods.READ_FRAGMENTS, self._handle_read)
-        peers.register_call(methods.SYNC_FRAGMENTS, self._handle_sync)
 
     async def sync_file(self, name: FileName, extents: list[Extent]) -> list[Extent]:
         """Verify and sync all of this node's extents of a file; return the missing ones."""
@@ -44,7 +41,7 @@ class FragmentService:
             self.complete_files.remove(name)
             self.damaged_files.add(name)
 
-    async def _handle_write(
+    async def handle_write(
         self, fragments: methods.FragmentList, payload: memoryview
     ) -> tuple[methods.Empty, Payload]:
         writes = []
@@ -54,7 +51,7 @@ class FragmentService:
         await self._write_executor.submit_step(partial(self.store.write_fragments, writes))
         return methods.Empty(), ()
 
-    async def _handle_read(
+    async def handle_read(
         self, fragments: methods.FragmentList, _: memoryview
     ) -> tuple[list[bool], Payload]:
         results = await run_on_disk(lambda: list(self.store.read_fragments(fragments)))
@@ -63,7 +60,7 @@ class FragmentService:
                 self.report_damage(name)
         return [r is not None for r in results], [r for r in results if r is not None]
 
-    async def _handle_sync(self, request: methods.SyncRequest) -> int:
+    async def handle_sync(self, request: methods.SyncRequest) -> int:
         epoch = self._epoch.get_value()
         if await self.sync_file(request.name, request.extents):
             raise ApiError(ErrorCode.NOT_FOUND, "fragments were lost or deleted before their sync")

@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler
 
 from petrel.metadata import migrations, records
 from petrel.metadata.records import Principal, Role
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.http.admission import TOKEN_SHA256, accept_body, get_connection
 from petrel.server.http.messages import CONTEXT
@@ -84,7 +84,7 @@ def require_role(
             raise UnavailableError("the cluster is starting, or migrating its stored data")
         principal = _check_role(snapshot.get(records.TOKENS, digest), roles)
         get_connection(request).assign_client(digest)
-        settings = get_newest_round(snapshot).settings.limits
+        settings = get_limits(snapshot)
         limits.requests.consume(digest, settings.requests_per_second)
         if limits.active_requests[digest] >= settings.concurrent_requests:
             raise ApiError(

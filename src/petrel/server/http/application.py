@@ -6,13 +6,13 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
-from petrel.server.context import NodeContext
 from petrel.server.http import rounds, seen_versions, teachers, uploads
 from petrel.server.http.access import ALL_ROLES, LIMITS, SITES, Limits, require_role
 from petrel.server.http.admission import admit_request
 from petrel.server.http.block_cache import BlockCache
 from petrel.server.http.messages import CONTEXT, create_json_response, create_problem_response
 from petrel.server.http.operator.routes import add_admin_routes
+from petrel.server.services import Services
 from petrel.server.upload.attempt_budget import AttemptBudget
 
 HTTP_ERROR_CODES = {
@@ -22,7 +22,7 @@ HTTP_ERROR_CODES = {
 }
 
 
-def create_application(context: NodeContext) -> web.Application:
+def create_application(context: Services) -> web.Application:
     application = web.Application(middlewares=[admit_request, _translate_errors])
     application[CONTEXT], application[LIMITS] = context, Limits()
     application[teachers.BLOCK_CACHE] = BlockCache()
@@ -80,6 +80,6 @@ async def _get_liveness(request: web.Request) -> web.Response:
 
 
 async def _get_readiness(request: web.Request) -> web.Response:
-    if reason := request.app[CONTEXT].get_unready_reason():
+    if reason := request.app[CONTEXT].health.get_unready_reason():
         raise UnavailableError(reason)
     return create_json_response({"status": "ready"})

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.http.admission import get_connection
 from petrel.server.http.messages import CONTEXT, create_problem_response
@@ -42,7 +42,7 @@ async def send_file(
         headers["Content-Range"] = f"bytes {offset}-{stop - 1}/{size}"
     response = web.StreamResponse(status=206 if requested else 200, headers=headers)
     response.content_type, response.content_length = media_type, stop - offset
-    limits = get_newest_round(request.app[CONTEXT].store.snapshot).settings.limits
+    limits = get_limits(request.app[CONTEXT].store.snapshot)
     connection = get_connection(request)
     try:
         while offset < stop and request.method == "GET":

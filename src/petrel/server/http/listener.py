@@ -12,7 +12,6 @@ from aiohttp.http import HttpVersion11, RawRequestMessage
 
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ApiError, ErrorCode
 from petrel.server.config import PUBLIC_CERTIFICATE_FILE, PUBLIC_KEY_FILE
-from petrel.server.context import NodeContext
 from petrel.server.http.admission import EXPECTS_CONTINUE, SCHEDULER
 from petrel.server.http.application import create_application
 from petrel.server.http.messages import create_problem_response
@@ -22,6 +21,7 @@ from petrel.server.listener.connection import MAX_HEAD_BYTES, MAX_HEAD_READ_COUN
 from petrel.server.listener.cpu_accounts import CpuScheduler
 from petrel.server.listener.handshakes import TimedSslObject
 from petrel.server.listener.registry import ConnectionRegistry
+from petrel.server.services import Services
 
 LISTEN_BACKLOG = 4096
 # Below the size of one TLS read, so that a waiting upload buffers one chunk instead of three.
@@ -31,7 +31,7 @@ MAX_UNSENT_BYTES = 2**18
 
 
 class PublicListener:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: Services) -> None:
         self._directory = context.directory
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._tls_context.sslobject_class = TimedSslObject

@@ -7,9 +7,9 @@ import msgspec
 from aiohttp import web
 
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, RETRYABLE_STATUSES, ApiError, ErrorCode
-from petrel.server.context import NodeContext
+from petrel.server.services import Services
 
-CONTEXT = web.AppKey("context", NodeContext)
+CONTEXT = web.AppKey("context", Services)
 MAX_DIGIT_COUNT = 15
 
 

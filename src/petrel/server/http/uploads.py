@@ -11,7 +11,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from petrel.metadata.attempts import UploadRequest
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.rounds import get_limits, get_newest_round
 from petrel.protocol import messages
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import CODES_MEDIA_TYPE
@@ -125,7 +125,7 @@ async def _start_upload(request: web.Request, caller: Caller, length: int | None
     sha256 = digests.get_upload_digest(request.headers, has_content=request.method == "PUT")
     body = BodyDescription(request.content_type, length, sha256)
     newest = get_newest_round(context.store.snapshot)
-    limit = newest.settings.limits.attempts_per_minute
+    limit = get_limits(context.store.snapshot).attempts_per_minute
     request.app[LIMITS].attempts.consume(caller.token_sha256, limit, newest.number)
     key_digest = compute_key_digest(context.keyring, caller.name, key)
     upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digest)
@@ -157,7 +157,7 @@ async def _read_chunk(request: web.Request) -> bytes:
     try:
         if chunk := request.content.read_nowait():
             return chunk
-        limits = get_newest_round(request.app[CONTEXT].store.snapshot).settings.limits
+        limits = get_limits(request.app[CONTEXT].store.snapshot)
         async with asyncio.timeout(limits.idle_timeout_seconds):
             return await request.content.readany()
     except TimeoutError:

@@ -43,8 +43,6 @@ class AuditWorker:
         self._keyring = keyring
         self._summaries: dict[RoundTask, list[bytes]] = {}
         """Sealed, one per audited finding."""
-        peers.register_call(methods.SUMMARIZE_SHARDS, self._summarize_shards)
-        peers.register_exchange(methods.READ_SUMMARIES, self._read_summaries)
 
     def release_finished_rounds(self) -> None:
         for task in list(self._summaries):
@@ -52,7 +50,7 @@ class AuditWorker:
             if round_ is None or not round_.needs_fragments:
                 del self._summaries[task]
 
-    async def _summarize_shards(self, task: RoundTask) -> methods.Empty:
+    async def summarize_shards(self, task: RoundTask) -> methods.Empty:
         """Summarize the shards of owner `task.index`."""
         number, secret = task.round_number, self._keyring.cluster_secret
         snapshot = await self._store.read_snapshot()
@@ -81,7 +79,7 @@ class AuditWorker:
         self._summaries[task] = [self._keyring.seal(purpose, s) for [s] in summaries.values()]
         return methods.Empty()
 
-    async def _read_summaries(self, task: RoundTask, _: memoryview) -> tuple[list[int], Payload]:
+    async def read_summaries(self, task: RoundTask, _: memoryview) -> tuple[list[int], Payload]:
         if (summaries := self._summaries.get(task)) is None:
             raise ApiError(ErrorCode.NOT_FOUND, f"no audit summary of round {task.round_number}")
         return list(map(len, summaries)), summaries

@@ -53,8 +53,6 @@ class TeacherAssembly:
         self._epoch = epoch
         self._temporary_directory = temporary_directory
         self._builds: dict[str, _Build] = {}
-        peers.register_exchange(methods.STORE_STATE_SLICE, self._store_slice)
-        peers.register_call(methods.SEAL_TEACHER, self._seal_teacher)
 
     def release_finished_rounds(self) -> None:
         """Forget the builds of finished rounds. A seal in progress still completes."""
@@ -63,7 +61,7 @@ class TeacherAssembly:
             if round_ is None or not round_.awaits_publication:
                 del self._builds[build_id]
 
-    async def _store_slice(
+    async def store_slice(
         self, request: methods.StateSlice, payload: memoryview
     ) -> tuple[methods.Empty, Payload]:
         build = await self._get_build(request.task)
@@ -73,7 +71,7 @@ class TeacherAssembly:
         build.progressed.set()
         return methods.Empty(), ()
 
-    async def _seal_teacher(self, task: RoundTask) -> SealOutcome:
+    async def seal_teacher(self, task: RoundTask) -> SealOutcome:
         build = await self._get_build(task)
         sealing = spawn_task(self._seal_build(build))
         self._blobs.track_local_write(sealing)

@@ -69,8 +69,6 @@ class Worker:
         self._preparations = SingleFlight[int, _Release]()
         self._parent_samples: dict[int, _ParentSample] = {}
         self._parent_reads = SingleFlight[int, _ParentSample]()
-        peers.register_call(methods.ANALYZE_FINDING, self._analyze_finding)
-        peers.register_call(methods.COMBINE_SHARD, self._combine_shard)
 
     def release_finished_rounds(self) -> None:
         backlog = {round_.number for round_ in list_backlog(self._store.snapshot)}
@@ -78,7 +76,7 @@ class Worker:
         self._releases = {n: release for n, release in self._releases.items() if n in backlog}
         self._parent_samples = {n: s for n, s in self._parent_samples.items() if n in backlog}
 
-    async def _analyze_finding(self, task: RoundTask) -> bytes:
+    async def analyze_finding(self, task: RoundTask) -> bytes:
         number = task.round_number
         job = await self._get_job(number)
         votes = await job.get_sample()
@@ -95,7 +93,7 @@ class Worker:
         )
         return self._keyring.seal(get_sealing_purpose(task.round_number), analysis)
 
-    async def _combine_shard(self, task: RoundTask) -> methods.Empty:
+    async def combine_shard(self, task: RoundTask) -> methods.Empty:
         """Compute a shard's state, and send it to every node; return once f + 1 have it."""
         job = await self._get_job(task.round_number)
         async with job.read_tile(task.index) as tile:

@@ -44,7 +44,6 @@ class ScheduleMonitor:
         self._polled_at = -UNKNOWN_SECONDS
         self._clock_offset: float | None = None
         self._clock_jumped_at: float | None = None
-        peers.register_call(GET_SCHEDULE_REPORT, self._create_report)
 
     def get_time(self) -> datetime:
         """Return the agreed time: this node's own, unless the others contradict it."""
@@ -105,7 +104,7 @@ class ScheduleMonitor:
         report = await self._peers.call(node_index, GET_SCHEDULE_REPORT, Empty())
         return ReceivedReport(report, time.monotonic())
 
-    async def _create_report(self, _: Empty) -> ScheduleReport:
+    async def create_report(self, _: Empty) -> ScheduleReport:
         now, history = time.monotonic(), self._history
         if is_serving := self._is_serving():
             history.record_service(now)

@@ -19,7 +19,6 @@ class Resumption:
         self._peers = peers
         self._gateway = gateway
         self._keyring = keyring
-        peers.register_exchange(methods.RESUME_UPLOAD, self._handle_resume)
 
     def find_gateway(
         self, snapshot: Snapshot, round_number: int, site_name: str, upload_id: str
@@ -44,7 +43,7 @@ class Resumption:
             # The gateway may have received the last bytes, and may still commit them.
             raise ApiError(ErrorCode.OUTCOME_UNKNOWN, error.detail) from error
 
-    async def _handle_resume(
+    async def handle_resume(
         self, request: ResumeRequest, sealed: memoryview
     ) -> tuple[UploadOutcome, Payload]:
         chunk = self._keyring.unseal(f"resume/{request.upload_id}", sealed)

@@ -11,10 +11,10 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata.authorization import authorize_writes
 from petrel.protocol.cluster_key import PROOF_HEADER
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.context import NodeContext
 from petrel.server.http.openapi.document import Content, Operation, Parameter
-from petrel.server.http.operator.node_reports import NodeReporter
 from petrel.server.http.operator.publications import PublicationReader
+from petrel.server.node_reports import NodeReporter
+from petrel.server.services import Services
 
 Result = TypeVar("Result")
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
@@ -28,7 +28,7 @@ PROOF_PARAMETER = Parameter(
 class Call:
     """One request. `actor` names its token; `signed_challenge` is None without the cluster key."""
 
-    context: NodeContext
+    context: Services
     node_reporter: NodeReporter
     publications: PublicationReader
     actor: str

@@ -10,13 +10,13 @@ from prometheus_client.registry import Collector
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records, rounds
 from petrel.protocol.admin_messages import NodeReport
-from petrel.server.context import NodeContext
 from petrel.server.http.operator import reports
-from petrel.server.http.operator.node_reports import NodeReporter
 from petrel.server.http.operator.resource_metrics import ResourceCollector
+from petrel.server.node_reports import NodeReporter
+from petrel.server.services import Services
 
 
-async def render_metrics(context: NodeContext, node_reporter: NodeReporter) -> bytes:
+async def render_metrics(context: Services, node_reporter: NodeReporter) -> bytes:
     """Return the text format. It is this node's own view, and needs no quorum."""
     registry = CollectorRegistry()
     report = await node_reporter.describe_own_node()
@@ -27,7 +27,7 @@ async def render_metrics(context: NodeContext, node_reporter: NodeReporter) -> b
 
 class _NodeCollector(Collector):
     def __init__(
-        self, context: NodeContext, report: NodeReport, certificate_expiries: dict[str, datetime]
+        self, context: Services, report: NodeReport, certificate_expiries: dict[str, datetime]
     ) -> None:
         self._context = context
         self._report = report

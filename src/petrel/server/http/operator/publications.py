@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from petrel.metadata import records
 from petrel.protocol.admin_messages import FindingReport
 from petrel.protocol.messages import Manifest
-from petrel.server.context import NodeContext
 from petrel.server.http.operator import reports
 from petrel.server.publishing.closed_round import read_statistics
+from petrel.server.services import Services
 
 
 @dataclass(frozen=True)
@@ -20,7 +20,7 @@ class Publication:
 
 
 class PublicationReader:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: Services) -> None:
         self._context = context
         self._cached: Publication | None = None
 

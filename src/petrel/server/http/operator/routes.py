@@ -13,7 +13,6 @@ from petrel.protocol.cluster_key import (
     StaleChallengeError,
     verify_proof,
 )
-from petrel.server.context import NodeContext
 from petrel.server.http.access import OBSERVERS, OPERATORS, Caller, require_role
 from petrel.server.http.messages import create_json_response, create_problem_response
 from petrel.server.http.openapi.document import Content, Operation, Parameter, build_document
@@ -22,9 +21,8 @@ from petrel.server.http.operator import fork_handlers, handlers  # noqa: F401  (
 from petrel.server.http.operator.calls import ROUTES, Call, Route
 from petrel.server.http.operator.dashboard import MEDIA_TYPES, get_dashboard_file
 from petrel.server.http.operator.metrics import render_metrics
-from petrel.server.http.operator.node_reports import NodeReporter
 from petrel.server.http.operator.publications import PublicationReader
-from petrel.server.peer import methods
+from petrel.server.services import Services
 
 OTHER_OPERATIONS = [
     Operation(
@@ -63,8 +61,8 @@ OTHER_OPERATIONS = [
 ]
 
 
-def add_admin_routes(application: web.Application, context: NodeContext) -> None:
-    node_reporter, publications = NodeReporter(context), PublicationReader(context)
+def add_admin_routes(application: web.Application, context: Services) -> None:
+    node_reporter, publications = context.node_reporter, PublicationReader(context)
     authority_path = context.directory.peer_certificates.authority_path
     authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
 
@@ -85,10 +83,6 @@ def add_admin_routes(application: web.Application, context: NodeContext) -> None
         body = await render_metrics(context, node_reporter)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
-    async def declare_lost(node_indices: list[int]) -> str:
-        context.supervisor.declare_lost(node_indices)
-        return context.supervisor.get_status()
-
     router = application.router
     for route in ROUTES:
         method, path = route.operation.method, route.operation.path
@@ -98,7 +92,6 @@ def add_admin_routes(application: web.Application, context: NodeContext) -> None
     router.add_get("/openapi.json", _get_openapi_document)
     router.add_get("/dashboard", get_dashboard_file)
     router.add_get("/dashboard/{file}", get_dashboard_file)
-    context.peers.register_call(methods.DECLARE_LOST, declare_lost)
 
 
 @cache

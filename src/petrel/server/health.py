@@ -1,0 +1,149 @@
+"""Whether a node reaches the quorum and may serve sites, and the status that its peers see."""
+
+from collections.abc import Awaitable, Callable
+from datetime import datetime
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from petrel.etcd.quota import QuotaKeeper
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.supervisor import MemberSupervisor
+from petrel.metadata import migrations, records
+from petrel.metadata.bootstrap import initialize_cluster
+from petrel.metadata.publication import get_latest_version
+from petrel.metadata.rounds import RoundRule, is_backlog_full
+from petrel.protocol.errors import ApiError
+from petrel.rpc.handshake import describe_pending_upgrade
+from petrel.server.blobs.reconciler import BlobReconciler
+from petrel.server.concurrency import run_on_disk
+from petrel.server.config import ConfigError, NodeDirectory
+from petrel.server.epoch import StorageEpoch
+from petrel.server.fragments.reconciler import FragmentReconciler
+from petrel.server.peer import methods
+from petrel.server.peer.peers import Peers
+from petrel.storage.disk import get_usable_bytes
+
+
+class NodeHealth:
+    def __init__(
+        self,
+        peers: Peers,
+        store: MetadataStore,
+        supervisor: MemberSupervisor,
+        quota: QuotaKeeper,
+        epoch: StorageEpoch,
+        blob_reconciler: BlobReconciler,
+        fragment_reconciler: FragmentReconciler,
+        data_path: Path,
+        join_cluster: Callable[[], Awaitable[None]],
+    ) -> None:
+        self._peers = peers
+        self._store = store
+        self._supervisor = supervisor
+        self._quota = quota
+        self._epoch = epoch
+        self._blob_reconciler = blob_reconciler
+        self._fragment_reconciler = fragment_reconciler
+        self._data_path = data_path
+        self._join_cluster = join_cluster
+        self._quorum_error: str | None = "The node is starting."
+        self._has_caught_up = False
+        self._usable_bytes = 0
+
+    @property
+    def stored_version(self) -> int:
+        return self._blob_reconciler.stored_version
+
+    @property
+    def repair_backlog(self) -> int:
+        return self._blob_reconciler.repair_backlog + self._fragment_reconciler.repair_backlog
+
+    @property
+    def is_diverged(self) -> bool:
+        return self._supervisor.is_diverged
+
+    def get_unready_reason(self) -> str | None:
+        """Return why sites should use another node, or None if this one is ready."""
+        if reason := self._quota.alarm_reason or self._get_outage_reason():
+            return reason
+        if not migrations.is_current(self._store.snapshot):
+            return "The cluster is migrating its stored data after an upgrade."
+        if self._blob_reconciler.stored_version >= get_latest_version(self._store.snapshot):
+            self._has_caught_up = True
+        if not self._has_caught_up:
+            return "The node is fetching the latest teacher version."
+        if len(self._peers.list_operational_nodes()) < self._peers.copy_count:
+            return f"The node reaches fewer than {self._peers.copy_count} serving nodes."
+        return None
+
+    async def check_quorum(self) -> None:
+        """Confirm the quorum, and on the first start create the cluster. Raises ApiError."""
+        try:
+            if (
+                self._quorum_error
+                or self._store.is_quorum_check_due
+                or not self._supervisor.has_leader
+            ):
+                await self._join_cluster()
+            await self._epoch.increment_if_due()
+        except ApiError as error:
+            self._quorum_error = f"{error.detail.capitalize()}."
+            raise
+        self._quorum_error = None
+
+    async def measure_disk(self) -> None:
+        try:
+            self._usable_bytes = await run_on_disk(get_usable_bytes, self._data_path)
+        except OSError:
+            self._usable_bytes = 0
+
+    def accepts_uploads(self) -> bool:
+        """Full disks are no outage: only a close and its publication would free them."""
+        return self.get_unready_reason() is None and not is_backlog_full(self._store.snapshot)
+
+    def _get_outage_reason(self) -> str | None:
+        if not self._supervisor.is_serving:
+            pending_upgrade = describe_pending_upgrade(self._peers.protocol_versions)
+            return pending_upgrade or self._supervisor.get_status()
+        if self._quorum_error:
+            return f"{self._quorum_error} {self._supervisor.get_status()}"
+        if len(self._peers.statuses) < self._peers.copy_count:
+            return f"The node reaches fewer than {self._peers.copy_count} nodes."
+        return None
+
+    async def get_status(self, _: methods.Empty) -> methods.NodeStatus:
+        return methods.NodeStatus(
+            self._peers.node_index,
+            self._get_outage_reason() is None,
+            self.get_unready_reason() or "",
+            self._epoch.value,
+            self._usable_bytes,
+            self._blob_reconciler.stored_version,
+            self.repair_backlog,
+            self._supervisor.has_slow_disk,
+            self._supervisor.is_diverged,
+        )
+
+
+async def join_cluster(
+    directory: NodeDirectory, store: MetadataStore, rule: RoundRule, now: datetime
+) -> None:
+    """Create the cluster on the first start. Raises ConfigError if etcd holds another one."""
+    config = directory.config
+    expected = records.Cluster(
+        records.FORMAT_VERSION,
+        config.cluster_id,
+        config.proxy_set.id,
+        len(config.proxy_set.findings),
+    )
+    stored = await store.run_transaction(
+        initialize_cluster,
+        expected,
+        directory.settings,
+        config.admin_token_sha256,
+        rule,
+        now,
+    )
+    if stored not in (expected, replace(expected, format_version=1)):
+        raise ConfigError(f"etcd holds {stored}, but this node is configured for {expected}")

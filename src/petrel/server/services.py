@@ -1,0 +1,119 @@
+"""The composition root: the only place that constructs a node's services and connects them."""
+
+import ssl
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from petrel.etcd.client import EtcdClient
+from petrel.etcd.quota import QuotaKeeper
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.supervisor import MemberSupervisor
+from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.receipts import Receipts
+from petrel.server.blobs.reconciler import BlobReconciler
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.config import BOOTSTRAP_TOKEN_FILE, NodeDirectory
+from petrel.server.epoch import StorageEpoch
+from petrel.server.fragments.page_cache_warmer import PageCacheWarmer
+from petrel.server.fragments.reader import FragmentReader
+from petrel.server.fragments.reconciler import FragmentReconciler
+from petrel.server.fragments.service import FragmentService
+from petrel.server.fragments.slice_prefetcher import SlicePrefetcher
+from petrel.server.health import NodeHealth, join_cluster
+from petrel.server.migration import Migration
+from petrel.server.node_reports import NodeReporter
+from petrel.server.peer import methods
+from petrel.server.peer.peers import Peers
+from petrel.server.publishing.audit_worker import AuditWorker
+from petrel.server.publishing.auditor import Auditor
+from petrel.server.publishing.coordinator import Coordinator
+from petrel.server.publishing.publisher import Publisher
+from petrel.server.publishing.teacher_assembly import TeacherAssembly
+from petrel.server.publishing.worker import Worker
+from petrel.server.round_plans import RoundPlanner
+from petrel.server.scheduling.monitor import ScheduleMonitor
+from petrel.server.scheduling.scheduler import Scheduler
+from petrel.server.upload.gateway import Gateway
+from petrel.server.upload.pipeline import PipelineResources
+from petrel.server.upload.resumption import Resumption
+from petrel.storage.data_directory import DataDirectory
+from petrel.storage.encryption import Keyring
+
+
+class Services:
+    """Must be created in the running event loop. No service or request handler receives it."""
+
+    def __init__(self, directory: NodeDirectory, data_path: Path) -> None:
+        config, certificates = directory.config, directory.peer_certificates
+        index = config.node_index
+        self.directory = directory
+        self.data = data = DataDirectory(data_path)
+        self.keyring = keyring = Keyring(
+            config.cluster_id, bytes.fromhex(directory.secrets.cluster_secret)
+        )
+        self.signing_key = signing_key = Ed25519PrivateKey.from_private_bytes(
+            bytes.fromhex(directory.secrets.signing_key)
+        )
+        self.peers = peers = Peers(index, config.nodes, certificates)
+        self.supervisor = MemberSupervisor(
+            config.cluster_id,
+            index,
+            config.nodes,
+            config.bind_host,
+            certificates,
+            data_path,
+            directory.path / BOOTSTRAP_TOKEN_FILE,
+            config.etcd_binary,
+            lambda node_index, message: peers.call(node_index, methods.ASK_MEMBER, message),
+        )
+        self.etcd = EtcdClient(
+            config.nodes[index].etcd_client_url,
+            certificates.create_context(ssl.Purpose.SERVER_AUTH),
+            is_single_voter=lambda: peers.node_count == 1,
+        )
+        self.quota = QuotaKeeper(self.etcd)
+        self.store = store = MetadataStore(self.etcd, lambda: self.supervisor.is_serving)
+        self.planner = planner = RoundPlanner(config.proxy_set, peers.node_count, keyring)
+        self.epoch = epoch = StorageEpoch(index, store)
+        self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch)
+        self.archive = archive = Archive(store, blobs, peers.copy_count)
+        self.receipts = Receipts(store, blobs, archive, keyring)
+        self.migration = Migration(store, blobs, archive, keyring, peers.copy_count)
+        self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
+        self.fragments = fragments = FragmentService(peers, data.fragments, epoch)
+        reader = FragmentReader(peers, fragments)
+        self.fragment_reconciler = FragmentReconciler(
+            index, store, planner, epoch, fragments, reader
+        )
+        self.resources = PipelineResources(peers, data.temporary_path)
+        self.gateway = Gateway(
+            config.proxy_set, store, self.receipts, planner, self.resources, keyring, signing_key
+        )
+        self.prefetcher = SlicePrefetcher(
+            peers, store, planner, reader, data.temporary_path, lambda: bool(self.gateway.sessions)
+        )
+        self.warmer = PageCacheWarmer(index, peers.node_count, store, planner, data.fragments)
+        self.resumption = Resumption(peers, self.gateway, keyring)
+        self.worker = Worker(peers, store, planner, reader, blobs, keyring)
+        self.audit_worker = AuditWorker(peers, store, planner, reader, blobs, keyring)
+        self.assembly = TeacherAssembly(peers, store, planner, blobs, epoch, data.temporary_path)
+        publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key)
+        auditor = Auditor(peers, store, planner, blobs, keyring)
+        self.health: NodeHealth = NodeHealth(
+            peers,
+            store,
+            self.supervisor,
+            self.quota,
+            epoch,
+            self.blob_reconciler,
+            self.fragment_reconciler,
+            data_path,
+            lambda: join_cluster(directory, store, planner.rule, self.schedule_monitor.get_time()),
+        )
+        self.node_reporter = NodeReporter(directory, peers, self.health, data_path)
+        self.schedule_monitor: ScheduleMonitor = ScheduleMonitor(
+            peers, self.gateway.sessions, self.health.accepts_uploads
+        )
+        scheduler = Scheduler(store, self.schedule_monitor, planner, reader)
+        self.coordinator = Coordinator(peers, store, scheduler, publisher, auditor, archive)
