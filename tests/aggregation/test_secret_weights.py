@@ -1,20 +1,35 @@
 import numpy as np
 import pytest
 
-from petrel.aggregation.secret_weights import MIN_FACTOR, draw_secret_factors
+from petrel.aggregation.secret_weights import MUTED_FACTOR, draw_secret_factors
 from tests.aggregation.synthetic_votes import SECRET
 
 
 def draw_factors(round_number, site_count=600, secret=SECRET):
-    return draw_secret_factors(secret, round_number, list(range(site_count)), site_count)
+    return draw_secret_factors(secret, round_number, list(range(site_count)))
 
 
-def test_factor_depends_on_the_secret_and_the_round_but_not_on_who_else_uploaded():
-    factors = draw_factors(7)
+@pytest.mark.parametrize(
+    ("site_count", "expected_count"), [(1, 0), (5, 0), (12, 2), (40, 20), (200, 33), (600, 37)]
+)
+def test_a_fixed_number_of_sites_is_muted(site_count, expected_count):
+    expected = [MUTED_FACTOR] * expected_count + [1] * (site_count - expected_count)
+    assert all(sorted(draw_factors(number, site_count)) == expected for number in range(20))
 
-    assert np.array_equal(draw_secret_factors(SECRET, 7, [3, 41], 600), factors[[3, 41]])
-    assert abs(np.corrcoef(factors, draw_factors(7, secret=bytes(32)))[0, 1]) < 0.15
-    assert MIN_FACTOR - 1e-9 <= draw_factors(7, 12).min() <= factors.max() <= 1
+
+def test_muted_sites_depend_on_the_secret():
+    assert abs(np.corrcoef(draw_factors(7), draw_factors(7, secret=bytes(32)))[0, 1]) < 0.15
+
+
+def test_smaller_roster_mutes_its_members_that_a_larger_one_mutes():
+    is_muted = draw_factors(7)[::5] < 1
+    assert is_muted.any()
+    assert (draw_secret_factors(SECRET, 7, list(range(0, 600, 5)))[is_muted] < 1).all()
+
+
+def test_every_site_has_a_similar_weight_in_the_long_run():
+    means = np.mean([draw_factors(number, 40) for number in range(0, 600_000, 3000)], axis=0)
+    assert 0.35 < means.min() <= means.max() < 0.65
 
 
 @pytest.mark.parametrize("site_count", [100, 600])

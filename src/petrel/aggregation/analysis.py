@@ -105,9 +105,8 @@ def analyze_finding(
     sites["category"][inputs.is_excluded[:, 0] & (priors > 0)] = Category.EXCLUDED
     weights *= priors
     weights /= weights.max()
-    weights *= draw_secret_factors(
-        secret, inputs.round_number, inputs.site_indices, len(voters.rows)
-    )
+    counted_indices = [inputs.site_indices[row] for row in np.flatnonzero(priors)]
+    weights[priors > 0] *= draw_secret_factors(secret, inputs.round_number, counted_indices)
     sites["weight"] = np.maximum(np.rint(MAX_WEIGHT * weights), priors > 0)
 
     parameters = _choose_update(inputs, version, sample, sites, tables, centers, deviation)

@@ -1,39 +1,49 @@
 """Secret factors of the sites' weights, which hide that one site is absent or has changed.
 
-An absence moves the teacher along that site's deviation from the others. The factors move it
-along every other site's deviation too, at every time scale, so no window of versions averages
-them away. A site has the same factor on all findings, as it has the same absences.
+An absence moves the teacher along that site's deviation from the others. So each round *mutes* a
+secret set of sites, which moves the teacher in the same way. The set changes at every time scale,
+so a longer window of versions averages little of it away. journal/privacy.md has the alternatives.
 """
 
-from math import sqrt
-
 import numpy as np
+from numpy.typing import NDArray
 
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.levels import Doubles
+from petrel.aggregation.statistics import MAX_WEIGHT
 
-PERIODS = (1, 4, 16, 64, 256, 1024, 4096, 16384)
-"""In rounds. A factor sums one random term per period, each redrawn at the site's own phase."""
-MIN_FACTOR = 0.1
-MASKING_SITE_COUNT = 150
-"""With n voters, the factors span sqrt(this / n) of the range from 0 to 1."""
-TERM_BITS = 16
+PERIODS = (1, 5, 25, 125, 625, 3125)
+"""In rounds. A site's score sums one random term per period, each redrawn at its own phase."""
+MASKING_SITE_COUNT = 40
+"""The muting changes the teacher about as much as this many sites' absences, in variance."""
+MUTED_FACTOR = 1 / MAX_WEIGHT
+TERM_BITS = 32
 
 
-def draw_secret_factors(
-    secret: bytes, round_number: int, site_indices: list[int], voter_count: int
-) -> Doubles:
-    """Return a factor up to 1 for each site. More voters mask each other with a smaller range."""
-    count = max(site_indices) + 1
-    total = np.zeros(count)
+def draw_secret_factors(secret: bytes, round_number: int, site_indices: list[int]) -> Doubles:
+    """Return 1 or MUTED_FACTOR for each of the sites that count on a finding.
+
+    Scores do not depend on the finding: a reader could average independent ones over findings.
+    """
+    scores = _draw_scores(secret, round_number, max(site_indices) + 1)[site_indices]
+    factors = np.ones(len(site_indices))
+    factors[np.argsort(scores, kind="stable")[: get_muted_count(len(site_indices))]] = MUTED_FACTOR
+    return factors
+
+
+def get_muted_count(site_count: int) -> int:
+    """At most half. Fewer than MASKING_SITE_COUNT sites cannot spare enough to hide one."""
+    return site_count * min(site_count, MASKING_SITE_COUNT) // (site_count + MASKING_SITE_COUNT)
+
+
+def _draw_scores(secret: bytes, round_number: int, site_count: int) -> NDArray[np.uint64]:
+    scores = np.zeros(site_count, np.uint64)
     for period in PERIODS:
-        phases = draw_integers(secret, "weight phase", period, count) % period
+        phases = draw_integers(secret, "weight phase", period, site_count) % period
         epoch, position = divmod(round_number, period)
         current, following = (
-            draw_integers(secret, f"weight {period}", index, count) >> 64 - TERM_BITS
+            draw_integers(secret, f"weight {period}", index, site_count) >> 64 - TERM_BITS
             for index in (epoch, epoch + 1)
         )
-        total += np.where(phases < period - position, current, following) / 2**TERM_BITS - 0.5
-    scores = total[site_indices] * sqrt(12 / len(PERIODS))
-    span = min(sqrt(MASKING_SITE_COUNT / voter_count), 1 - MIN_FACTOR)
-    return np.asarray(1 - span * (0.5 + scores / 2).clip(0, 1))
+        scores += np.where(phases < period - position, current, following)
+    return scores
