@@ -41,7 +41,7 @@ HISTORY = [
     (60, None),
     (240, "update"),
 ]
-"""Each version's vote count on the changed images, and what it costs. From 104, they are trusted."""
+"""Each version's vote count on the changed images, and its cost. From 104, they are trusted."""
 ADD_NOISE, SAMPLE_NOISE = release._Mechanism.add_noise, noise.sample_noise
 
 
