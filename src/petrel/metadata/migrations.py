@@ -15,6 +15,7 @@ from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.publication import get_page_index, require_copies
 from petrel.metadata.records import ArchivePointer, KeyRun
+from petrel.metadata.rounds import list_backlog
 
 BATCH_RECORD_COUNT = 50
 """etcd accepts 128 operations in a transaction."""
@@ -67,6 +68,9 @@ def finish_migration(transaction: Transaction) -> None:
     cluster = transaction.get(records.CLUSTER)
     if cluster is not None and cluster.format_version < records.FORMAT_VERSION:
         transaction.delete_all(KEY_HISTORIES)
+        # The current rule finishes these rounds, and cannot use an earlier rule's statistics.
+        for round_ in list_backlog(transaction.snapshot):
+            transaction.delete(records.STATISTICS, round_.number)
         transaction.put(
             records.CLUSTER, "", replace(cluster, format_version=records.FORMAT_VERSION)
         )
