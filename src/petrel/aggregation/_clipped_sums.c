@@ -10,6 +10,7 @@
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 
 enum { NAN_CODE = 255, TABLE_SIZE = 256, BLOCK_IMAGE_COUNT = 2048, MAX_RUN_LENGTH = 255 };
+enum { CACHE_LINE_SIZE = 64, PREFETCH_DISTANCE = 2 };
 enum { VOTES, TABLES, ROWS, WEIGHTS, LOWER_BOUNDS, UPPER_BOUNDS, OUTPUT, BUFFER_COUNT };
 enum { WEIGHTED_SUMS, TOTAL_WEIGHTS, VOTE_COUNTS, BELOW_COUNTS, ABOVE_COUNTS, OUTPUT_COUNT };
 
@@ -63,6 +64,13 @@ INLINE void add_run(const Job *job, const Run *restrict run, Py_ssize_t start, P
     }
 }
 
+/* Rows are far apart and in no order, which the hardware prefetcher cannot predict. */
+INLINE void prefetch_row(const Job *job, Py_ssize_t index, Py_ssize_t start, Py_ssize_t count) {
+    if (index >= job->row_count) return;
+    const uint8_t *codes = job->votes + job->rows[index] * job->site_stride + start;
+    for (Py_ssize_t i = 0; i < count; i += CACHE_LINE_SIZE) __builtin_prefetch(codes + i, 0, 2);
+}
+
 INLINE void run_job(const Job *job, Lookup look_up) {
     _Alignas(64) uint8_t votes[BLOCK_IMAGE_COUNT];
     _Alignas(64) Run run;
@@ -72,6 +80,7 @@ INLINE void run_job(const Job *job, Lookup look_up) {
             int32_t weight = job->weights[index], length = 0;
             memset(&run, 0, sizeof(run));
             do {
+                prefetch_row(job, index + PREFETCH_DISTANCE, start, count);
                 Py_ssize_t row = job->rows[index++];
                 const uint8_t *codes = job->votes + row * job->site_stride + start;
                 look_up(job->tables + row * TABLE_SIZE, codes, votes, count);
