@@ -1,4 +1,4 @@
-"""A cluster applies the whole default rule, the audit included, exactly as Aggregator does."""
+"""A cluster applies the whole default rule, the scan included, exactly as Aggregator does."""
 
 from collections import Counter
 
@@ -50,7 +50,7 @@ def test_cluster_and_aggregator_exclude_the_same_sites_and_publish_the_same_byte
             category_counts.append(
                 Counter(name for [name] in aggregator.statistics.get_categories())
             )
-            # Nodes delete a round's fragments once its audit has finished.
+            # Nodes delete a round's fragments once its scan has finished.
             wait_until(lambda: not any(path.exists() for path in fragment_directories))
 
         exclusions = cluster.operator.get_round(2).inputs.exclusions

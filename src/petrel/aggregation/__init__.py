@@ -2,8 +2,6 @@
 
 from petrel.aggregation.aggregator import Aggregator
 from petrel.aggregation.analysis import FindingSample, analyze_finding, merge_analyses
-from petrel.aggregation.audit import select_audit_findings, select_exclusions
-from petrel.aggregation.audit_summary import fit_audit_model, merge_summaries, summarize_shard
 from petrel.aggregation.inputs import (
     ALGORITHM_VERSION,
     COMPATIBLE_ALGORITHM_VERSIONS,
@@ -44,17 +42,12 @@ __all__ = [
     "create_vote_hasher",
     "derive_noise_key",
     "describe_privacy",
-    "fit_audit_model",
     "get_quorum",
     "get_shard_image_count",
     "get_teacher_codes",
     "get_trusted_vote_count",
     "merge_analyses",
-    "merge_summaries",
     "screen_uploads",
-    "select_audit_findings",
-    "select_exclusions",
     "select_pool_indices",
     "select_sample_indices",
-    "summarize_shard",
 ]

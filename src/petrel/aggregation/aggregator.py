@@ -9,9 +9,10 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from threadpoolctl import threadpool_limits
 
-from petrel.aggregation import analysis, audit, audit_summary, keys
+from petrel.aggregation import analysis, keys
+from petrel.aggregation.collusion_scan import RoundScan
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets, get_shard_image_count
-from petrel.aggregation.levels import Floats
+from petrel.aggregation.levels import Floats, convert_to_codes
 from petrel.aggregation.release import combine_shard
 from petrel.aggregation.state import get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
@@ -60,7 +61,7 @@ class Aggregator:
         self.statistics: SiteStatistics | None = None
         """The last round's statistics; rows are its sites by ascending index."""
         self.excluded_until: dict[tuple[int, int], int] = {}
-        """The last round of each exclusion by the audit, by (site index, finding index)."""
+        """The last round of each of the scan's exclusions, by (site index, finding index)."""
         self._secret = secret or secrets.token_bytes(32)
         self._state = np.zeros((image_count, finding_count), dtype=np.uint16)
         _convert_reference_labels(reference_labels, self._state.shape)
@@ -78,7 +79,7 @@ class Aggregator:
         `predictions` maps site indices to probabilities [image, finding], NaN for an abstention.
         `round_number` skips rounds that a cluster did not publish. `exclusions` lists the
         (site index, finding index) pairs that a cluster recorded for the round, and replaces those
-        of this object's audit. Provisional labels, which colluders may control, are withheld unless
+        of this object's scan. Provisional labels, which colluders may control, are withheld unless
         `include_provisional`. Raises ValueError for invalid input, and changes nothing then.
         """
         if not isinstance(predictions, Mapping):
@@ -172,7 +173,11 @@ class Aggregator:
                 levels,
             )
         if self.settings.enable_audit:
-            self._run_audit(inputs, statistics, votes, sample_indices, shards)
+            sample_votes = convert_to_codes(votes.take(sample_indices, axis=2), levels)
+            scan = RoundScan(self._secret, inputs, statistics.is_eligible, sample_votes)
+            pairs = scan.find_exclusions(convert_to_codes(votes[..., s], levels) for s in shards)
+            last_round = inputs.round_number + self.settings.exclusion_round_count
+            self.excluded_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
         self.version += 1
 
@@ -213,26 +218,6 @@ class Aggregator:
         for shard in shards:
             hasher.update(upload[:, shard].tobytes())
         return hasher.hexdigest()
-
-    def _run_audit(
-        self,
-        inputs: RoundInputs,
-        statistics: SiteStatistics,
-        votes: Codes,
-        sample_indices: NDArray[np.int64],
-        shards: list[slice],
-    ) -> None:
-        last_round = inputs.round_number + self.settings.exclusion_round_count
-        for index in audit.select_audit_findings(self._secret, inputs.round_number, votes.shape[1]):
-            sample = votes[:, index].take(sample_indices, axis=1)
-            model = audit_summary.fit_audit_model(statistics, index, sample)
-            summaries: list[bytes] = []
-            for shard in shards:
-                summaries.append(audit_summary.summarize_shard(model, votes[:, index, shard]))
-                summaries = [audit_summary.merge_summaries(summaries)]
-            [summary] = summaries
-            for site in audit.select_exclusions(self._secret, inputs, statistics, index, summary):
-                self.excluded_until[site, index] = last_round
 
 
 def _check_index(name: str, index: object, count: int) -> None:

@@ -29,7 +29,7 @@ class RoundInputs:
     """[site, finding]: the site is on the finding's roster."""
     fault_budgets: list[int]
     is_excluded: NDArray[np.bool_]
-    """[site, finding]: the audit has excluded the site."""
+    """[site, finding]: the collusion scan has excluded the site."""
 
     @cached_property
     def group_sizes(self) -> list[int]:

@@ -41,3 +41,12 @@ def apply_tables(tables: Codes, votes: Codes) -> Codes:
     for output_row, table, row in zip(output, tables, votes, strict=True):
         table.take(row, out=output_row, mode="wrap")
     return output
+
+
+def convert_to_codes(votes: Codes, levels: Floats | None) -> Codes:
+    """Return `votes` [site, finding, image] as 8-bit logit codes, which None says they are."""
+    if levels is None:
+        return votes
+    gains = np.full(votes.shape[:2], CODES_PER_LOGIT)
+    tables = build_tables(levels, gains, -MIN_LOGIT * gains)
+    return np.stack([apply_tables(*site) for site in zip(tables, votes, strict=True)])

@@ -36,7 +36,7 @@ class Category(IntEnum):
     WEAK = 6
     """Only in rounds that version 2 of the rule published."""
     EXCLUDED = 7
-    """Counts, except on the cells where the sites that the audit excluded move together."""
+    """Counts, except on the cells where the sites that the scan excluded move together."""
 
 
 COUNTED_CATEGORIES = (

@@ -163,7 +163,7 @@ class AuditPage(Struct, frozen=True):
 class RoundInputsReport(Struct, frozen=True):
     """What determines a round's teacher besides the votes, the rosters and the cluster secret.
 
-    `exclusions` lists the (site index, finding index) pairs that the audit removed.
+    `exclusions` lists the (site index, finding index) pairs that the collusion scan excluded.
     """
 
     settings: AggregationSettings

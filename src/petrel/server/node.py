@@ -102,8 +102,8 @@ def _register_peer_methods(services: Services) -> None:
     peers.register_exchange(methods.WRITE_FRAGMENTS, services.fragments.handle_write)
     peers.register_exchange(methods.READ_FRAGMENTS, services.fragments.handle_read)
     peers.register_call(methods.SYNC_FRAGMENTS, services.fragments.handle_sync)
-    peers.register_call(methods.SUMMARIZE_SHARDS, services.audit_worker.summarize_shards)
-    peers.register_exchange(methods.READ_SUMMARIES, services.audit_worker.read_summaries)
+    peers.register_call(methods.SELECT_IMAGES, services.scan_worker.select_images)
+    peers.register_exchange(methods.READ_SELECTIONS, services.scan_worker.read_selections)
     peers.register_exchange(methods.STORE_STATE_SLICE, services.assembly.store_slice)
     peers.register_call(methods.SEAL_TEACHER, services.assembly.seal_teacher)
     peers.register_call(methods.ANALYZE_FINDING, services.worker.analyze_finding)
@@ -125,7 +125,7 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
 
     async def release_finished_rounds() -> None:
         services.worker.release_finished_rounds()
-        services.audit_worker.release_finished_rounds()
+        services.scan_worker.release_finished_rounds()
         services.assembly.release_finished_rounds()
 
     async def warm_page_cache() -> None:
@@ -166,7 +166,7 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(coordinator.advance_schedule, 0.1, follows_changes=True),
         repeat_once_joined(coordinator.screen_uploads, 0.25),
         repeat_once_joined(coordinator.publish_backlog, 0.1, follows_changes=True),
-        repeat_once_joined(coordinator.audit_published_rounds, 0.5),
+        repeat_once_joined(coordinator.scan_published_rounds, 0.5),
         repeat_once_joined(coordinator.archive_finished_rounds, 0.5),
         repeat_once_joined(compact_if_coordinating, 5),
         repeat_once_joined(services.gateway.expire_attempts, 1),

@@ -25,10 +25,10 @@ from petrel.server.migration import Migration
 from petrel.server.node_reports import NodeReporter
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
-from petrel.server.publishing.audit_worker import AuditWorker
-from petrel.server.publishing.auditor import Auditor
 from petrel.server.publishing.coordinator import Coordinator
 from petrel.server.publishing.publisher import Publisher
+from petrel.server.publishing.scan_coordinator import ScanCoordinator
+from petrel.server.publishing.scan_worker import ScanWorker
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
 from petrel.server.publishing.worker import Worker
 from petrel.server.round_plans import RoundPlanner
@@ -96,10 +96,10 @@ class Services:
         self.warmer = PageCacheWarmer(index, peers.node_count, store, planner, data.fragments)
         self.resumption = Resumption(peers, self.gateway, keyring)
         self.worker = Worker(peers, store, planner, reader, blobs, keyring)
-        self.audit_worker = AuditWorker(peers, store, planner, reader, blobs, keyring)
+        self.scan_worker = ScanWorker(peers, store, planner, reader, blobs, keyring)
         self.assembly = TeacherAssembly(peers, store, planner, blobs, epoch, data.temporary_path)
         publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key)
-        auditor = Auditor(peers, store, planner, blobs, keyring)
+        scanner = ScanCoordinator(peers, store, planner, self.scan_worker, keyring)
         self.health: NodeHealth = NodeHealth(
             peers,
             store,
@@ -116,4 +116,4 @@ class Services:
             peers, self.gateway.sessions, self.health.accepts_uploads
         )
         scheduler = Scheduler(store, self.schedule_monitor, planner, reader)
-        self.coordinator = Coordinator(peers, store, scheduler, publisher, auditor, archive)
+        self.coordinator = Coordinator(peers, store, scheduler, publisher, scanner, archive)

@@ -123,9 +123,9 @@ ANALYZE_FINDING = Method(10, RoundTask, bytes, 120)
 COMBINE_SHARD = Method(11, RoundTask, Empty, 300)
 STORE_STATE_SLICE = Method(12, StateSlice, Empty, 30, is_bulk=True)
 SEAL_TEACHER = Method(13, RoundTask, SealOutcome, 120)
-SUMMARIZE_SHARDS = Method(20, RoundTask, Empty, 300)
-READ_SUMMARIES = Method(21, RoundTask, list[int], 60, is_bulk=True)
-"""Replies with the sizes of the sealed audit summaries in the payload."""
+SELECT_IMAGES = Method(20, RoundTask, Empty, 300)
+READ_SELECTIONS = Method(21, RoundTask, list[int], 60, is_bulk=True)
+"""Replies with the sizes of the collusion scan's sealed selections in the payload."""
 GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
 DESCRIBE_NODE = Method(30, Empty, NodeReport, 2)
 DECLARE_LOST = Method(31, list[int], str, 10)

@@ -61,7 +61,7 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
 
 
 def get_sealing_purpose(round_number: int) -> str:
-    """Return the key purpose of a round's analyses, statistics and audit summaries."""
+    """Return the key purpose of a round's analyses, statistics and selected images."""
     return f"statistics/{round_number}"
 
 

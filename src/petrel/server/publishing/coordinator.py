@@ -11,8 +11,8 @@ from petrel.metadata import publication, rounds
 from petrel.metadata.retention import find_first_kept_version
 from petrel.server.blobs.archive import Archive
 from petrel.server.peer.peers import Peers
-from petrel.server.publishing.auditor import Auditor
 from petrel.server.publishing.publisher import Publisher
+from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.scheduling.scheduler import Scheduler
 
 
@@ -25,14 +25,14 @@ class Coordinator:
         store: MetadataStore,
         scheduler: Scheduler,
         publisher: Publisher,
-        auditor: Auditor,
+        scanner: ScanCoordinator,
         archive: Archive,
     ) -> None:
         self._peers = peers
         self._store = store
         self._scheduler = scheduler
         self._publisher = publisher
-        self._auditor = auditor
+        self._scanner = scanner
         self._archive = archive
 
     @property
@@ -53,10 +53,9 @@ class Coordinator:
             if backlog := rounds.list_backlog(snapshot):
                 await self._publisher.publish_round(snapshot, backlog[0].number)
 
-    async def audit_published_rounds(self) -> None:
-        for round_ in rounds.list_rounds(self._store.snapshot):
-            if self.is_active and round_.awaits_audit:
-                await self._auditor.audit_round(round_.number)
+    async def scan_published_rounds(self) -> None:
+        if self.is_active:
+            await self._scanner.scan_pending_rounds()
 
     async def archive_finished_rounds(self) -> None:
         while self.is_active and publication.find_archivable_round(self._store.snapshot):

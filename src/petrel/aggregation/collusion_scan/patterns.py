@@ -1,0 +1,78 @@
+"""Vote patterns: how far each site is from the other sites on an image, on a common scale."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from petrel.aggregation.levels import Floats
+from petrel.protocol.codes import NAN_CODE, Codes
+
+MIN_IMAGE_DEVIATION = 0.25
+"""Relative to a typical image. It keeps near-unanimous images from being magnified."""
+MIN_CORRELATION = 0.2
+EPSILON = 1e-6
+
+
+@dataclass(frozen=True)
+class Calibration:
+    """Arrays are [site, 1]. A site's calibrated vote is gain * code + offset."""
+
+    gains: Floats
+    offsets: Floats
+    inverse_deviations: Floats
+    bound: float
+    """Patterns are clipped to this many deviations. A bound below 1 is then scaled up to 1."""
+
+    def compute_patterns(self, votes: Codes) -> tuple[Floats, Floats]:
+        """Return the patterns and the 0-or-1 mask of the votes [site, image]; abstentions are 0."""
+        mask = (votes != NAN_CODE).astype(np.float32)
+        patterns = votes.astype(np.float32)
+        patterns *= self.gains
+        patterns += self.offsets
+        patterns *= mask
+        patterns -= self.compute_means(patterns, mask)
+        patterns *= mask
+        patterns *= self.inverse_deviations
+        variances = sum_squares(patterns) / (np.ones(len(mask), np.float32) @ mask + EPSILON)
+        patterns *= (variances + MIN_IMAGE_DEVIATION**2) ** -0.5 / min(self.bound, 1)
+        limit = max(self.bound, 1)
+        return patterns.clip(-limit, limit, out=patterns), mask
+
+    def compute_means(self, masked_values: Floats, mask: Floats) -> Floats:
+        """Return each image's mean; sites that are noisier than the median site weigh less."""
+        precisions = np.square(self.inverse_deviations[:, 0])
+        weights = np.minimum(precisions / np.median(precisions), 1)
+        return np.asarray(weights @ masked_values / (weights @ mask + EPSILON))
+
+
+def fit_calibration(sample: Codes, bound: float) -> Calibration:
+    """Regress each site of `sample` [site, image] on the mean of the calibrated votes."""
+    mask = (sample != NAN_CODE).astype(np.float32)
+    shares = mask / np.maximum(mask.sum(axis=1, keepdims=True), 1)
+    codes = sample * mask
+    code_means = (shares * codes).sum(axis=1, keepdims=True)
+    centered = (codes - code_means) * mask
+    variances = (shares * centered * centered).sum(axis=1, keepdims=True) + 1
+    ones = np.ones_like(variances)
+    calibration = Calibration(ones, 0 * ones, ones, bound)
+    for _ in range(3):
+        values = (calibration.gains * codes + calibration.offsets) * mask
+        reference = calibration.compute_means(values, mask)[:, None]
+        level = reference.mean()
+        reference -= level
+        reference_means = shares @ reference
+        reference_variances = shares @ np.square(reference) - np.square(reference_means) + 1
+        covariances = (shares * centered) @ reference
+        min_covariances = MIN_CORRELATION * np.sqrt(variances * reference_variances)
+        gains = reference_variances / np.maximum(covariances, min_covariances)
+        errors = gains * (gains * variances - 2 * covariances) + reference_variances
+        # Without the floor, a site that copies the consensus would be magnified without bound.
+        errors = np.maximum(errors, max(float(np.quantile(errors, 0.25)), 1))
+        offsets = level + reference_means - gains * code_means
+        calibration = Calibration(gains, offsets, errors**-0.5, bound)
+    return calibration
+
+
+def sum_squares(matrix: Floats) -> Floats:
+    """Return the squared norm of each column."""
+    return np.asarray(np.einsum("ij,ij->j", matrix, matrix))

@@ -1,0 +1,119 @@
+"""Searches the selected images for a group of sites that moves together on some of them."""
+
+from collections.abc import Iterator
+from statistics import NormalDist
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.collusion_scan.model import ScanModel, normalize_columns
+from petrel.aggregation.collusion_scan.patterns import EPSILON, sum_squares
+from petrel.aggregation.collusion_scan.selection import Selection
+from petrel.aggregation.levels import Floats, Mask
+
+MAX_GROUP_COUNT = 3
+SEED_IMAGES_PER_CRITERION = 96
+CANDIDATE_COUNTS = (128, 48, 16, 16)
+"""The best candidates that continue after each step."""
+UNWHITENED_SHARE = 0.7
+"""Whitening cancels the honest sites' errors in the loadings, but also part of a group's shift."""
+ORDINARY_QUANTILE = 0.97
+"""High, to include an honest group's heavy tail; but a concentrated attack stays above it."""
+MIN_ORDINARY_DEVIATION = 0.8
+DISTANCE_MARGIN = 0.3
+MAX_EXCESS_DISTANCE = 4
+CHANCE_SEPARATION = 4
+MAX_EXCESS_SEPARATION = 7
+MIN_MEMBER_LOADING = 3.5
+MAX_RANKED_EXCESS_DISTANCE = 1.5
+"""Beyond it only the separation ranks a candidate, or honest outliers would displace groups."""
+
+
+class GroupSearch:
+    """Alternates between the images that lie farthest out along a group and their deviating sites.
+
+    A group's *distance* is what `evidence_count` images reach along it, in standard deviations
+    of ordinary images. An honest family's is small, since it moves together everywhere. Its
+    *separation* is its deviation on those images, in standard deviations of the other sites. On
+    unusual images it is small, since the honest sites' errors form a continuum.
+    """
+
+    def __init__(self, model: ScanModel, selection: Selection) -> None:
+        self._model, self._scores = model, selection.scores
+        self._image_count = selection.image_count
+        ordinary = model.whiten_votes(model.sample)[1]
+        typical_norm = float(np.median(np.sqrt(sum_squares(ordinary)))) + EPSILON
+        self._ordinary = _limit_norms(ordinary, typical_norm)
+        patterns, whitened = model.whiten_votes(selection.votes.T[model.rows])
+        self._whitened = _limit_norms(whitened, typical_norm)
+        whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
+        self._deviations = (UNWHITENED_SHARE * patterns + whitened).T
+
+    def find_groups(self, evidence_count: int, threshold: float) -> Iterator[NDArray[np.intp]]:
+        """Yield each group's indices into the model's rows, by descending deviation.
+
+        A group's strength, which must reach `threshold`, is the product of its distance and its
+        separation, each in excess of chance. Later searches leave out the group's images.
+        """
+        tail_probability = evidence_count / (2 * self._image_count)
+        chance_distance = DISTANCE_MARGIN - NormalDist().inv_cdf(tail_probability)
+        for _ in range(MAX_GROUP_COUNT):
+            directions = self._refine_directions(evidence_count, chance_distance)
+            distances, separations, loadings = self._evaluate_directions(directions, evidence_count)
+            strengths = (distances - chance_distance).clip(0, MAX_EXCESS_DISTANCE)
+            strengths *= (separations - CHANCE_SEPARATION).clip(0, MAX_EXCESS_SEPARATION)
+            best = strengths.argmax()
+            if strengths[best] < threshold:
+                return
+            is_explained = np.abs(directions[:, best] @ self._whitened) > chance_distance
+            self._whitened[:, is_explained] = 0
+            self._scores = self._scores * ~is_explained
+            member_count = self._mark_members(loadings[best, None], MIN_MEMBER_LOADING).sum()
+            yield np.argsort(-loadings[best])[:member_count]
+
+    def _refine_directions(self, evidence_count: int, chance_distance: float) -> Floats:
+        """Start from the sample's groups and the highest-scoring images; return the best groups."""
+        seed_images = np.unique(np.argsort(-self._scores, axis=1)[:, :SEED_IMAGES_PER_CRITERION])
+        seeds = normalize_columns(self._whitened[:, seed_images])
+        directions = np.hstack([self._model.directions, seeds])
+        for candidate_count in CANDIDATE_COUNTS:
+            distances, separations, loadings = self._evaluate_directions(directions, evidence_count)
+            distances = distances.clip(max=chance_distance + MAX_RANKED_EXCESS_DISTANCE)
+            best = np.argsort(-distances * separations)[:candidate_count]
+            is_member = self._mark_members(loadings[best], 0)
+            directions = self._model.whitening.compute_directions(is_member.T)
+        return directions
+
+    def _evaluate_directions(self, directions: Floats, count: int) -> tuple[Floats, Floats, Floats]:
+        """Return the distances, the separations, and the loadings [direction, site]."""
+        group_size = self._model.group_size
+        projections = directions.T @ self._whitened
+        sizes = np.abs(projections)
+        ordered = np.sort(sizes, axis=1)
+        deviations = np.quantile(np.abs(directions.T @ self._ordinary), ORDINARY_QUANTILE, axis=1)
+        deviations /= NormalDist().inv_cdf((1 + ORDINARY_QUANTILE) / 2)
+        distances = ordered[:, -count] / deviations.clip(min=MIN_ORDINARY_DEVIATION)
+
+        weights = np.square(np.minimum(sizes, ordered[:, -count // 2, None]))
+        weights *= np.sign(projections) * (sizes >= ordered[:, -2 * count, None])
+        loadings = weights @ self._deviations
+        loadings -= np.median(loadings, axis=1, keepdims=True)
+        # The sign is arbitrary; orient each candidate so that its minority is positive.
+        loadings *= np.sign((loadings * loadings * loadings).sum(axis=1, keepdims=True))
+        loadings /= np.sort(loadings, axis=1)[:, :-group_size].std(axis=1, keepdims=True) + EPSILON
+        return distances, self._compute_cores(loadings), loadings
+
+    def _compute_cores(self, loadings: Floats) -> Floats:
+        """Return the mean of each row's largest loadings, for half of the largest group."""
+        count = self._model.group_size // 2
+        return np.asarray(np.sort(loadings, axis=1)[:, -count:].mean(axis=1))
+
+    def _mark_members(self, loadings: Floats, min_loading: float) -> Mask:
+        largest_others = np.sort(loadings, axis=1)[:, -self._model.group_size - 1]
+        thresholds = np.maximum(self._compute_cores(loadings) / 3, largest_others)
+        return np.asarray(loadings > thresholds.clip(min=min_loading)[:, None])
+
+
+def _limit_norms(vectors: Floats, max_norm: float) -> Floats:
+    """Shorten long columns, but lengthen none: few sites may have voted on an image."""
+    return np.asarray(vectors / np.maximum(np.sqrt(sum_squares(vectors)) / max_norm, 1))

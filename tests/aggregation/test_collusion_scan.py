@@ -1,0 +1,212 @@
+"""The collusion scan through Aggregator: whom it excludes, and what that does to the labels."""
+
+import numpy as np
+import pytest
+from scipy.special import logit
+
+from petrel.aggregation import Aggregator
+from petrel.aggregation.collusion_scan import ImageSelector, RoundScan, Selection, selection
+from petrel.protocol.codes import NAN_CODE
+from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
+
+SITE_COUNT, IMAGE_COUNT, BAD_COUNT = 200, 8000, 30
+SETTINGS = {"shard_cell_count": 500, "exclusion_round_count": 2}
+TARGETS = slice(0, None, 200)
+COLLUDERS = {(index, 0) for index in range(BAD_COUNT)}
+
+
+def attack_images(image_indices, site_count=SITE_COUNT, bad_count=BAD_COUNT, shift=1.5):
+    _, logits = generate_logits(site_count, IMAGE_COUNT)
+    logits[:bad_count, image_indices] += shift
+    return logits
+
+
+def create_aggregator(site_count=SITE_COUNT, image_count=IMAGE_COUNT, **settings):
+    return Aggregator(site_count, image_count, 1, settings=SETTINGS | settings, secret=SECRET)
+
+
+def combine_logits(aggregator, logits):
+    labels = aggregator.combine_codes(list(range(len(logits))), encode_logits(logits)[:, None])
+    return logit(labels[:, 0].astype(float))
+
+
+def find_exclusions(logits):
+    aggregator = create_aggregator(*logits.shape)
+    combine_logits(aggregator, logits)
+    return set(aggregator.excluded_until)
+
+
+@pytest.mark.parametrize(
+    "image_indices",
+    [TARGETS, slice(500, 540), slice(0, None, 1000), slice(0, None, 50)],
+    ids=["scattered images", "one shard", "8 images", "2% of the images"],
+)
+def test_scan_excludes_exactly_the_sites_that_attack_few_images(image_indices):
+    assert find_exclusions(attack_images(image_indices)) == COLLUDERS
+
+
+def test_scan_also_excludes_colluders_outside_its_panel():
+    assert find_exclusions(attack_images(TARGETS, 700, 105)) == {(i, 0) for i in range(105)}
+
+
+def test_scan_excludes_colluders_that_mask_a_small_shift_with_noise():
+    signal, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    logits[:BAD_COUNT] = np.random.default_rng(1).normal(signal, 0.8, (BAD_COUNT, IMAGE_COUNT))
+    logits[:BAD_COUNT, TARGETS] += 0.8
+
+    exclusions = find_exclusions(logits)
+
+    assert exclusions <= COLLUDERS
+    assert len(exclusions) >= 0.9 * BAD_COUNT
+
+
+def test_scan_excludes_colluders_whose_deviations_share_their_size_on_every_image():
+    signal, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    rng = np.random.default_rng(1)
+    sizes = rng.permuted(np.resize([1.5, -0.3], (IMAGE_COUNT, BAD_COUNT)), axis=1).T
+    logits[:BAD_COUNT] = signal + sizes * rng.choice([-1, 1], IMAGE_COUNT)
+    logits[:BAD_COUNT, TARGETS] = signal[TARGETS] + 1
+
+    assert find_exclusions(logits) == COLLUDERS
+
+
+def test_scan_excludes_teams_that_attack_different_images():
+    logits = attack_images(TARGETS, bad_count=15, shift=3)
+    logits[15:BAD_COUNT, 100::200] -= 3
+
+    assert find_exclusions(logits) == COLLUDERS
+
+
+def test_scan_covers_every_finding_in_every_round_with_any_levels():
+    logits = np.stack([attack_images(slice(0)), attack_images(TARGETS), attack_images(TARGETS)], 1)
+    levels = np.append(np.linspace(3, -8, 15), np.nan).astype(np.float32)
+    votes = np.rint((3 - logits) * 14 / 11).clip(0, 14).astype(np.uint8)
+    aggregator = Aggregator(SITE_COUNT, IMAGE_COUNT, 3, secret=SECRET)
+
+    aggregator.combine_codes(
+        list(range(SITE_COUNT)), votes, levels=np.tile(levels, (SITE_COUNT, 3, 1))
+    )
+
+    assert set(aggregator.excluded_until) == {(i, f) for i in range(BAD_COUNT) for f in (1, 2)}
+
+
+@pytest.mark.parametrize("site_count", [60, 200, 600])
+def test_scan_excludes_no_site_when_all_errors_are_independent(site_count):
+    rng = np.random.default_rng(1)
+    deviations = rng.uniform(0.4, 1, (site_count, 1))
+    signal = rng.normal(-2, 1.5, IMAGE_COUNT)
+
+    assert not find_exclusions(rng.normal(signal, deviations, (site_count, IMAGE_COUNT)))
+
+
+def differ_gradually_on_few_images(logits, rng):
+    logits[:, TARGETS] += rng.normal(0, 1.5, (SITE_COUNT, 1))
+
+
+def share_a_backbone(logits, rng):
+    logits[:BAD_COUNT] += 0.6 * rng.standard_t(6, IMAGE_COUNT)
+
+
+def score_a_view_that_others_skip(logits, rng):
+    logits[20:, : IMAGE_COUNT // 3] = np.nan
+
+
+def score_only_one_view(logits, rng):
+    logits[:BAD_COUNT, IMAGE_COUNT // 5 :] = np.nan
+
+
+def disagree_on_a_duplicated_image(logits, rng):
+    logits[:BAD_COUNT, 0] += 4
+    logits[:, TARGETS] = logits[:, :1]
+
+
+def agree_exactly(logits, rng):
+    logits[:] = logits[0]
+
+
+@pytest.mark.parametrize(
+    "modify_logits",
+    [
+        lambda logits, rng: None,
+        differ_gradually_on_few_images,
+        share_a_backbone,
+        score_a_view_that_others_skip,
+        score_only_one_view,
+        disagree_on_a_duplicated_image,
+        agree_exactly,
+    ],
+)
+def test_scan_excludes_no_honest_site(modify_logits):
+    logits = attack_images(slice(0))
+    modify_logits(logits, np.random.default_rng(1))
+
+    assert not find_exclusions(logits)
+
+
+@pytest.mark.parametrize("level", [-3, -1])
+def test_scan_excludes_no_reader_who_answers_yes_or_no(level):
+    rng = np.random.default_rng(1)
+    opinions = rng.normal(level, 2, 715) + rng.normal(rng.normal(0, 0.7, (43, 1)), 1, (43, 715))
+
+    assert not find_exclusions(np.where(opinions > 0, 6.0, -12.0))
+
+
+def test_exclusions_apply_from_the_next_round_and_expire():
+    aggregator, excluded_counts = create_aggregator(), []
+
+    for image_indices in (TARGETS, slice(0), slice(0), slice(0)):
+        combine_logits(aggregator, attack_images(image_indices))
+        excluded_counts.append(aggregator.statistics.get_categories().count(["excluded"]))
+
+    assert excluded_counts == [0, BAD_COUNT, BAD_COUNT, 0]
+
+
+def test_scan_leaves_three_times_the_fault_budget():
+    aggregator = create_aggregator()
+
+    for _ in range(2):
+        combine_logits(aggregator, attack_images(TARGETS)[:110])
+
+    assert set(aggregator.excluded_until) <= COLLUDERS
+    assert len(aggregator.excluded_until) == 110 - 3 * BAD_COUNT
+
+
+def test_attack_shifts_labels_by_less_than_half_of_the_shift_of_the_median():
+    targets = slice(0, None, 20 * 2)
+    clean, attacked = attack_images(slice(0)), attack_images(targets, shift=4)
+    median_shift = (np.median(attacked, axis=0) - np.median(clean, axis=0))[targets].mean()
+    control, aggregator = (create_aggregator(exclusion_round_count=24) for _ in range(2))
+    ratios = []
+
+    for logits in [clean] * 4 + [attacked] * 6:
+        shifts = combine_logits(aggregator, logits) - combine_logits(control, clean)
+        ratios.append((shifts[targets].mean() - shifts.mean()) / median_shift)
+
+    assert max(ratios) < 1
+    assert max(ratios[6:]) < 0.5
+
+
+def select_images(votes, shards):
+    is_eligible = np.ones(votes.shape[:2], bool)
+    scan = RoundScan(SECRET, create_inputs(len(votes)), is_eligible, votes[..., :1000])
+    selector = ImageSelector(scan)
+    for shard in shards:
+        selector.add_tile(votes[..., shard])
+    return Selection.from_bytes(selector.selections[0].to_bytes())
+
+
+def test_selection_is_bounded_and_independent_of_the_order_of_shards(monkeypatch):
+    monkeypatch.setattr(selection, "MAX_SELECTION_BYTES", 400 * SITE_COUNT)
+    votes = encode_logits(attack_images(TARGETS))[:, None]
+    votes[:, :, 2000:2100] = NAN_CODE
+    shards = [slice(0, 7), slice(7, 1900), slice(1900, None)]
+    first, second, third = (select_images(votes, [shard]) for shard in shards)
+
+    merged, expected = third.merge(first).merge(second), select_images(votes, shards)
+
+    assert merged.image_count == expected.image_count == IMAGE_COUNT
+    assert sorted(map(bytes, merged.votes)) == sorted(map(bytes, expected.votes))
+    assert 100 <= len(merged.votes) <= 400
+    assert set(map(bytes, votes[:, 0, TARGETS].T.copy())) - {bytes([NAN_CODE] * SITE_COUNT)} <= set(
+        map(bytes, merged.votes)
+    )
