@@ -23,11 +23,11 @@ import click
 import numpy as np
 import psutil
 import uvloop
+from load_suite.site_client import SiteClient
 from overload_traffic import TrafficPlan, send_traffic
 from round import POSITIVE, SECONDS, parse_cores, set_affinity
 
 from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
-from petrel.simulation.load.site_client import SiteClient
 from petrel.simulation.local_cluster import LocalCluster
 
 MISBEHAVING_FRACTION = 0.15

@@ -14,14 +14,14 @@ from pathlib import Path
 
 import click
 import msgspec
+from load_suite.resources import MetricsMonitor, ProcessMonitor
+from load_suite.summary import format_table, parse_records, summarize_records
+from load_suite.traffic import Traffic
+from load_suite.worker import RoundHooks, Worker, Workload
 
 from petrel.client.operator import OperatorClient
 from petrel.protocol.errors import PetrelError
 from petrel.provisioning.cluster_directory import get_node_path
-from petrel.simulation.load.resources import MetricsMonitor, ProcessMonitor
-from petrel.simulation.load.summary import format_table, parse_records, summarize_records
-from petrel.simulation.load.traffic import Traffic
-from petrel.simulation.load.worker import RoundHooks, Worker, Workload
 from petrel.simulation.local_cluster import LocalCluster
 
 POSITIVE = click.IntRange(1)
@@ -48,6 +48,15 @@ WORKLOAD_OPTIONS = [
         type=click.Choice(list(TEACHER_FILES)),
         help="The teacher file, repeatable likewise. Version 1 has no delta and uses codes.",
     ),
+    click.option("--sdk", is_flag=True, help="Sites run the SDK; replaces --body and --download."),
+    click.option("--distilling", is_flag=True, help="Predictions change as distilling sites' do."),
+    click.option("--round-trip-ms", default=0.0, type=SECONDS, help="Emulated; needs --sdk."),
+    click.option("--limit-downlinks", is_flag=True, help="From 4 Mbit/s to 1 Gbit/s; needs --sdk."),
+    click.option(
+        "--realistic",
+        is_flag=True,
+        help="--sdk --distilling --spread-seconds 200, and with `local` --round-trip-ms 60.",
+    ),
     click.option("--spread-seconds", default=0.0, type=SECONDS, help="Spread the arrivals."),
     click.option(
         "--rush-seconds",
@@ -71,12 +80,19 @@ def add_workload_options(command):
 
 
 def build_workload(options: dict, **timing) -> Workload:
+    if options["realistic"]:
+        spread_seconds = options["spread_seconds"] or 200
+        options = options | {"sdk": True, "distilling": True, "spread_seconds": spread_seconds}
+    if options["sdk"]:
+        options = options | {"bodies": ["sdk"], "downloads": ["sdk"]}
+    elif options["round_trip_ms"] or options["limit_downlinks"]:
+        raise click.UsageError("--round-trip-ms and --limit-downlinks need --sdk")
     traffic = Traffic(**{name: options[name] for name in Traffic.__dataclass_fields__})
     return Workload(
         options["sites"],
         options["rounds"],
         list(options["bodies"]),
-        [TEACHER_FILES[name] for name in options["downloads"]],
+        [TEACHER_FILES.get(name, name) for name in options["downloads"]],
         traffic,
         timeout_seconds=options["timeout_seconds"],
         **timing,
@@ -113,8 +129,10 @@ class TeacherCheck:
 
     def run_subprocess(self) -> list[str]:
         paths = [self.credentials_path, self.node_directory, self.directory]
-        command = [self.python, "-m", "petrel.simulation.load.check", *paths]
-        result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+        command = [self.python, "-m", "load_suite.check", *map(Path.absolute, paths)]
+        result = subprocess.run(
+            command, stdout=subprocess.PIPE, text=True, cwd=Path(__file__).parent
+        )
         if result.returncode:
             raise PetrelError("the teacher check failed")
         return result.stdout.splitlines()
@@ -180,6 +198,8 @@ def run_local(
     """Start a cluster on this machine, and run rounds against it."""
     if kill_at and not kill_node < nodes >= 3:
         raise click.UsageError("--kill-at needs at least 3 nodes, and --kill-node among them")
+    if options["realistic"]:
+        options["round_trip_ms"] = options["round_trip_ms"] or 60
     settings = {"round.period_seconds": 0}
     if not options["rush_seconds"]:
         settings["round.window_seconds"] = 86400

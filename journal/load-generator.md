@@ -47,3 +47,25 @@ Exactness needs the noise key, which covers the whole parent state. The checker 
 - A plain mean over all uploads reached 0.665 in round 1, and 0.711 over the sites on each roster. The demo compares with the stronger one.
 - Two training threads took 52 s for four rounds and one thread 51 s, because training holds the GIL. It uses one.
 - Students reach their final accuracy in the first round, and the teacher gains about 0.005 per round from smoothing. Three rounds leave room for slow machines.
+
+## Realistic traffic
+
+The first generator sent one `PUT` per site, drew every prediction anew in each round, and copied the
+SDK's retry policy. Its best figures came after a burst, with no distance to the sites, and they were
+2 s better than those of spread arrivals.
+
+`--sdk` now runs the SDK itself, one thread and one state directory per site, so a change of its
+request pattern shows at once. Fifty sites that verify a teacher at the same moment on four cores
+would measure the load machine. Each site therefore pauses after its last byte, and they verify one
+at a time; the median of those times is added to every wait.
+
+`--distilling` was set from a closed loop of 80 honest simulated sites that distill from their mean
+in every round (seed 0, 20,000 images, root mean square in logits):
+
+| Rounds 4 to 8 | `cohorts` | `tabular` | Generator |
+|---|---|---|---|
+| Change of the consensus | 0.21 to 0.08 | 0.09 to 0.05 | 0.1 |
+| Change of a site beside it | 0.34 to 0.21 | 0.33 to 0.28 | 0.15 to 0.3 |
+
+The first two rounds of distillation move the consensus by 1.2 to 1.5 and by 0.26 to 0.28, so a new
+network's first deltas are larger than the generator's.

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from load_suite.check import release_images
 
 from petrel.aggregation import combine_shard, convert_version_2_state, get_teacher_codes
 from petrel.aggregation.release import Tile
 from petrel.aggregation.state import get_centers
 from petrel.aggregation.statistics import MAX_WEIGHT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
-from petrel.simulation.load.check import release_images
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics
 
 NOISE_KEY = bytes(range(32))

@@ -6,6 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import numpy as np
 import pytest
+from load_suite.bodies import RoundPredictions, is_bad_site
+from load_suite.check import RoundReplay
+from load_suite.summary import WorkerReport, parse_records, summarize_records
+from load_suite.traffic import DEADLINE_MARGIN_SECONDS, Traffic, schedule_sites
 
 from petrel.aggregation import (
     AggregationSettings,
@@ -14,13 +18,9 @@ from petrel.aggregation import (
     get_teacher_codes,
 )
 from petrel.protocol.admin_messages import RoundInputsReport
-from petrel.protocol.codes import NAN_CODE, decode_codes
+from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, decode_codes
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.upload_body import parse_header
-from petrel.simulation.load.bodies import RoundPredictions, is_bad_site
-from petrel.simulation.load.check import RoundReplay
-from petrel.simulation.load.summary import WorkerReport, parse_records, summarize_records
-from petrel.simulation.load.traffic import DEADLINE_MARGIN_SECONDS, Traffic, schedule_sites
 
 SECRET = bytes(range(32))
 
@@ -65,6 +65,14 @@ def test_bodies_differ_between_sites_and_rounds(predictions):
     }
     assert len(first_blocks) == 2000
     assert sum(map(is_bad_site, range(600))) == 90
+
+
+def test_distilling_sites_change_a_little_in_each_round():
+    first, second = (
+        get_votes(RoundPredictions(5000, 4, round_number, is_distilling=True), 0) / CODES_PER_LOGIT
+        for round_number in (5, 6)
+    )
+    assert 0.15 < np.std(second - first) < 0.3
 
 
 def test_reference_equals_the_aggregator_over_many_rounds():

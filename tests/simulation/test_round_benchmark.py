@@ -9,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from load_suite.check import check_teachers
 
 from petrel.protocol.errors import VerificationError
 from petrel.server.config import SECRETS_FILE, NodeDirectory
-from petrel.simulation.load.check import check_teachers
 from petrel.simulation.local_cluster import LocalCluster
 
 BENCHMARK = [sys.executable, Path(__file__).parents[2] / "benchmarks" / "round.py"]
@@ -38,6 +38,18 @@ def test_local_round_survives_a_kill_with_uneven_traffic():
     assert (summary["receipt_count"], summary["missing_receipt_count"]) == (45, 0)
     assert summary["checked_cell_count"] >= 4000
     assert summary["server_cpu_seconds"] > 0
+
+
+def test_realistic_rounds_run_the_sdk():
+    options = ["--images=3000", "--findings=2", "--rounds=2", "--nodes=1", "--json", "--realistic"]
+    options += ["--spread-seconds=1", "--limit-downlinks", "--stalled-fraction=0.1"]
+    result = subprocess.run(
+        [*BENCHMARK, "local", *WORKLOAD, *options], capture_output=True, text=True
+    )
+    assert result.returncode == 0, result.stderr
+    summaries = summarize_output(result.stdout)
+    assert [summary["receipt_count"] for summary in summaries] == [45, 45]
+    assert all(summary["checked_cell_count"] >= 4000 for summary in summaries)
 
 
 def test_two_workers_share_remote_rounds_and_the_check_can_fail(tmp_path):

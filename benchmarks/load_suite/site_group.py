@@ -6,20 +6,21 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, Literal
 
 import uvloop
 
+from load_suite.bodies import Body, BodyFormat, RoundPredictions
+from load_suite.site_client import SiteClient
+from load_suite.traffic import BUSY_REPEAT_COUNT, SiteSchedule
 from petrel.client.endpoint import create_tls_context
 from petrel.client.errors import ProblemError
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt
-from petrel.simulation.load.bodies import Body, BodyFormat, RoundPredictions
-from petrel.simulation.load.site_client import SiteClient
-from petrel.simulation.load.traffic import BUSY_REPEAT_COUNT, SiteSchedule
 
-TeacherFile = Literal["delta", "codes", "labels.npy"]
+TeacherFile = Literal["delta", "codes", "labels.npy", "sdk"]
 
 PACING_SECONDS = 0.05
 HASHED_BODY_COUNT = 2
@@ -33,6 +34,13 @@ class RoundPlan:
     body_format: BodyFormat
     teacher_file: TeacherFile
     timeout_at: float
+    is_distilling: bool
+    round_trip_seconds: float
+    state_directory: Path
+
+    def create_predictions(self) -> RoundPredictions:
+        shape = self.proxy_set.image_count, len(self.proxy_set.findings)
+        return RoundPredictions(*shape, self.round_number, self.is_distilling)
 
 
 @dataclass(frozen=True)
@@ -53,6 +61,9 @@ class GroupResult:
     site_times: list[SiteTimes] = field(default_factory=list)
     manifests: list[Manifest] = field(default_factory=list)
     teacher_content: bytearray = field(default_factory=bytearray)
+    teacher_byte_count: int = 0
+    verify_seconds: list[float] = field(default_factory=list)
+    """SDK sites verify the teacher themselves, and report these two instead of its content."""
     failure_counts: Counter[str] = field(default_factory=Counter)
     upload_cpu_seconds: float = 0
     download_cpu_seconds: float = 0
@@ -81,9 +92,7 @@ class SiteGroup:
     ) -> GroupResult:
         plan, result = self._plan, self._result
         asyncio.get_running_loop().set_exception_handler(_log_loop_error)
-        predictions = RoundPredictions(
-            plan.proxy_set.image_count, len(plan.proxy_set.findings), plan.round_number
-        )
+        predictions = plan.create_predictions()
         bodies = {
             schedule.site_index: predictions.build_body(schedule.site_index, plan.body_format)
             for schedule in schedules

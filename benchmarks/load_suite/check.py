@@ -1,9 +1,9 @@
 """Recompute sampled cells of every teacher version, and compare them with the published ones.
 
 The site statistics and the noise come from `petrel.aggregation`, and the rest from `reference`.
-The benchmark runs this module with the nodes' interpreter, so that both use the same rule:
+It runs in a process of its own:
 
-    python -m petrel.simulation.load.check CREDENTIALS NODE_DIRECTORY CHECK_DIRECTORY
+    python -m load_suite.check CREDENTIALS NODE_DIRECTORY CHECK_DIRECTORY
 
 CHECK_DIRECTORY holds each round's report, and the sampled cells' state between runs.
 """
@@ -21,6 +21,8 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
+from load_suite.bodies import RoundPredictions, is_bad_site
+from load_suite.reference import ReferenceFinding
 from petrel import aggregation
 from petrel.aggregation.noise import sample_noise
 from petrel.aggregation.statistics import Category
@@ -34,13 +36,12 @@ from petrel.protocol.messages import Manifest
 from petrel.protocol.signatures import decode_signed
 from petrel.server.config import NodeDirectory
 from petrel.simulation.enrolment import parse_site_index
-from petrel.simulation.load.bodies import RoundPredictions, is_bad_site
-from petrel.simulation.load.reference import ReferenceFinding
 
 SAMPLED_IMAGE_COUNT = 500
 MAX_PROCESS_COUNT = 8
 SITES_PER_TASK = 10
 IMAGES_PER_TASK = 1000
+DISTILLING_SUFFIX = ".distilling"
 STATE_FILE = "cells.npz"
 
 
@@ -106,7 +107,12 @@ def check_teachers(
             secret,
             recorded,
             [parse_site_index(site_names[index]) for index in recorded.site_indices],
-            RoundPredictions(proxy_set.image_count, len(proxy_set.findings), manifest.round),
+            RoundPredictions(
+                proxy_set.image_count,
+                len(proxy_set.findings),
+                manifest.round,
+                report_path.with_suffix(DISTILLING_SUFFIX).exists(),
+            ),
             executor,
         )
         state = replay.release_cells(version, image_indices, state)
@@ -215,11 +221,14 @@ class RoundReplay:
 
     def _derive_noise_key(self) -> bytes:
         inputs, predictions = self._inputs, self._predictions
-        shape = (predictions.image_count, predictions.finding_count)
+        source = (
+            predictions.image_count,
+            predictions.finding_count,
+            inputs.round_number,
+            predictions.is_distilling,
+        )
         vote_digests = self._executor.map(
-            partial(
-                _compute_vote_digest, self._secret, inputs.settings, shape, inputs.round_number
-            ),
+            partial(_compute_vote_digest, self._secret, inputs.settings, source),
             self._load_indices,
             chunksize=SITES_PER_TASK,
         )
@@ -289,13 +298,13 @@ _get_predictions = lru_cache(maxsize=1)(RoundPredictions)
 def _compute_vote_digest(
     secret: bytes,
     settings: AggregationSettings,
-    shape: tuple[int, int],
-    round_number: int,
+    source: tuple[int, int, int, bool],
     load_index: int,
 ) -> str:
-    step = aggregation.get_shard_image_count(shape[1], settings)
+    """`source` has the arguments of RoundPredictions."""
+    step = aggregation.get_shard_image_count(source[1], settings)
     hasher = aggregation.create_vote_hasher(secret)
-    for votes in _get_predictions(*shape, round_number).iterate_shards(load_index, step):
+    for votes in _get_predictions(*source).iterate_shards(load_index, step):
         hasher.update(votes.ravel().data)
     return hasher.hexdigest()
 

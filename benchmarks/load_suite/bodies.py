@@ -5,11 +5,12 @@ holds many periods of predictions with independent noise. Any *window* of the po
 a period boundary is therefore a plausible prediction for any block of images. Each site takes
 another window for each block, so no two sites share a residual, and sending a body copies nothing.
 
-Predictions depend only on the shape, the round number and the site index, and are identical on
+Predictions depend only on the shape, the round number, the site index and `is_distilling`, and are identical on
 every CPU, so that a teacher can be checked on another machine.
 """
 
 import io
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -22,7 +23,7 @@ from numpy.typing import NDArray
 from petrel.protocol.codes import MAX_LOGIT, MIN_LOGIT, Codes, encode_by_finding
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE
 
-BodyFormat = Literal["float16", "codes"]
+BodyFormat = Literal["float16", "codes", "sdk"]
 
 WINDOW_COUNT = 1024
 """A power of two. Sites whose indices differ by a multiple of it share their noise."""
@@ -30,6 +31,9 @@ PERIOD_CELL_COUNT = 5120
 PERIODS_PER_BLOCK = 25
 LEVELS_PER_LOGIT = 256
 ROUND_DRIFT_LOGITS = 0.1
+NOISE_ROTATION_RADIANS = 0.25
+"""Simulated sites that distill in every round move their consensus by 0.05 to 0.1 logits per round,
+and themselves by 0.2 to 0.3 beside it (journal/load-generator.md)."""
 TARGET_STRIDE = 16
 
 
@@ -71,7 +75,7 @@ def is_bad_site(site_index: int) -> bool:
 
 def get_body_size(image_count: int, finding_count: int, body_format: BodyFormat) -> int:
     """Return the size without the header."""
-    return image_count * finding_count * (1 if body_format == "codes" else 2)
+    return image_count * finding_count * (2 if body_format == "float16" else 1)
 
 
 @dataclass(frozen=True)
@@ -85,20 +89,33 @@ class Body:
 
 
 class RoundPredictions:
-    """The predictions of every site in one round."""
+    """The predictions of every site in one round.
 
-    def __init__(self, image_count: int, finding_count: int, round_number: int) -> None:
+    With `is_distilling`, the consensus is a random walk and a site's errors change slowly. Without
+    it, both are drawn anew in each round.
+    """
+
+    def __init__(
+        self, image_count: int, finding_count: int, round_number: int, is_distilling: bool = False
+    ) -> None:
+        self.is_distilling = is_distilling
         self.image_count = image_count
         self.finding_count = finding_count
         self.round_number = round_number
         self._period = max(TARGET_STRIDE, PERIOD_CELL_COUNT // finding_count)
         self._block_size = PERIODS_PER_BLOCK * self._period
-        generator = np.random.default_rng([1, round_number])
+        generator = np.random.default_rng([1, 0 if is_distilling else round_number])
         truth = np.random.default_rng(0).normal(0, 1.6, (self._period, finding_count))
-        truth += generator.normal(0, ROUND_DRIFT_LOGITS, truth.shape)
-        noise = generator.standard_normal(
-            (WINDOW_COUNT + PERIODS_PER_BLOCK, *truth.shape), np.float32
-        )
+        noise_shape = (WINDOW_COUNT + PERIODS_PER_BLOCK, *truth.shape)
+        noise = generator.standard_normal(noise_shape, np.float32)
+        step_shape = (round_number if is_distilling else 1, *truth.shape)
+        step_generator = np.random.default_rng(2) if is_distilling else generator
+        truth += step_generator.normal(0, ROUND_DRIFT_LOGITS, step_shape).sum(axis=0)
+        if is_distilling:
+            angle = NOISE_ROTATION_RADIANS * round_number
+            noise *= np.float32(round(math.cos(angle), 3))
+            other_noise = generator.standard_normal(noise_shape, np.float32)
+            noise += np.float32(round(math.sin(angle), 3)) * other_noise
         self._pools = [_build_pool(profile, truth, noise, generator) for profile in PROFILES]
         block_count = -(-image_count // self._block_size)
         self._first_windows = generator.integers(WINDOW_COUNT, size=block_count)
@@ -115,6 +132,11 @@ class RoundPredictions:
             header = _build_npy_header(self.image_count, self.finding_count)
         blocks = [pool[rows].view(np.uint8).data.cast("B") for rows in self._list_rows(site_index)]
         return Body(media_type, [memoryview(header), *blocks])
+
+    def build_array(self, site_index: int) -> NDArray[np.float16]:
+        """Return one site's probabilities [image, finding]."""
+        pool = self._pools[get_profile_index(site_index)]
+        return np.concatenate([pool[rows] for rows in self._list_rows(site_index)])
 
     def iterate_shards(self, site_index: int, shard_image_count: int) -> Iterator[Codes]:
         """Yield one site's codes shard by shard, as contiguous arrays [finding, image]."""

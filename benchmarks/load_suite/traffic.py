@@ -4,8 +4,8 @@ import math
 import random
 from dataclasses import dataclass
 
-MIN_UPLINK_BITS_PER_SECOND = 4e6
-MAX_UPLINK_BITS_PER_SECOND = 1e9
+MIN_LINK_BITS_PER_SECOND = 4e6
+MAX_LINK_BITS_PER_SECOND = 1e9
 DEADLINE_MARGIN_SECONDS = 5.0
 BUSY_REPEAT_COUNT = 10
 
@@ -20,6 +20,12 @@ class Traffic:
     """If positive, uploads are timed to end within this period before the deadline's margin."""
     limit_uplinks: bool = False
     """Uplink rates are log-uniform between the minimum and the maximum."""
+    limit_downlinks: bool = False
+    """Likewise, for SDK sites."""
+    round_trip_ms: float = 0
+    """An emulated distance to the nodes, for SDK sites."""
+    distilling: bool = False
+    """Predictions change from round to round as distilling sites' do."""
     stalled_fraction: float = 0
     """These sites send half of their body, then nothing."""
     busy_fraction: float = 0
@@ -31,6 +37,7 @@ class SiteSchedule:
     site_index: int
     start_time: float
     bytes_per_second: float
+    downlink_bytes_per_second: float
     is_stalled: bool
     is_busy: bool
     expects_receipt: bool
@@ -53,7 +60,7 @@ def schedule_sites(
     latest_end_time = deadline - DEADLINE_MARGIN_SECONDS
     schedules = []
     for site_index in range(site_count):
-        bytes_per_second = _draw_uplink_rate(generator) if traffic.limit_uplinks else math.inf
+        bytes_per_second = _draw_link_rate(generator) if traffic.limit_uplinks else math.inf
         transfer_seconds = body_size / bytes_per_second
         site_start_time = start_time + generator.uniform(0, traffic.spread_seconds)
         if traffic.rush_seconds:
@@ -66,6 +73,7 @@ def schedule_sites(
                 site_index,
                 site_start_time,
                 bytes_per_second,
+                _draw_link_rate(generator) if traffic.limit_downlinks else math.inf,
                 is_stalled,
                 is_busy=site_index in busy_indices,
                 expects_receipt=not (is_stalled or is_too_slow),
@@ -74,6 +82,6 @@ def schedule_sites(
     return schedules
 
 
-def _draw_uplink_rate(generator: random.Random) -> float:
-    ratio = MAX_UPLINK_BITS_PER_SECOND / MIN_UPLINK_BITS_PER_SECOND
-    return MIN_UPLINK_BITS_PER_SECOND * math.pow(ratio, generator.random()) / 8
+def _draw_link_rate(generator: random.Random) -> float:
+    ratio = MAX_LINK_BITS_PER_SECOND / MIN_LINK_BITS_PER_SECOND
+    return MIN_LINK_BITS_PER_SECOND * math.pow(ratio, generator.random()) / 8

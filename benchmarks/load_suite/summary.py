@@ -7,9 +7,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from load_suite.check import CheckResult
+from load_suite.resources import ResourceUsage
 from petrel.protocol.errors import PetrelError
-from petrel.simulation.load.check import CheckResult
-from petrel.simulation.load.resources import ResourceUsage
 
 
 class WorkerReport(msgspec.Struct, frozen=True, omit_defaults=True, tag="round"):

@@ -5,6 +5,8 @@ version's `published_at`. Worker 0 also enrols the sites, closes rounds and read
 """
 
 import multiprocessing
+import statistics
+import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -14,21 +16,23 @@ from pathlib import Path
 
 import msgspec
 
+from load_suite.bodies import BodyFormat, get_body_size
+from load_suite.check import DISTILLING_SUFFIX, save_round_report
+from load_suite.resources import ResourceMonitor
+from load_suite.sdk_site import run_sdk_group
+from load_suite.site_group import GroupResult, RoundPlan, TeacherFile, run_site_group
+from load_suite.summary import WorkerReport
+from load_suite.teacher_verifier import TeacherVerifier
+from load_suite.traffic import SiteSchedule, Traffic, schedule_sites
 from petrel.client.operator import OperatorClient
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest
 from petrel.simulation.enrolment import derive_site_credentials, enrol_sites
-from petrel.simulation.load.bodies import BodyFormat, get_body_size
-from petrel.simulation.load.check import save_round_report
-from petrel.simulation.load.resources import ResourceMonitor
-from petrel.simulation.load.site_group import GroupResult, RoundPlan, TeacherFile, run_site_group
-from petrel.simulation.load.summary import WorkerReport
-from petrel.simulation.load.teacher_verifier import TeacherVerifier
-from petrel.simulation.load.traffic import SiteSchedule, Traffic, schedule_sites
 
 SITE_PREFIX = "load"
 PREPARATION_SECONDS = 3.0
-POLL_SECONDS = 0.1
+ENCODED_CELLS_PER_SECOND = 5e7
+POLL_SECONDS = 0.25
 
 
 @dataclass(frozen=True)
@@ -76,6 +80,7 @@ class Worker:
         self._check_directory = check_directory
         self._proxy_set = operator.get_proxy_set()
         self._verifier = TeacherVerifier(operator)
+        self._state_directory = tempfile.TemporaryDirectory(prefix="petrel-sites-")
 
     def run_rounds(self, hooks: RoundHooks) -> Iterator[WorkerReport]:
         """Yield one report per round. Raises PetrelError."""
@@ -86,7 +91,7 @@ class Worker:
             enrol_sites(self._operator, SITE_PREFIX, rosters)
         else:
             self._wait_for_enrolment()
-        start_time = workload.start_time or time.time() + PREPARATION_SECONDS
+        start_time = workload.start_time or time.time() + self._get_preparation_seconds()
         first_round = self._operator.get_current_round().round
         context = multiprocessing.get_context("spawn")
         with ProcessPoolExecutor(self._process_count, context) as executor:
@@ -95,14 +100,27 @@ class Worker:
                     plan = self._plan_round(first_round, round_index, start_time)
                     report = self._run_round(executor, plan, start_time, hooks)
                     pause_end_time = report.published_at + workload.pause_seconds
-                    yield self._add_resources(report, pause_end_time - PREPARATION_SECONDS)
+                    yield self._add_resources(
+                        report, pause_end_time - self._get_preparation_seconds()
+                    )
                     if workload.period_seconds is None:
-                        start_time = max(pause_end_time, time.time() + PREPARATION_SECONDS / 2)
+                        start_time = max(
+                            pause_end_time, time.time() + self._get_preparation_seconds()
+                        )
                     else:
                         start_time += workload.period_seconds
             finally:
                 for process in multiprocessing.active_children():
                     process.terminate()
+
+    def _get_preparation_seconds(self) -> float:
+        """Return the time in which the sites of one process encode their predictions."""
+        workload, proxy_set = self._workload, self._proxy_set
+        if "sdk" not in workload.body_formats:
+            return PREPARATION_SECONDS
+        site_count = workload.site_count / workload.worker_count / self._process_count
+        cell_count = site_count * proxy_set.image_count * len(proxy_set.findings)
+        return PREPARATION_SECONDS + cell_count / ENCODED_CELLS_PER_SECOND
 
     def _wait_for_enrolment(self) -> None:
         deadline = time.monotonic() + self._workload.timeout_seconds
@@ -123,6 +141,9 @@ class Worker:
             workload.body_formats[round_index % len(workload.body_formats)],
             teacher_file,
             start_time + workload.timeout_seconds,
+            workload.traffic.distilling,
+            workload.traffic.round_trip_ms / 1000,
+            Path(self._state_directory.name),
         )
 
     def _run_round(
@@ -159,7 +180,8 @@ class Worker:
             derive_site_credentials(self._operator.credentials, SITE_PREFIX, schedule.site_index)
             for schedule in schedules
         ]
-        return executor.submit(run_site_group, plan, schedules, credentials)
+        run_group = run_sdk_group if plan.body_format == "sdk" else run_site_group
+        return executor.submit(run_group, plan, schedules, credentials)
 
     def _control_round(
         self,
@@ -200,7 +222,11 @@ class Worker:
         ]
         if any(other_content != content for other_content in other_contents):
             raise VerificationError(f"the downloads of version {manifest.version} differ")
-        verify_seconds = self._verifier.verify_file(manifest, plan.teacher_file, bytes(content))
+        if plan.teacher_file == "sdk":
+            self._verifier.skip_version(manifest)
+            verify_seconds = statistics.median(s for part in results for s in part.verify_seconds)
+        else:
+            verify_seconds = self._verifier.verify_file(manifest, plan.teacher_file, bytes(content))
         closed_at = self._operator.get_round(plan.round_number).closed_at
         assert closed_at is not None, "a published round is closed"
         sites = [times for result in results for times in result.site_times]
@@ -211,7 +237,7 @@ class Worker:
             worker_count=self._workload.worker_count,
             body_format=plan.body_format,
             teacher_file=plan.teacher_file,
-            teacher_file_bytes=len(content),
+            teacher_file_bytes=len(content) or max(part.teacher_byte_count for part in results),
             started_at=round(min(site.started_at for site in sites), 3),
             last_receipt_at=round(max(receipt_times.values(), default=0), 3),
             closed_at=round(closed_at.timestamp(), 3),
@@ -243,6 +269,8 @@ class Worker:
         """Measure until `end_time`, to include other machines' downloads and the audit."""
         if self._worker_index != 0:
             return report
-        save_round_report(self._operator.transport, self._check_directory, report.round)
+        path = save_round_report(self._operator.transport, self._check_directory, report.round)
+        if self._workload.traffic.distilling:
+            path.with_suffix(DISTILLING_SUFFIX).touch()
         time.sleep(max(0, end_time - time.time()))
         return msgspec.structs.replace(report, resources=self._monitor.finish_measurement())

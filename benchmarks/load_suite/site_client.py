@@ -16,6 +16,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from load_suite.bodies import Body
 from petrel.client.errors import ProblemError
 from petrel.client.teacher_wait import POLL_COUNT, POLL_SECONDS, PREFERRED_NODE_GRACE_SECONDS
 from petrel.client.transport import (
@@ -29,7 +30,6 @@ from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode, Problem
 from petrel.protocol.messages import IDEMPOTENCY_KEY_HEADER, PROXY_SET_HEADER, Manifest, Receipt
 from petrel.protocol.signatures import decode_signed
-from petrel.simulation.load.bodies import Body
 
 T = TypeVar("T")
 

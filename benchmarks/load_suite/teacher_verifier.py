@@ -3,12 +3,12 @@
 import hashlib
 import time
 
+from load_suite.site_group import TeacherFile
 from petrel.client.operator import OperatorClient
 from petrel.client.teacher import verify_codes, verify_deltas
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest
-from petrel.simulation.load.site_group import TeacherFile
 
 
 class TeacherVerifier:
@@ -28,6 +28,9 @@ class TeacherVerifier:
         if teacher_file == "delta" and self._manifest and self._codes is None:
             response = self._transport.send_request("GET", f"/v1/teachers/{self.version}/codes")
             self._codes = verify_codes(self._manifest, response.body)
+
+    def skip_version(self, manifest: Manifest) -> None:
+        self._manifest, self._codes = manifest, None
 
     def verify_file(self, manifest: Manifest, teacher_file: TeacherFile, content: bytes) -> float:
         """Return the seconds that decoding and verification took; raise VerificationError."""
