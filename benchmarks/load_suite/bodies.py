@@ -5,8 +5,8 @@ holds many periods of predictions with independent noise. Any *window* of the po
 a period boundary is therefore a plausible prediction for any block of images. Each site takes
 another window for each block, so no two sites share a residual, and sending a body copies nothing.
 
-Predictions depend only on the shape, the round number, the site index and `is_distilling`, and are identical on
-every CPU, so that a teacher can be checked on another machine.
+Predictions depend only on the shape, the round number, the site index and `is_distilling`, and
+are identical on every CPU, so that a teacher can be checked on another machine.
 """
 
 import io

@@ -83,7 +83,7 @@ def test_two_workers_share_remote_rounds_and_the_check_can_fail(tmp_path):
         secret = NodeDirectory(node_path).secrets.cluster_secret
         secrets_path.write_text(secrets_path.read_text().replace(secret, "00" * 32))
         [check_directory] = cluster.directory.glob("check-*")
-        (check_directory / "cells.json").unlink()
+        (check_directory / "cells.npz").unlink()
         with (
             ThreadPoolExecutor(1) as executor,
             pytest.raises(VerificationError, match="version 1 differs from the reference"),
