@@ -10,6 +10,7 @@ import pytest
 from petrel import Client, PetrelError
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
+from petrel.protocol.accounting import get_prepaid_rho
 from petrel.protocol.admin_messages import ForkAcknowledgement
 from petrel.simulation.local_cluster import LocalCluster
 from tests.client.network import (
@@ -92,7 +93,8 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
     resumed = create_client(shell).wait_for_teacher(held_round, timeout=120)
     assert (resumed.version, resumed.manifest.parent_version) == (6, COMMON_VERSION)
     lost_privacy, privacy = rollback.lost[5].manifest.privacy, resumed.manifest.privacy
-    assert privacy.cumulative_rho == pytest.approx(lost_privacy.cumulative_rho + privacy.rho)
+    expected_rho = lost_privacy.cumulative_rho + get_prepaid_rho(lost_privacy) + privacy.rho
+    assert privacy.cumulative_rho == pytest.approx(expected_rho)
 
     teachers = [network.publish_round() for _ in range(4)]
     assert [teacher.version for teacher in teachers] == [7, 8, 9, 10]
@@ -130,7 +132,8 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
     assert create_client(shells[5]).get_latest_teacher().version == 8
     # Versions 1 to 7 of the lost history, and 3, 4 and 8 of this one.
     first_privacy, privacy = rollback.lost[1].manifest.privacy, expected.manifest.privacy
-    assert privacy.cumulative_rho == pytest.approx(first_privacy.cumulative_rho + 9 * privacy.rho)
+    expected_rho = first_privacy.cumulative_rho + get_prepaid_rho(first_privacy) + 9 * privacy.rho
+    assert privacy.cumulative_rho == pytest.approx(expected_rho)
 
 
 def test_upload_presents_the_lost_version_and_still_counts(rollback):

@@ -4,11 +4,14 @@ from datetime import UTC, datetime, timedelta
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import forks, records
+from petrel.protocol.accounting import project_privacy
 from petrel.protocol.admin_messages import Fork
+from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.messages import Manifest, PrivacyParameters
 
 START = datetime(2030, 1, 1, tzinfo=UTC)
@@ -34,6 +37,16 @@ def test_estimate_covers_each_period_until_the_detection(detection_hour, last_ve
     lost = forks.estimate_lost_history(fork, create_manifest(23), 3600)
     assert (lost.first_version, lost.last_version) == (24, last_version)
     assert (lost.last_round, lost.rho) == (last_version + 1, 2 * (last_version - 23))
+
+
+def test_lost_history_pays_for_its_own_first_releases():
+    common, evidence = (
+        replace(create_manifest(version), privacy=project_privacy(AggregationSettings(), version))
+        for version in (23, 27)
+    )
+    lost = forks.estimate_lost_history(Fork(evidence, "site", START), common, 3600)
+    update_rho, first_release_rho = 1 / 32, 10 / 32
+    assert lost.rho == pytest.approx(2 * update_rho + 2 * first_release_rho)
 
 
 @pytest.mark.parametrize(("cumulative_rho", "expected_rhos"), [(56, []), (146, [100])])

@@ -1,4 +1,7 @@
 import math
+import re
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -6,8 +9,14 @@ from dp_accounting import ZCDpEvent
 from dp_accounting.pld import privacy_loss_distribution
 from dp_accounting.rdp import RdpAccountant
 
-from petrel.protocol.accounting import build_privacy_report, compute_epsilon, describe_privacy
+from petrel.protocol.accounting import (
+    REPORTED_VOTE_COUNTS,
+    build_privacy_report,
+    compute_epsilon,
+    describe_privacy,
+)
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.messages import PrivacyParameters
 
 DEFAULTS = AggregationSettings()
 
@@ -35,17 +44,42 @@ def test_epsilon_of_a_year_at_600_sites_is_at_most_12():
     assert report.tiers[-1].cumulative_epsilon <= 12
 
 
-def test_cumulative_loss_covers_a_first_release_in_any_version():
+def test_ledger_continues_from_version_2_in_full_for_every_vote_count():
+    parameters = {"update_rho": 0.03, "first_release_rho": 0.63, "first_release_surcharge_rho": 0.6}
+    parent = PrivacyParameters("clipped-trimmed-sum+discrete-gaussian", parameters, 0.03, 20.0)
+    assert [tier.min_kept_votes for tier in build_privacy_report(parent).tiers] == [1]
+
+    privacy = describe_privacy(DEFAULTS, 650, parent)
+
+    assert privacy.cumulative_rho == pytest.approx(20 + 19 / 32)
+    new_rho = (20 * 85**2 - 21**2) / 1024**2 / 2
+    epsilon = build_privacy_report(privacy).tiers[-1].cumulative_epsilon
+    assert epsilon == pytest.approx(compute_epsilon(20 + new_rho, 1e-6))
+
+
+def test_accountant_imports_no_extension_module_of_petrel_and_no_numpy():
+    code = "import sys, petrel.protocol.accounting; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert [
+        name for name in modules if re.match(r"numpy|petrel\.(?!protocol(\.[a-z]|$))", name)
+    ] == []
+
+
+@pytest.mark.parametrize("vote_count", REPORTED_VOTE_COUNTS)
+def test_cumulative_loss_covers_two_first_releases_in_any_versions(vote_count):
+    suffix = f"_{vote_count}" if vote_count > 1 else ""
     history = describe_history(
         AggregationSettings(noise_sigma_logits=sigma, clip_radius_logits=radius)
         for sigma, radius in [(16, 2), (32, 2), (4, 1), (16, 18), (16, 2), (2, 2), (16, 2)]
     )
-    for stop in range(1, len(history) + 1):
-        for start in range(stop):
-            loss = history[start].parameters["first_release_rho"] + sum(
-                privacy.parameters["update_rho"] for privacy in history[start + 1 : stop]
-            )
-            assert loss <= history[stop - 1].cumulative_rho + 1e-9
+    for stop, last in enumerate(history, start=1):
+        updates, first_releases = (
+            np.array([privacy.parameters[name + suffix] for privacy in history[:stop]])
+            for name in ("update_rho", "first_release_rho")
+        )
+        loss = updates.sum() + np.sort(first_releases - updates)[-2:].clip(min=0).sum()
+        discount = last.parameters.get("discount_rho" + suffix, 0)
+        assert loss <= last.cumulative_rho - discount + 1e-9
 
 
 @pytest.mark.parametrize(

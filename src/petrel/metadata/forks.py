@@ -14,6 +14,7 @@ from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.publication import find_lost_history, get_latest_version
 from petrel.metadata.rounds import RoundRule, get_newest_round, get_settings, open_round
+from petrel.protocol.accounting import get_prepaid_rho
 from petrel.protocol.admin_messages import Fork, LostHistory
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest
@@ -68,7 +69,7 @@ def estimate_lost_history(
             ErrorCode.CONFLICT,
             f"last_lost_version is {last_version}, but a site holds version {evidence.version}",
         )
-    common_rho = common.privacy.cumulative_rho if common else 0.0
+    common_rho = common.privacy.cumulative_rho - get_prepaid_rho(common.privacy) if common else 0.0
     seen_rho = max(evidence.privacy.rho, evidence.privacy.cumulative_rho - common_rho)
     return LostHistory(
         first_version=common.version + 1 if common else 1,

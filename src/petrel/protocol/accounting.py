@@ -16,8 +16,9 @@ from petrel.protocol.messages import PrivacyParameters
 MECHANISM = "clipped-weighted-sum+discrete-gaussian"
 REPORTED_VOTE_COUNTS = (1, 60, 120, 240, noise_schedule.MAX_VOTE_COUNT)
 DEFAULT_DELTA = 1e-6
-SURCHARGE_NAME = "surcharge_rho"
 
+_SURCHARGE_NAME = "surcharge_rho"
+_VERSION_2_SURCHARGE_NAME = "first_release_surcharge_rho"
 _RENYI_ORDERS = [1 + 0.011 * 1.04**index for index in range(410)]
 
 
@@ -66,14 +67,14 @@ def describe_privacy(
             settings, noise_schedule.FIRST_RELEASE_PRECISION, vote_count
         )
         # First releases replace updates in unknown versions; charge the costliest ones so far.
-        parent_surcharge = previous.get(_get_name(SURCHARGE_NAME, vote_count), 0.0)
+        parent_surcharge = previous.get(_get_name(_SURCHARGE_NAME, vote_count), 0.0)
         surcharge = noise_schedule.MAX_FIRST_RELEASE_COUNT * (first_release_rho - update_rho)
         surcharge = max(surcharge, parent_surcharge)
         rhos[vote_count] = update_rho + (surcharge - parent_surcharge)
         parameters |= {
             _get_name("update_rho", vote_count): update_rho,
             _get_name("first_release_rho", vote_count): first_release_rho,
-            _get_name(SURCHARGE_NAME, vote_count): surcharge,
+            _get_name(_SURCHARGE_NAME, vote_count): surcharge,
         }
         if vote_count > 1:
             name = _get_name("discount_rho", vote_count)
@@ -82,12 +83,27 @@ def describe_privacy(
     return PrivacyParameters(MECHANISM, parameters, rhos[1], parent_rho + rhos[1])
 
 
+def get_prepaid_rho(privacy: PrivacyParameters) -> float:
+    """Return the part of `cumulative_rho` that pays for first releases which may still come.
+
+    Each history that continues from this version can make them, so each must pay for them.
+    """
+    names = (_SURCHARGE_NAME, _VERSION_2_SURCHARGE_NAME)
+    return sum(privacy.parameters.get(name, 0.0) for name in names)
+
+
 def project_privacy(settings: AggregationSettings, version_count: int) -> PrivacyParameters:
     """Return the ledger of a new cluster after `version_count` versions with `settings`."""
     privacy = describe_privacy(settings, 1, None)
     for version in range(2, version_count + 1):
         privacy = describe_privacy(settings, version, privacy)
     return privacy
+
+
+def format_guess_accuracy(tier: TierLoss) -> str:
+    """Round up, so that the text is still a bound."""
+    percentage = math.ceil(100 * tier.max_guess_accuracy)
+    return f"{percentage}%" if percentage < 100 else "no limit"
 
 
 def build_privacy_report(privacy: PrivacyParameters, delta: float = DEFAULT_DELTA) -> PrivacyReport:
