@@ -146,4 +146,7 @@ def test_commands_find_the_key_beside_the_admin_credentials(cluster, tmp_path):
     run_command(cluster.admin_credentials_path, *arguments)
 
     assert cluster.operator.get_settings().values["aggregation.quorum_margin"] == 3
-    run_command(cluster.token_path, "config", "set", "aggregation.quorum_margin=4")
+    restoration = ["config", "set", "aggregation.quorum_margin=4"]
+    assert "needs the cluster key" in run_command(cluster.token_path, *restoration, exit_code=1)
+    run_command(cluster.admin_credentials_path, *restoration)
+    run_command(cluster.token_path, "config", "set", "aggregation.noise_sigma_logits=17")

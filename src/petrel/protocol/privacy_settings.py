@@ -11,13 +11,14 @@ UNRELATED_PREFIXES = ("storage.", "limits.", "round.max_backlog")
 
 SAFE_DIRECTIONS: dict[str, Literal["higher", "lower"]] = {
     "aggregation.min_contributors": "higher",
-    "aggregation.quorum_margin": "higher",
     "aggregation.noise_sigma_logits": "higher",
     "aggregation.clip_radius_logits": "lower",
     "round.min_uploads": "higher",
     "round.period_seconds": "higher",
     "round.window_seconds": "higher",
 }
+"""`aggregation.quorum_margin` has none: a higher one ties labels to the unweighted median, which
+the secret weights do not mask."""
 
 
 def get_privacy_settings(settings: Settings) -> dict[str, Any]:
