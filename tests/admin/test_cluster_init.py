@@ -32,6 +32,49 @@ def initialize_from_csv(directory, content):
     )
 
 
+@pytest.mark.parametrize(
+    ("options", "min_contributors", "noise_sigma_logits"),
+    [
+        ([], 30, 16),
+        (["--sites=3"], 3, 0.48),
+        (["--sites=40"], 16, 6.4),
+        (["--sites=600"], 30, 16),
+        (["--sites=40", "--set=aggregation.noise_sigma_logits=20"], 16, 20),
+    ],
+)
+def test_init_chooses_the_settings_for_the_number_of_sites(
+    tmp_path, options, min_contributors, noise_sigma_logits
+):
+    output = run_cluster_command("init", tmp_path, "--nodes=1", *options).output
+
+    settings = NodeDirectory(tmp_path / "node-0").settings.aggregation
+    assert settings.min_contributors == min_contributors
+    assert settings.noise_sigma_logits == noise_sigma_logits
+    summary = f"at least {min_contributors} sites, and has noise (noise_sigma_logits = "
+    assert (f"{summary}{noise_sigma_logits})" in output) == bool(options)
+
+
+@pytest.mark.parametrize(
+    ("site_count", "last_row"),
+    [
+        (12, "every label no limit no limit no limit no limit"),
+        (40, "every label 92% 98% no limit no limit"),
+        (600, "480 or more counted votes 57% 60% 61% 65%"),
+    ],
+)
+def test_init_prints_the_bounds_that_the_network_can_reach(tmp_path, site_count, last_row):
+    output = run_cluster_command("init", tmp_path, "--nodes=1", f"--sites={site_count}").output
+
+    assert f"{last_row} These bounds" in " ".join(output.split())
+    assert ("a missed upload can reveal" in output) == (site_count < 40)
+
+
+@pytest.mark.parametrize("site_count", [2, 0, 10**9])
+def test_init_refuses_an_impossible_number_of_sites(tmp_path, site_count):
+    result = run_cluster_command("init", tmp_path, "--nodes=1", f"--sites={site_count}")
+    assert result.exit_code == 2 and "--sites" in result.output and not read_tree(tmp_path)
+
+
 def test_init_writes_private_and_consistent_node_directories(tmp_path):
     options = ["--nodes=3", "--base-port=9000", "--images=5", "--set=round.period_seconds=0"]
     assert run_cluster_command("init", tmp_path, *options).exit_code == 0

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from petrel.protocol.accounting import build_privacy_report, project_privacy
+from petrel.protocol.accounting import build_privacy_report, format_guess_accuracy, project_privacy
 from petrel.protocol.aggregation_settings import AggregationSettings
 
 TEXT = (Path(__file__).parents[2] / "docs" / "privacy.md").read_text()
@@ -19,9 +19,7 @@ VERSION_COUNTS = {
 
 
 def format_bound(tier):
-    percentage = math.ceil(100 * tier.max_guess_accuracy)
-    accuracy = f"{percentage}%" if percentage < 100 else "none"
-    return f"{accuracy} ({math.ceil(10 * tier.cumulative_epsilon) / 10:g})"
+    return f"{format_guess_accuracy(tier)} ({math.ceil(10 * tier.cumulative_epsilon) / 10:g})"
 
 
 @pytest.mark.parametrize("row_name", VERSION_COUNTS)

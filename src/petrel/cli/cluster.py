@@ -8,7 +8,11 @@ from pathlib import Path
 
 import click
 
+from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_settings
+from petrel.aggregation.secret_weights import MASKING_SITE_COUNT
 from petrel.cli.assignments import parse_assignments
+from petrel.cli.privacy import describe_expected_privacy
+from petrel.metadata.enrolment import MAX_SITE_COUNT
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.protocol.settings import Settings, override_settings
 from petrel.provisioning import (
@@ -75,6 +79,13 @@ def cluster() -> None:
     help="A CSV file with the header image_id,FINDING,... and one row per image.",
 )
 @click.option(
+    "--sites",
+    "site_count",
+    type=click.IntRange(MIN_CONTRIBUTORS, MAX_SITE_COUNT),
+    help="Expected number of sites. Below 100, this lowers the noise and the minimum of "
+    "contributors. Prints the resulting privacy.",
+)
+@click.option(
     "--set", "assignments", metavar="KEY=VALUE", multiple=True, help="Override a setting."
 )
 @click.option("--etcd-binary", metavar="PATH", help="The etcd executable on the nodes' machines.")
@@ -95,6 +106,7 @@ def initialize_cluster(
     image_count: int | None,
     finding_count: int | None,
     proxy_set_path: Path | None,
+    site_count: int | None,
     assignments: tuple[str, ...],
     etcd_binary: str | None,
     ca_certificate_path: Path | None,
@@ -108,7 +120,9 @@ def initialize_cluster(
     addresses = node_addresses.plan_addresses(
         host_names, base_port, public_port, _split_list(endpoints)
     )
-    settings = override_settings(Settings(), parse_assignments(assignments))
+    chosen = choose_network_settings(site_count) if site_count else {}
+    overrides = {f"aggregation.{name}": value for name, value in chosen.items()}
+    settings = override_settings(Settings(), overrides | parse_assignments(assignments))
     if proxy_set_path:
         proxy_set = proxy_sets.read_proxy_set(proxy_set_path)
     else:
@@ -126,6 +140,14 @@ def initialize_cluster(
             certificate_files.read_certificates(ca_certificate_path) if ca_certificate_path else ""
         ),
     )
+    if site_count:
+        click.echo(describe_expected_privacy(settings.aggregation, site_count))
+        if site_count < MASKING_SITE_COUNT:
+            click.echo(
+                f"With fewer than {MASKING_SITE_COUNT} sites, a missed upload can reveal much of "
+                "how a site's model differs."
+            )
+        click.echo()
     click.echo(f"Proxy set: {proxy_set.image_count:,} images, {len(proxy_set.findings)} findings")
     if proxy_set_path:
         click.echo(f"Findings, which cannot change later: {', '.join(proxy_set.findings)}")

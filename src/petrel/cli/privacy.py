@@ -5,12 +5,20 @@ import msgspec
 
 from petrel.cli.operator_support import Output, format_table, pass_operator_client
 from petrel.client.operator import OperatorClient
-from petrel.protocol.accounting import DEFAULT_DELTA, build_privacy_report
+from petrel.protocol.accounting import (
+    DEFAULT_DELTA,
+    TierLoss,
+    build_privacy_report,
+    format_guess_accuracy,
+    project_privacy,
+)
+from petrel.protocol.aggregation_settings import AggregationSettings
 
 SCOPE = (
-    "These bounds cover one value of one site, outside the secret pool. They do not cover a whole\n"
-    "upload, a model, participation or a patient; see docs/privacy.md."
+    "These bounds cover one score of one site, outside the secret pool and the reference images.\n"
+    "They do not cover a whole upload, a model, participation or a patient; see docs/privacy.md."
 )
+PROJECTED_VERSION_COUNTS = (1, 24, 168, 720)
 
 
 @click.group()
@@ -26,18 +34,21 @@ def report_privacy(client: OperatorClient, delta: float) -> Output:
     if not 0 < delta < 1:
         raise click.UsageError(f"--delta is {delta}; expected a value in (0, 1)")
     manifests = client.list_teachers(1)
-    if not manifests:
+    current = client.get_privacy_report()
+    if not manifests or current is None:
         return {"version": None}, "No version is published yet, so no privacy is lost."
-    report = build_privacy_report(manifests[0].privacy, delta)
+    # No manifest has the loss of a lost history until the next publication.
+    ledger = msgspec.structs.replace(manifests[0].privacy, cumulative_rho=current.cumulative_rho)
+    report = build_privacy_report(ledger, delta)
     rows = [
         (
-            f"{tier.min_kept_votes} or more counted votes" if index else "every label",
+            _describe_labels(tier),
             f"{tier.update_epsilon:,.2f}",
             f"{tier.first_release_epsilon:,.2f}",
             f"{tier.cumulative_epsilon:,.2f}",
-            f"{tier.max_guess_accuracy:.1%}",
+            format_guess_accuracy(tier),
         )
-        for index, tier in enumerate(report.tiers)
+        for tier in report.tiers
     ]
     headers = ["Holds for", "One update", "First release", "All versions", "Best guess"]
     text = (
@@ -47,3 +58,30 @@ def report_privacy(client: OperatorClient, delta: float) -> Output:
         f"{SCOPE}"
     )
     return {"version": manifests[0].version, **msgspec.to_builtins(report)}, text
+
+
+def describe_expected_privacy(settings: AggregationSettings, site_count: int) -> str:
+    """Say in plain words what `settings` will give a network of `site_count` sites."""
+    columns = [
+        build_privacy_report(project_privacy(settings, count)).tiers
+        for count in PROJECTED_VERSION_COUNTS
+    ]
+    rows = [
+        (_describe_labels(tiers[0]), *map(format_guess_accuracy, tiers))
+        for tiers in zip(*columns, strict=True)
+        if tiers[0].min_kept_votes <= site_count
+    ]
+    headers = ["Versions published", *map(str, PROJECTED_VERSION_COUNTS)]
+    return (
+        f"Privacy: each label combines at least {settings.min_contributors} sites, and has noise "
+        f"(noise_sigma_logits = {settings.noise_sigma_logits:g}).\n"
+        "Suppose that someone knows all other scores, and guesses which of two scores a site\n"
+        "gave for one image and finding. A blind guess is right 50% of the time. With the\n"
+        "published labels, it is right at most:\n\n"
+        f"{format_table(headers, rows)}\n\n{SCOPE}"
+    )
+
+
+def _describe_labels(tier: TierLoss) -> str:
+    count = tier.min_kept_votes
+    return f"{count} or more counted votes" if count > 1 else "every label"

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
 from petrel.protocol import admin_messages as messages
+from petrel.protocol.accounting import PrivacyReport
 from petrel.protocol.admin_messages import MAX_SITES_PER_REQUEST, SiteDetails
 from petrel.protocol.cluster_key import (
     CHALLENGE_HEADER,
@@ -172,6 +173,10 @@ class OperatorClient:
     def set_settings(self, values: Mapping[str, Any]) -> messages.SettingsReport:
         request = messages.SettingsChange(dict(values))
         return self._post("settings", request, messages.SettingsReport)
+
+    def get_privacy_report(self) -> PrivacyReport | None:
+        """Return the loss so far, lost histories included; None before the first version."""
+        return self._get("privacy", PrivacyReport | None)  # type: ignore[arg-type]
 
     def list_teachers(self, count: int = 48) -> list[Manifest]:
         """Return the manifests of the last `count` versions, oldest first."""

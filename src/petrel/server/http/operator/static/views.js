@@ -197,7 +197,7 @@ export function renderSites({ round, findings, sites }, filter) {
 export function renderPrivacy(privacy) {
   if (!privacy) return [createNote("No version is published yet.")];
   const rows = privacy.tiers.map((tier, index) => [
-    index ? `${tier.min_kept_votes}+ kept votes` : "Every label",
+    index ? `${tier.min_kept_votes}+ counted votes` : "Every label",
     formatEpsilon(tier.update_epsilon),
     formatEpsilon(tier.first_release_epsilon),
     formatEpsilon(tier.cumulative_epsilon),
