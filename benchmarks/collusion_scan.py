@@ -71,7 +71,7 @@ def cost(site_count: int, image_count: int, finding_count: int) -> None:
 
 @main.command()
 @click.option("--population", "name", default="cohorts")
-@click.option("--shift", "shifts", default=[0, 0.1, 0.2, 0.3, 0.5, 1, 4.0], multiple=True)
+@click.option("--shift", "shifts", default=[0.0, 0.15, 0.3, 0.5, 1.0, 4.0], multiple=True)
 @click.option("--trials", "trial_count", default=100)
 @click.option("--seed", default=0)
 def sensitivity(name: str, shifts: tuple[float, ...], trial_count: int, seed: int) -> None:

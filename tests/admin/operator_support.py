@@ -1,9 +1,12 @@
 import io
 import json
+import ssl
 import time
 
 import numpy as np
+import urllib3
 from click.testing import CliRunner
+from prometheus_client.parser import text_string_to_metric_families
 
 from petrel.cli.main import main
 from petrel.client.transport import Transport
@@ -69,3 +72,16 @@ def publish_round(operator, uploads):
     [round_number] = {upload_predictions(*upload).round for upload in uploads}
     operator.close_round(round_number)
     return wait_until(lambda: operator.get_round(round_number).teacher_version)
+
+
+def scrape_metrics(cluster, node_index):
+    credentials = cluster.admin_credentials
+    context = ssl.create_default_context(cadata=credentials.ca_certificate)
+    with urllib3.PoolManager(ssl_context=context) as pool:
+        headers = {"Authorization": f"Bearer {credentials.token}"}
+        response = pool.request(
+            "GET", f"{credentials.endpoints[node_index]}/metrics", headers=headers
+        )
+    assert response.status == 200, response.data
+    families = text_string_to_metric_families(response.data.decode())
+    return {(s.name, *s.labels.values()): s.value for family in families for s in family.samples}

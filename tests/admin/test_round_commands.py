@@ -3,14 +3,11 @@
 import json
 import re
 import shutil
-import ssl
 from pathlib import Path
 
 import numpy as np
 import pytest
-import urllib3
 from playwright.sync_api import expect, sync_playwright
-from prometheus_client.parser import text_string_to_metric_families
 
 from petrel.client.errors import ProblemError
 from petrel.protocol.errors import ErrorCode
@@ -21,6 +18,7 @@ from tests.admin.operator_support import (
     publish_round,
     run_command,
     run_json_command,
+    scrape_metrics,
     upload_predictions,
     wait_until,
 )
@@ -62,19 +60,6 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def admin(cluster):
     return cluster.admin_credentials_path
-
-
-def scrape_metrics(cluster, node_index):
-    credentials = cluster.admin_credentials
-    context = ssl.create_default_context(cadata=credentials.ca_certificate)
-    with urllib3.PoolManager(ssl_context=context) as pool:
-        headers = {"Authorization": f"Bearer {credentials.token}"}
-        response = pool.request(
-            "GET", f"{credentials.endpoints[node_index]}/metrics", headers=headers
-        )
-    assert response.status == 200, response.data
-    families = text_string_to_metric_families(response.data.decode())
-    return {(s.name, *s.labels.values()): s.value for family in families for s in family.samples}
 
 
 def test_status_gives_the_reason_for_each_gap(cluster, admin):

@@ -23,7 +23,7 @@ SETTINGS = {
     "aggregation.quorum_margin": 2,
     "aggregation.noise_sigma_logits": 2,
     # Every vote is eligible, so the checker can count votes without the product's code.
-    # The audit runs, but excludes no site at a fault budget of 1.
+    # The collusion scan searches no finding at a fault budget of 1.
     "aggregation.enable_screening": "false",
     "aggregation.enable_collusion_filter": "false",
 }

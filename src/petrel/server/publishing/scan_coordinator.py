@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 
 import structlog
-from prometheus_client import Counter
+from prometheus_client import Counter, disable_created_metrics
 
 from petrel.aggregation.collusion_scan import Selection
 from petrel.etcd.store import MetadataStore
@@ -30,6 +30,7 @@ MAX_LAG_ROUND_COUNT = 8
 # The scan starts once the downloads of the new teacher have had time to finish.
 DOWNLOADED_CELLS_PER_SECOND = 1e9
 
+disable_created_metrics()  # type: ignore[no-untyped-call]
 SCANS = Counter("petrel_collusion_scans", "Collusion scans that this node led.", ["outcome"])
 for _outcome in ("completed", "postponed", "timed_out", "failed", "skipped"):
     SCANS.labels(_outcome)

@@ -1,0 +1,93 @@
+"""A collusion scan that cannot finish is postponed or counted, and never passes as clean."""
+
+from collections import Counter
+
+import pytest
+from scipy.special import expit
+
+from petrel.server.publishing.scan_coordinator import MAX_FAILURE_COUNT, list_skipped_rounds
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import scrape_metrics, upload_predictions, wait_until
+from tests.aggregation.synthetic_votes import generate_logits
+
+SITE_COUNT, IMAGE_COUNT, COLLUDER_COUNT = 40, 4000, 6
+SETTINGS = {"aggregation.shard_cell_count": 500, "round.period_seconds": 0}
+GATES = """
+import sys, time
+from pathlib import Path
+
+if "node" in sys.orig_argv:
+    from petrel import aggregation
+    from petrel.aggregation.collusion_scan import ImageSelector
+    from petrel.protocol.errors import UnavailableError
+
+    def add_gate(function, name):
+        def call(*arguments):
+            path = Path(__file__).with_name(name)
+            while path.exists():
+                path.with_suffix(".reached").touch()
+                if path.with_suffix(".fails").exists():
+                    raise UnavailableError("the gate fails")
+                time.sleep(0.02)
+            return function(*arguments)
+        return call
+
+    ImageSelector.add_tile = add_gate(ImageSelector.add_tile, "scan")
+    aggregation.combine_shard = add_gate(aggregation.combine_shard, "publication")
+"""
+
+
+@pytest.mark.parametrize(
+    ("pending", "expected"),
+    [([], []), ([4], []), ([4, 5], []), ([4, 6, 7, 12], [6, 7]), ([4, 12, 13], [4, 12])],
+)
+def test_only_the_oldest_and_the_newest_round_keep_their_uploads(pending, expected):
+    assert list_skipped_rounds(pending) == expected
+
+
+def count_outcomes(cluster):
+    counts = Counter()
+    for node_index in range(3):
+        for (name, *labels), value in scrape_metrics(cluster, node_index).items():
+            if name == "petrel_collusion_scans_total":
+                counts[labels[0]] += value
+    return +counts
+
+
+def upload_round(sites, shift):
+    """A round closes once every site has uploaded."""
+    _, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    logits[:COLLUDER_COUNT, ::80] += shift
+    for credentials, site_logits in zip(sites, logits, strict=True):
+        upload_predictions(credentials, expit(site_logits[:, None]).astype("f2"))
+
+
+def test_scan_resumes_after_a_publication_and_counts_its_failures(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(GATES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    scan_gate, publication_gate = tmp_path / "scan", tmp_path / "publication"
+    with LocalCluster(
+        tmp_path / "cluster", image_count=IMAGE_COUNT, finding_count=1, settings=SETTINGS
+    ) as cluster:
+        sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
+        scan_gate.touch()
+        upload_round(sites, shift=6)
+        wait_until(scan_gate.with_suffix(".reached").exists)
+        publication_gate.touch()
+        upload_round(sites, shift=0)
+        wait_until(publication_gate.with_suffix(".reached").exists)
+
+        scan_gate.unlink()
+        assert wait_until(lambda: count_outcomes(cluster)) == {"postponed": 1}
+        publication_gate.unlink()
+        wait_until(lambda: count_outcomes(cluster)["completed"] == 2)
+
+        scan_gate.with_suffix(".fails").touch()
+        scan_gate.touch()
+        upload_round(sites, shift=0)
+        wait_until(lambda: count_outcomes(cluster)["skipped"])
+        expected = {"postponed": 1, "completed": 2, "failed": MAX_FAILURE_COUNT, "skipped": 1}
+        assert count_outcomes(cluster) == expected
+        exclusions = cluster.operator.get_round(3).inputs.exclusions
+
+    assert sorted(exclusions) == [(index, 0) for index in range(COLLUDER_COUNT)]
