@@ -14,7 +14,7 @@ from pathlib import Path
 
 import click
 
-from petrel.rpc.addresses import get_fault_tolerance
+from petrel.placement.membership import get_fault_tolerance
 
 CHUNK = os.urandom(4 * 2**20)
 CONNECT_TIMEOUT_SECONDS = 60

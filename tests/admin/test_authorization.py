@@ -12,6 +12,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import administration, enrolment, records, rounds
 from petrel.metadata.authorization import authorize_writes
 from petrel.metadata.bootstrap import initialize_cluster
+from petrel.placement.membership import create_first_membership
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.credentials import generate_token, hash_token
 from petrel.protocol.errors import ApiError
@@ -37,7 +38,9 @@ class Cluster:
         transaction = Transaction(self.snapshot)
         record = records.Cluster(records.FORMAT_VERSION, "cluster", "proxy-set", len(FINDINGS))
         initial = override_settings(Settings(), overrides or {})
-        initialize_cluster(transaction, record, initial, hash_token("admin"), RULE, NOW)
+        initialize_cluster(
+            transaction, record, create_first_membership(1), initial, hash_token("admin"), RULE, NOW
+        )
         commit(self.snapshot, transaction)
         self.add(list_names(site_count))
         if has_upload:

@@ -7,6 +7,7 @@ from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import administration, enrolment, records, rounds
 from petrel.metadata.bootstrap import initialize_cluster
+from petrel.placement.membership import create_first_membership
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.credentials import hash_token
 from petrel.protocol.errors import ApiError
@@ -58,7 +59,9 @@ def snapshot():
     snapshot = Snapshot()
     transaction = Transaction(snapshot)
     cluster = records.Cluster(1, "cluster", "proxy-set", len(FINDINGS))
-    initialize_cluster(transaction, cluster, Settings(), hash_token("admin"), RULE, NOW)
+    initialize_cluster(
+        transaction, cluster, create_first_membership(1), Settings(), hash_token("admin"), RULE, NOW
+    )
     commit(snapshot, transaction)
     run_twice(snapshot, enrolment.enrol_sites, create_enrolment("a", "b"), FINDINGS)
     return snapshot

@@ -6,17 +6,19 @@ import random
 import pytest
 
 from petrel.placement.geometry import Geometry
-from petrel.storage.layout import Layout, choose_data_count
+from petrel.placement.membership import create_first_membership
+from petrel.placement.placement import Placement
+from petrel.storage.layout import Layout
 
 CLUSTERS = list(itertools.product([3, 5, 9], ["replicated", "coded"]))
 
 
 def create_layout(node_count, redundancy, holders):
-    fault_tolerance = (node_count - 1) // 2
-    data_count = choose_data_count(redundancy, len(holders), fault_tolerance)
+    placement = Placement(create_first_membership(node_count))
+    data_count = placement.choose_data_count(redundancy, len(holders))
     # Enough shards for a stripe to start at every owner.
     geometry = Geometry(node_count * data_count + 1, 1, 1, 1)
-    return Layout(geometry, node_count, fault_tolerance, tuple(holders), data_count)
+    return Layout(geometry, placement, tuple(holders), data_count)
 
 
 def list_subsets(nodes, min_size):

@@ -16,6 +16,7 @@ import msgspec
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import attempts, bootstrap, enrolment, epochs, publication, records, rounds
 from petrel.metadata.schedule import EPOCH, Observation
+from petrel.placement.membership import create_first_membership
 from petrel.protocol.admin_messages import NewSite, SiteEnrolment, TokenRotation
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, PrivacyParameters
@@ -133,7 +134,13 @@ class Simulation:
         while self.etcd.snapshot.count_records(records.SITES) == 0:
             with suppress(ApiError):
                 await store.run_transaction(
-                    bootstrap.initialize_cluster, cluster, self.settings, "admin", RULE, now
+                    bootstrap.initialize_cluster,
+                    cluster,
+                    create_first_membership(len(self.nodes)),
+                    self.settings,
+                    "admin",
+                    RULE,
+                    now,
                 )
                 await store.run_transaction(enrolment.enrol_sites, sites, ["finding"], "admin", now)
 
@@ -256,9 +263,7 @@ class Simulation:
         teacher = records.LatestTeacher(
             msgspec.Raw(msgspec.json.encode(manifest)), f"state-{number}"
         )
-        await node.store.run_transaction(
-            publication.publish_teacher, teacher, acknowledgements, COPY_COUNT
-        )
+        await node.store.run_transaction(publication.publish_teacher, teacher, acknowledgements)
 
     async def archive_round(self, node):
         for round_ in rounds.list_rounds(await node.store.read_snapshot()):
@@ -272,7 +277,7 @@ class Simulation:
             pointer = records.ArchivePointer(round_.number, 0, " ".join(sorted(audit_names)))
             copies = [await self.store_file((round_.number, "archive"))]
             await node.store.run_transaction(
-                publication.archive_round, pointer, [], audit_names, copies, COPY_COUNT
+                publication.archive_round, pointer, [], audit_names, copies
             )
 
     async def read_latest_version(self, node):

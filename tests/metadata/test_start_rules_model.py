@@ -18,7 +18,7 @@ from petrel.etcd.supervisor.start_rules import (
     plan_recovery,
     rank_logs,
 )
-from petrel.rpc.addresses import get_fault_tolerance
+from petrel.placement.membership import get_fault_tolerance
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import structlog
 
-from petrel.rpc.addresses import get_fault_tolerance
+from petrel.placement.membership import get_fault_tolerance
 from tests.metadata.member_cluster import MemberCluster
 
 RUN_COUNT = 3

@@ -28,7 +28,7 @@ class IsolatedNode:
             snapshot=self.snapshot, read_snapshot=lambda: asyncio.sleep(0, self.snapshot)
         )
         self.keeper = BlobReconciler(
-            store, ReplicatedBlobs(peers, self.blob_store, epoch), None, epoch
+            store, ReplicatedBlobs(peers, self.blob_store, epoch, None), None, epoch
         )
 
     def add_reference(self, name):

@@ -10,6 +10,8 @@ import pytest
 from petrel.aggregation.collusion_scan import Selection
 from petrel.metadata.enrolment import MAX_SITE_COUNT
 from petrel.metadata.records import Closure
+from petrel.placement.membership import create_first_membership
+from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.server.publishing import exclusions
@@ -63,7 +65,9 @@ class SelectingPeers:
 
 async def test_each_selection_is_merged_once_and_transferred_alone():
     peers = SelectingPeers()
-    first, second = await collect_selections(peers, KEYRING, 5, 27)
+    first, second = await collect_selections(
+        peers, KEYRING, 5, Placement(create_first_membership(27)), 27
+    )
     assert sorted(first.votes[:, 0]) == sorted(second.votes[:, 0]) == list(range(27))
     assert (first.image_count, second.image_count) == (27, 54)
     assert peers.max_transfer_count == 1

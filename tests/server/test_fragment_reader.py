@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from petrel.placement.geometry import Geometry
+from petrel.placement.membership import create_first_membership
+from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.round_plans import StoredUpload
@@ -18,7 +20,9 @@ SHARD_INDEX = 1
 CODES = np.arange(200, dtype=np.uint8)
 UPLOAD = StoredUpload(
     FileName(7, "attempt"),
-    get_layout(Geometry(400, 2, 100, 16), 5, 2, tuple(range(5)), 2),
+    get_layout(
+        Geometry(400, 2, 100, 16), Placement(create_first_membership(5)), tuple(range(5)), 2
+    ),
     Keyring("cluster", bytes(32)).create_slice_cipher(7, 0, "attempt"),
 )
 CIPHERTEXT = UPLOAD.cipher.encrypt_slice(SHARD_INDEX, CODES.data)

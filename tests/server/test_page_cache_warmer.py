@@ -6,6 +6,7 @@ import pytest
 from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
+from petrel.placement.membership import create_first_membership
 from petrel.protocol.settings import Settings
 from petrel.server.config import ProxySetConfig
 from petrel.server.fragments.page_cache_warmer import PageCacheWarmer
@@ -22,7 +23,13 @@ READS_PER_UPLOAD = 3
 def create_snapshot(upload_count):
     transaction = Transaction(Snapshot())
     deadline = OPENED_AT + timedelta(seconds=WINDOW_SECONDS)
-    transaction.put(records.ROUNDS, 1, records.Round(1, OPENED_AT, Settings(), 1, 1, 1, deadline))
+    transaction.put(
+        records.ROUNDS,
+        1,
+        records.Round(
+            1, OPENED_AT, Settings(), 1, 1, 1, deadline, membership=create_first_membership(5)
+        ),
+    )
     for index in range(SITE_COUNT):
         transaction.put(records.SITES, index, records.Site(index, "", None, 1))
     for index in range(upload_count):
@@ -51,9 +58,8 @@ async def test_only_idle_slices_are_read_and_only_near_the_close(
     reads = []
     warmer = PageCacheWarmer(
         1,
-        5,
         SimpleNamespace(snapshot=create_snapshot(upload_count)),
-        RoundPlanner(ProxySetConfig("proxy-set", 2**20, ["a"]), 5, Keyring("cluster", bytes(32))),
+        RoundPlanner(ProxySetConfig("proxy-set", 2**20, ["a"]), Keyring("cluster", bytes(32))),
         SimpleNamespace(read_fragment=lambda *read: reads.append(read)),
     )
     for seconds in (0, elapsed_seconds, elapsed_seconds + 2):

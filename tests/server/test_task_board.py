@@ -7,12 +7,16 @@ from collections import Counter
 
 import pytest
 
-from petrel.placement.successors import get_assignee, get_owner
+from petrel.placement.membership import create_first_membership, get_fault_tolerance
+from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.rpc.addresses import get_fault_tolerance
 from petrel.server.publishing.task_board import TaskBoard, distribute_tasks
 
 STEP_SECONDS = 1 / 16
+
+
+def create_placement(node_count):
+    return Placement(create_first_membership(node_count))
 
 
 def simulate_tasks(task_count, node_count, task_seconds, failure_times=None):
@@ -20,7 +24,7 @@ def simulate_tasks(task_count, node_count, task_seconds, failure_times=None):
 
     `task_seconds` has the duration of one task on each live node.
     """
-    board = TaskBoard(range(task_count), task_seconds, node_count, now=0)
+    board = TaskBoard(range(task_count), task_seconds, create_placement(node_count), now=0)
     starts, running, finished = [], {}, set()
     for now in (step * STEP_SECONDS for step in range(2000)):
         for node in sorted(board.nodes):
@@ -43,7 +47,7 @@ def simulate_tasks(task_count, node_count, task_seconds, failure_times=None):
 
 def test_equally_fast_owners_run_their_own_tasks_once_and_in_order():
     starts, seconds = simulate_tasks(31, 5, dict.fromkeys(range(5), 0.25))
-    assert starts == [(get_owner(task, 5), task) for task in range(31)]
+    assert starts == [(task % 5, task) for task in range(31)]
     assert seconds == 7 * 0.25
 
 
@@ -56,18 +60,20 @@ def test_tasks_of_an_absent_owner_are_shared_without_delay():
 def test_tasks_of_absent_owners_go_to_their_successors_however_fast_the_others_are():
     task_seconds = {0: 1, 2: 1.25, 4: 1.5}
     starts, _ = simulate_tasks(30, 5, task_seconds)
-    assert sorted(starts) == sorted((get_assignee(task, 5, [4, 2, 0]), task) for task in range(30))
+    assert sorted(starts) == sorted(
+        (create_placement(5).get_assignee(task, [4, 2, 0]), task) for task in range(30)
+    )
     assert Counter(node for node, _ in starts) == {0: 10, 2: 10, 4: 10}
 
 
 def test_owner_that_is_less_than_twice_as_slow_keeps_its_tasks():
     starts, _ = simulate_tasks(12, 3, {0: 1, 1: 1, 2: 1.75})
-    assert sorted(starts) == sorted((get_owner(task, 3), task) for task in range(12))
+    assert sorted(starts) == sorted((task % 3, task) for task in range(12))
 
 
 def test_stalled_owner_loses_its_waiting_tasks_and_then_its_running_one():
     starts, seconds = simulate_tasks(9, 3, {0: 1, 1: 1, 2: math.inf})
-    assert [task for node, task in starts if get_owner(task, 3) != node] == [8, 5, 2]
+    assert [task for node, task in starts if task % 3 != node] == [8, 5, 2]
     assert seconds == 2 * 3 + 2
 
 
@@ -104,7 +110,7 @@ async def test_results_are_complete_despite_a_failing_and_a_stalled_node():
                 cancelled_tasks.append(task)
         return task * task
 
-    results = await distribute_tasks(range(20), list(range(5)), 5, 2, run_task)
+    results = await distribute_tasks(range(20), list(range(5)), create_placement(5), 2, run_task)
     assert results == {task: task * task for task in range(20)}
     assert failed_tasks == [0]
     assert len(cancelled_tasks) == 2
@@ -116,4 +122,4 @@ async def test_last_error_is_raised_when_no_node_remains(nodes, detail):
         raise UnavailableError(f"node {node} failed")
 
     with pytest.raises(ApiError, match=detail):
-        await distribute_tasks(range(4), nodes, 3, 1, run_task)
+        await distribute_tasks(range(4), nodes, create_placement(3), 1, run_task)

@@ -6,10 +6,10 @@ from itertools import combinations, pairwise
 import pytest
 
 from petrel.placement.geometry import Geometry
-from petrel.placement.successors import get_owner
-from petrel.rpc.addresses import get_fault_tolerance
+from petrel.placement.membership import Membership, create_first_membership, get_fault_tolerance
+from petrel.placement.placement import Placement
 from petrel.storage.fragment_store import RECORD_HEADER_SIZE
-from petrel.storage.layout import Layout, choose_data_count
+from petrel.storage.layout import Layout
 
 # 29 shards: each of 27 nodes owns one, the last is short, and no k up to 13 divides the count.
 GEOMETRY = Geometry(image_count=283, finding_count=3, shard_image_count=10, sample_image_count=16)
@@ -18,9 +18,9 @@ for_each_redundancy = pytest.mark.parametrize("redundancy", ["replicated", "code
 
 
 def create_layout(redundancy, node_count, holders):
-    fault_tolerance = get_fault_tolerance(node_count)
-    data_count = choose_data_count(redundancy, len(holders), fault_tolerance)
-    return Layout(GEOMETRY, node_count, fault_tolerance, tuple(holders), data_count)
+    placement = Placement(create_first_membership(node_count))
+    data_count = placement.choose_data_count(redundancy, len(holders))
+    return Layout(GEOMETRY, placement, tuple(holders), data_count)
 
 
 def list_layouts(redundancy, node_count):
@@ -40,7 +40,8 @@ def is_recoverable(layout, surviving_nodes):
 
 
 def check_durability_against_every_minority(layout):
-    minorities = list(combinations(range(layout.node_count), layout.fault_tolerance))
+    membership = layout.placement.membership
+    minorities = list(combinations(membership.node_ids, membership.fault_tolerance))
     for synced_count in range(len(layout.holders) + 1):
         for synced in map(set, combinations(layout.holders, synced_count)):
             expected = all(is_recoverable(layout, synced.difference(lost)) for lost in minorities)
@@ -81,7 +82,7 @@ def test_fragments_are_on_distinct_holders_and_slices_on_their_owners(redundancy
             assert len(set(stripe.nodes).intersection(layout.holders)) == len(stripe.nodes)
         for shard_index in range(GEOMETRY.shard_count):
             stripe, position = layout.locate_slice(shard_index)
-            owner = get_owner(shard_index, node_count)
+            owner = shard_index % node_count
             assert (stripe.nodes[position] == owner) == (owner in layout.holders)
         sample_stripe, _ = layout.locate_slice(GEOMETRY.shard_count)
         assert all(sample_stripe.has_fragment(holder, 0) for holder in layout.holders)
@@ -103,6 +104,20 @@ def test_placement_of_stored_uploads_is_unchanged():
         ((4, 5, 6, 0, 1, 3), (320, 144)),
         ((0, 1, 3, 4, 5, 6), (2400, 64)),
     ]
+
+
+@for_each_redundancy
+def test_node_ids_are_not_ring_positions(redundancy):
+    node_ids = (40, 2, 17, 9, 31)
+    placement = Placement(Membership(3, node_ids))
+    for layout in list_layouts(redundancy, 5):
+        holders = tuple(node_ids[position] for position in layout.holders)
+        renamed = Layout(GEOMETRY, placement, holders, layout.data_count)
+        assert [stripe.nodes for stripe in renamed.stripes] == [
+            tuple(node_ids[position] for position in stripe.nodes) for stripe in layout.stripes
+        ]
+    assert placement.list_shards(17, 13) == [2, 7, 12]
+    assert [placement.get_assignee(index, [2, 9, 40]) for index in (0, 2, 4, 7)] == [40, 2, 9, 40]
 
 
 def test_shards_partition_the_images():

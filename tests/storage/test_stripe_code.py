@@ -5,9 +5,10 @@ from itertools import combinations
 
 import pytest
 
+from petrel.placement.membership import create_first_membership
+from petrel.placement.placement import Placement
 from petrel.provisioning.node_addresses import MAX_NODE_COUNT
-from petrel.rpc.addresses import get_fault_tolerance
-from petrel.storage.layout import SLICE_ALIGNMENT, choose_data_count
+from petrel.storage.layout import SLICE_ALIGNMENT
 from petrel.storage.stripe_code import get_stripe_code
 
 
@@ -39,7 +40,7 @@ def test_every_subset_decodes_at_a_width_where_the_vandermonde_code_fails():
 def test_stripes_of_every_cluster_size_are_systematic_and_decode_in_any_order():
     generator = random.Random(0)
     for width in range(2, MAX_NODE_COUNT + 1):
-        data_count = choose_data_count("coded", width, get_fault_tolerance(width))
+        data_count = Placement(create_first_membership(width)).choose_data_count("coded", width)
         code, slices, fragments = encode_random_stripe(data_count, width)
         assert [len(part) for part in fragments] == [code.header_size + SLICE_ALIGNMENT] * width
         assert b"".join(part[code.header_size :] for part in fragments[:data_count]) == slices

@@ -13,6 +13,7 @@ from petrel.aggregation.secret_weights import MASKING_SITE_COUNT
 from petrel.cli.assignments import parse_assignments
 from petrel.cli.privacy import describe_expected_privacy
 from petrel.metadata.enrolment import MAX_SITE_COUNT
+from petrel.placement.membership import get_fault_tolerance
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.protocol.settings import Settings, override_settings
 from petrel.provisioning import (
@@ -23,7 +24,6 @@ from petrel.provisioning import (
 )
 from petrel.provisioning.certificates import DEFAULT_VALIDITY_DAYS
 from petrel.provisioning.node_processes import start_node_process, stop_node_processes
-from petrel.rpc.addresses import get_fault_tolerance
 from petrel.server.config import NodeDirectory
 
 DEFAULT_IMAGE_COUNT = 10_000

@@ -5,7 +5,8 @@ from datetime import datetime
 from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.records import Cluster, Principal
-from petrel.metadata.rounds import RoundRule, open_round
+from petrel.metadata.rounds import RoundRule, create_round
+from petrel.placement.membership import Membership
 from petrel.protocol.settings import Settings
 
 FIRST_OPERATOR_NAME = "admin"
@@ -14,6 +15,7 @@ FIRST_OPERATOR_NAME = "admin"
 def initialize_cluster(
     transaction: Transaction,
     cluster: Cluster,
+    membership: Membership,
     settings: Settings,
     admin_token_sha256: str,
     rule: RoundRule,
@@ -23,7 +25,8 @@ def initialize_cluster(
     if stored := transaction.get(records.CLUSTER):
         return stored
     transaction.put(records.CLUSTER, "", cluster)
+    transaction.put(records.MEMBERSHIP, "", membership)
     transaction.put(records.SETTINGS, "", settings)
     transaction.put(records.TOKENS, admin_token_sha256, Principal("operator", FIRST_OPERATOR_NAME))
-    open_round(transaction, 1, settings, rule, now)
+    create_round(transaction, 1, settings, membership, rule, now)
     return cluster

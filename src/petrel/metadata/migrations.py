@@ -16,6 +16,7 @@ from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.publication import get_page_index, require_copies
 from petrel.metadata.records import ArchivePointer, KeyRun
 from petrel.metadata.rounds import list_backlog
+from petrel.placement.membership import Membership
 
 BATCH_RECORD_COUNT = 50
 """etcd accepts 128 operations in a transaction."""
@@ -52,14 +53,14 @@ def replace_archive_page(
     pointer: ArchivePointer,
     key_runs: list[KeyRun],
     acknowledgements_by_blob: list[Acknowledgements],
-    copy_count: int,
+    membership: Membership,
 ) -> None:
     """Refer to a converted page and to the index with its keys, unless another node has."""
     page_index = get_page_index(previous.last_round)
     if transaction.get(records.ARCHIVE, page_index) != previous:
         return
     for acknowledgements in acknowledgements_by_blob:
-        require_copies(transaction, acknowledgements, copy_count)
+        require_copies(transaction, acknowledgements, membership)
     transaction.put(records.ARCHIVE, page_index, pointer)
     transaction.put(records.KEY_INDEX, "", key_runs)
 

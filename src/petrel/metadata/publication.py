@@ -1,6 +1,7 @@
 """The transactions between the close of a round and its archival.
 
-Each one that refers to blobs requires them to be synced on `copy_count` nodes, which is f + 1.
+Each one that refers to blobs requires them to be synced on f + 1 members: those of the
+round, or the current ones for an archive.
 """
 
 import math
@@ -11,8 +12,10 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
+from petrel.metadata.membership import get_membership
 from petrel.metadata.records import ArchivePointer, KeyRun, LatestTeacher, Round
 from petrel.metadata.rounds import list_backlog, list_rounds
+from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import LostHistory
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import PrivacyParameters
@@ -62,13 +65,12 @@ def record_statistics(
     round_number: int,
     sha256: str,
     acknowledgements: Acknowledgements,
-    copy_count: int,
 ) -> str:
     """Create the round's statistics record if it is absent; return the recorded digest."""
     if recorded := transaction.get(records.STATISTICS, round_number):
         return recorded
-    _require_closed_round(transaction, round_number)
-    require_copies(transaction, acknowledgements, copy_count)
+    round_ = _require_closed_round(transaction, round_number)
+    require_copies(transaction, acknowledgements, round_.membership)
     transaction.put(records.STATISTICS, round_number, sha256)
     return sha256
 
@@ -86,7 +88,6 @@ def publish_teacher(
     transaction: Transaction,
     teacher: LatestTeacher,
     acknowledgements: Acknowledgements,
-    copy_count: int,
 ) -> None:
     """Publish the oldest closed round on top of its parent version. Idempotent."""
     manifest = teacher.manifest
@@ -102,7 +103,7 @@ def publish_teacher(
         or get_next_version(snapshot) != manifest.version
     ):
         raise ApiError(ErrorCode.CONFLICT, f"round {manifest.round} is not the next to publish")
-    require_copies(transaction, acknowledgements, copy_count)
+    require_copies(transaction, acknowledgements, round_.membership)
     digest = parent.state_sha256 if parent else None
     published = round_.change_state(
         "published", manifest_json=teacher.manifest_json, parent_state_sha256=digest
@@ -153,7 +154,6 @@ def archive_round(
     key_runs: list[KeyRun],
     audit_names: set[str],
     acknowledgements_by_blob: list[Acknowledgements],
-    copy_count: int,
 ) -> None:
     """Replace a round's records, and the audit records `audit_names`, by `pointer`. Idempotent."""
     number = pointer.last_round
@@ -161,8 +161,9 @@ def archive_round(
         return
     if transaction.get_all(records.AUDIT_LOG).keys() != audit_names:
         raise ApiError(ErrorCode.CONFLICT, "the audit log changed during archival")
+    transaction.require_unchanged(records.MEMBERSHIP)
     for acknowledgements in acknowledgements_by_blob:
-        require_copies(transaction, acknowledgements, copy_count)
+        require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
     transaction.put(records.ARCHIVE, get_page_index(number), pointer)
     transaction.put(records.KEY_INDEX, "", key_runs)
     transaction.delete(records.ROUNDS, number)
@@ -189,7 +190,11 @@ def _require_closed_round(transaction: Transaction, round_number: int) -> Round:
 
 
 def require_copies(
-    transaction: Transaction, acknowledgements: Acknowledgements, copy_count: int
+    transaction: Transaction, acknowledgements: Acknowledgements, membership: Membership
 ) -> None:
-    if len(select_current_nodes(transaction, acknowledgements)) < copy_count:
-        raise ApiError(ErrorCode.NOT_DURABLE, f"fewer than {copy_count} nodes hold the data")
+    holders = select_current_nodes(transaction, acknowledgements).intersection(membership.node_ids)
+    if len(holders) < membership.copy_count:
+        raise ApiError(
+            ErrorCode.NOT_DURABLE,
+            f"{len(holders)} nodes hold the data; expected at least {membership.copy_count}",
+        )

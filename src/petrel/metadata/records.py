@@ -8,11 +8,15 @@ import msgspec
 from msgspec import Raw, Struct, field
 
 from petrel.etcd.transaction import Table
+from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import Fork, LostHistory
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.settings import Settings
 
 FORMAT_VERSION = 2
+
+UNRECORDED_MEMBERSHIP = Membership(0, ())
+"""What a round of format 1 has until its migration."""
 
 Role = Literal["site", "operator", "read-only"]
 
@@ -73,7 +77,7 @@ ROUND_TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
 
 
 class Round(Struct, frozen=True, dict=True):
-    """The members up to `algorithm_version` are fixed when the round opens.
+    """The fields up to `algorithm_version`, and `membership`, are fixed when the round opens.
 
     Only the period and the window of `settings` may change, before the window and any receipt.
     """
@@ -93,6 +97,7 @@ class Round(Struct, frozen=True, dict=True):
     """The bytes that were signed. Encoding `manifest` again could invalidate its signature."""
     parent_state_sha256: str | None = None
     is_audit_finished: bool = False
+    membership: Membership = UNRECORDED_MEMBERSHIP
 
     @cached_property
     def manifest(self) -> Manifest | None:
@@ -232,6 +237,8 @@ class KeyRun(Struct, frozen=True):
 
 CLUSTER = Table("cluster", Cluster)
 SETTINGS = Table("settings", Settings)
+MEMBERSHIP = Table("membership", Membership)
+"""The nodes of the next round, which also store the blobs that outlive rounds."""
 TOKENS = Table("tokens", Principal)
 """By the token's SHA-256."""
 SITES = Table("sites", Site)

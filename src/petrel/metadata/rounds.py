@@ -13,8 +13,10 @@ from msgspec.structs import replace
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records, schedule
 from petrel.metadata.audit_log import record_action
+from petrel.metadata.membership import get_membership
 from petrel.metadata.records import Closure, Round, Screening, Site
 from petrel.metadata.schedule import Observation
+from petrel.placement.membership import Membership
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION
 from petrel.protocol.errors import ApiError, ErrorCode
@@ -93,11 +95,31 @@ def has_screened_uploads(snapshot: Snapshot, round_: Round, min_uploads: int) ->
 def open_round(
     transaction: Transaction, number: int, settings: Settings, rule: RoundRule, now: datetime
 ) -> None:
+    transaction.require_unchanged(records.MEMBERSHIP)
+    create_round(transaction, number, settings, get_membership(transaction.snapshot), rule, now)
+
+
+def create_round(
+    transaction: Transaction,
+    number: int,
+    settings: Settings,
+    membership: Membership,
+    rule: RoundRule,
+    now: datetime,
+) -> None:
     transaction.get(records.ROUNDS, number)
     previous = _get_previous_round(transaction.snapshot, number)
     start, deadline = schedule.plan_window(previous, settings.round, now)
     round_ = Round(
-        number, now, settings, KEY_ID, CODE_TABLE_VERSION, rule.algorithm_version, deadline, start
+        number,
+        now,
+        settings,
+        KEY_ID,
+        CODE_TABLE_VERSION,
+        rule.algorithm_version,
+        deadline,
+        start,
+        membership=membership,
     )
     transaction.put(records.ROUNDS, number, round_)
 

@@ -17,6 +17,11 @@ class Geometry:
         return -(-self.image_count // self.shard_image_count)
 
     @property
+    def sample_slice_index(self) -> int:
+        """The sample is stored as one more slice, after those of the shards."""
+        return self.shard_count
+
+    @property
     def max_slice_size(self) -> int:
         return min(self.shard_image_count, self.image_count) * self.finding_count
 

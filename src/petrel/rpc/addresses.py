@@ -44,11 +44,6 @@ class PeerCertificates:
         return context
 
 
-def get_fault_tolerance(node_count: int) -> int:
-    """Return f, the size of the largest minority."""
-    return (node_count - 1) // 2
-
-
 def get_expiry(certificate_chain: bytes) -> datetime:
     """Return the time at which the first certificate of the chain to expire does so."""
     certificates = x509.load_pem_x509_certificates(certificate_chain)

@@ -16,6 +16,7 @@ from typing import Literal
 
 import msgspec
 
+from petrel.placement.membership import Membership, create_first_membership
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.settings import Settings
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
@@ -51,6 +52,10 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     proxy_set: ProxySetConfig
     nodes: list[NodeAddress]
     etcd_binary: str | None = None
+
+    @property
+    def first_membership(self) -> Membership:
+        return create_first_membership(len(self.nodes))
 
 
 class NodeSecrets(msgspec.Struct, frozen=True):

@@ -13,6 +13,7 @@ from petrel.metadata import migrations, records
 from petrel.metadata.bootstrap import initialize_cluster
 from petrel.metadata.publication import get_latest_version
 from petrel.metadata.rounds import RoundRule, is_backlog_full
+from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError
 from petrel.rpc.handshake import describe_pending_upgrade
 from petrel.server.blobs.reconciler import BlobReconciler
@@ -36,8 +37,10 @@ class NodeHealth:
         blob_reconciler: BlobReconciler,
         fragment_reconciler: FragmentReconciler,
         data_path: Path,
+        get_membership: Callable[[], Membership],
         join_cluster: Callable[[], Awaitable[None]],
     ) -> None:
+        self.get_membership = get_membership
         self._peers = peers
         self._store = store
         self._supervisor = supervisor
@@ -73,8 +76,9 @@ class NodeHealth:
             self._has_caught_up = True
         if not self._has_caught_up:
             return "The node is fetching the latest teacher version."
-        if len(self._peers.list_operational_nodes()) < self._peers.copy_count:
-            return f"The node reaches fewer than {self._peers.copy_count} serving nodes."
+        copy_count = self.get_membership().copy_count
+        if len(self._peers.list_operational_nodes()) < copy_count:
+            return f"The node reaches fewer than {copy_count} serving nodes."
         return None
 
     async def check_quorum(self) -> None:
@@ -108,8 +112,9 @@ class NodeHealth:
             return pending_upgrade or self._supervisor.get_status()
         if self._quorum_error:
             return f"{self._quorum_error} {self._supervisor.get_status()}"
-        if len(self._peers.statuses) < self._peers.copy_count:
-            return f"The node reaches fewer than {self._peers.copy_count} nodes."
+        copy_count = self.get_membership().copy_count
+        if len(self._peers.statuses) < copy_count:
+            return f"The node reaches fewer than {copy_count} nodes."
         return None
 
     async def get_status(self, _: methods.Empty) -> methods.NodeStatus:
@@ -140,6 +145,7 @@ async def join_cluster(
     stored = await store.run_transaction(
         initialize_cluster,
         expected,
+        config.first_membership,
         directory.settings,
         config.admin_token_sha256,
         rule,

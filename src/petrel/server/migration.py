@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import migrations, records
 from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.membership import record_first_membership
 from petrel.metadata.migrations import Members
 from petrel.metadata.records import ArchivedRound, ArchivePointer
+from petrel.placement.membership import Membership
 from petrel.protocol.messages import Receipt
 from petrel.server.blobs.archive import Archive, get_receipts_name, list_pointers
 from petrel.server.blobs.key_index import extend_index
@@ -37,13 +39,13 @@ class Migration:
         blobs: ReplicatedBlobs,
         archive: Archive,
         keyring: Keyring,
-        copy_count: int,
+        membership: Membership,
     ) -> None:
         self._store = store
         self._blobs = blobs
         self._archive = archive
         self._keyring = keyring
-        self._copy_count = copy_count
+        self._membership = membership
         self._round_slots = asyncio.Semaphore(CONCURRENT_ROUND_COUNT)
 
     async def migrate_cluster(self) -> None:
@@ -57,6 +59,7 @@ class Migration:
                 pass
         while await self._convert_next_page():
             pass
+        await store.run_transaction(record_first_membership, self._membership)
         await store.run_transaction(migrations.finish_migration)
         logger.info("migration finished", format_version=records.FORMAT_VERSION)
 
@@ -98,7 +101,7 @@ class Migration:
             ArchivePointer(previous.last_round, previous.last_version, name.sha256),
             runs,
             [*copies, page_copies, run_copies],
-            self._copy_count,
+            self._membership,
         )
         logger.info("archive migrated", last_round=previous.last_round)
         return True
@@ -120,4 +123,5 @@ class Migration:
                 number, {site: encrypted for site, (_, encrypted) in converted.items()}
             )
         entries = [(key_digest, number) for key_digest, _ in converted.values()]
-        return replace(archived, receipts_sha256=name.sha256), entries, copies
+        round_ = replace(archived.round, membership=self._membership)
+        return replace(archived, round=round_, receipts_sha256=name.sha256), entries, copies

@@ -158,7 +158,6 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         supervise_etcd(),
         store.run(),
         services.schedule_monitor.run(),
-        *(outbox.run() for outbox in services.resources.outboxes),
         repeat_step(services.health.check_quorum, partial(asyncio.sleep, 0.5)),
         repeat_step(migrate_if_coordinating, partial(store.wait_for_change, 1)),
         repeat_step(services.quota.check_quota, partial(asyncio.sleep, 2)),

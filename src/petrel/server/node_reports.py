@@ -33,7 +33,9 @@ class NodeReporter:
         """Read at the start, because a renewed file is not in use before the next one."""
 
     async def collect_reports(self) -> list[NodeReport]:
-        return await asyncio.gather(*map(self._fetch_report, range(self._peers.node_count)))
+        return await asyncio.gather(
+            *map(self._fetch_report, self._health.get_membership().node_ids)
+        )
 
     async def describe_own_node(self) -> NodeReport:
         health, index = self._health, self._peers.node_index

@@ -10,8 +10,9 @@ from petrel import aggregation
 from petrel.metadata.records import Round, SavedUpload
 from petrel.metadata.rounds import RoundRule
 from petrel.placement.geometry import Geometry
+from petrel.placement.membership import Membership
+from petrel.placement.placement import Placement
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.rpc.addresses import get_fault_tolerance
 from petrel.server.config import ProxySetConfig
 from petrel.storage.encryption import Keyring, SliceCipher
 from petrel.storage.fragment_store import FileName
@@ -21,6 +22,7 @@ from petrel.storage.layout import Layout, get_layout
 @dataclass(frozen=True)
 class RoundPlan:
     geometry: Geometry
+    placement: Placement
     sample_indices: NDArray[np.int64]
 
 
@@ -34,7 +36,7 @@ class StoredUpload:
 
 
 class RoundPlanner:
-    def __init__(self, proxy_set: ProxySetConfig, node_count: int, keyring: Keyring) -> None:
+    def __init__(self, proxy_set: ProxySetConfig, keyring: Keyring) -> None:
         self.rule = RoundRule(
             aggregation.ALGORITHM_VERSION,
             len(proxy_set.findings),
@@ -42,21 +44,19 @@ class RoundPlanner:
             self._compute_fault_budgets,
         )
         self._proxy_set = proxy_set
-        self._node_count = node_count
         self._keyring = keyring
         self._get_cached_plan = lru_cache(maxsize=8)(self._create_plan)
 
     def get_plan(self, round_: Round) -> RoundPlan:
-        return self._get_cached_plan(round_.number, round_.settings.aggregation)
+        return self._get_cached_plan(round_.number, round_.settings.aggregation, round_.membership)
 
     def describe_attempt(
         self, round_: Round, site_index: int, attempt_id: str, holders: list[int], data_count: int
     ) -> StoredUpload:
-        geometry = self.get_plan(round_).geometry
-        fault_tolerance = get_fault_tolerance(self._node_count)
+        plan = self.get_plan(round_)
         return StoredUpload(
             FileName(round_.number, attempt_id),
-            get_layout(geometry, self._node_count, fault_tolerance, tuple(holders), data_count),
+            get_layout(plan.geometry, plan.placement, tuple(holders), data_count),
             self._keyring.create_slice_cipher(round_.number, site_index, attempt_id),
         )
 
@@ -65,14 +65,16 @@ class RoundPlanner:
             round_, upload.site_index, upload.attempt_id, upload.holders, upload.data_fragment_count
         )
 
-    def _create_plan(self, round_number: int, settings: AggregationSettings) -> RoundPlan:
+    def _create_plan(
+        self, round_number: int, settings: AggregationSettings, membership: Membership
+    ) -> RoundPlan:
         image_count, finding_count = self._proxy_set.image_count, self.rule.finding_count
         sample_indices = aggregation.select_sample_indices(
             self._keyring.cluster_secret, round_number, image_count, settings
         )
         shard_image_count = aggregation.get_shard_image_count(finding_count, settings)
         geometry = Geometry(image_count, finding_count, shard_image_count, len(sample_indices))
-        return RoundPlan(geometry, sample_indices)
+        return RoundPlan(geometry, Placement(membership), sample_indices)
 
     def _compute_fault_budgets(
         self, rosters: list[list[int]], settings: AggregationSettings

@@ -9,6 +9,8 @@ from petrel.etcd.client import EtcdClient
 from petrel.etcd.quota import QuotaKeeper
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
+from petrel.metadata import records
+from petrel.placement.membership import Membership
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.receipts import Receipts
 from petrel.server.blobs.reconciler import BlobReconciler
@@ -70,30 +72,30 @@ class Services:
         self.etcd = EtcdClient(
             config.nodes[index].etcd_client_url,
             certificates.create_context(ssl.Purpose.SERVER_AUTH),
-            is_single_voter=lambda: peers.node_count == 1,
+            is_single_voter=lambda: self.get_membership().node_count == 1,
         )
         self.quota = QuotaKeeper(self.etcd)
         self.store = store = MetadataStore(self.etcd, lambda: self.supervisor.is_serving)
-        self.planner = planner = RoundPlanner(config.proxy_set, peers.node_count, keyring)
+        self.planner = planner = RoundPlanner(config.proxy_set, keyring)
         self.epoch = epoch = StorageEpoch(index, store)
-        self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch)
-        self.archive = archive = Archive(store, blobs, peers.copy_count)
+        self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch, self.get_membership)
+        self.archive = archive = Archive(store, blobs)
         self.receipts = Receipts(store, blobs, archive, keyring)
-        self.migration = Migration(store, blobs, archive, keyring, peers.copy_count)
+        self.migration = Migration(store, blobs, archive, keyring, config.first_membership)
         self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
         self.fragments = fragments = FragmentService(peers, data.fragments, epoch)
         reader = FragmentReader(peers, fragments)
         self.fragment_reconciler = FragmentReconciler(
             index, store, planner, epoch, fragments, reader
         )
-        self.resources = PipelineResources(peers, data.temporary_path)
+        self.resources = PipelineResources(peers, len(config.nodes), data.temporary_path)
         self.gateway = Gateway(
             config.proxy_set, store, self.receipts, planner, self.resources, keyring, signing_key
         )
         self.prefetcher = SlicePrefetcher(
             peers, store, planner, reader, data.temporary_path, lambda: bool(self.gateway.sessions)
         )
-        self.warmer = PageCacheWarmer(index, peers.node_count, store, planner, data.fragments)
+        self.warmer = PageCacheWarmer(index, store, planner, data.fragments)
         self.resumption = Resumption(peers, self.gateway, keyring)
         self.worker = Worker(peers, store, planner, reader, blobs, keyring)
         self.scan_worker = ScanWorker(peers, store, planner, reader, blobs, keyring)
@@ -109,11 +111,17 @@ class Services:
             self.blob_reconciler,
             self.fragment_reconciler,
             data_path,
+            self.get_membership,
             lambda: join_cluster(directory, store, planner.rule, self.schedule_monitor.get_time()),
         )
         self.node_reporter = NodeReporter(directory, peers, self.health, data_path)
         self.schedule_monitor: ScheduleMonitor = ScheduleMonitor(
-            peers, self.gateway.sessions, self.health.accepts_uploads
+            peers, self.gateway.sessions, self.health.accepts_uploads, self.get_membership
         )
         scheduler = Scheduler(store, self.schedule_monitor, planner, reader)
         self.coordinator = Coordinator(peers, store, scheduler, publisher, scanner, archive)
+
+    def get_membership(self) -> Membership:
+        """Return the current membership; node.toml has it until etcd does."""
+        stored = self.store.snapshot.get(records.MEMBERSHIP)
+        return stored or self.directory.config.first_membership

@@ -1,4 +1,4 @@
-"""Which node stores which fragment of an upload. This placement is part of the stored format.
+"""Where each fragment of an upload is stored. This layout is part of the stored format.
 
 A stripe is k consecutive slices plus parity, one fragment per node. It is written to k + f + 1
 nodes where that many are live, and is durable on any k + f of them. A last stripe with k = 1 puts
@@ -10,8 +10,7 @@ from dataclasses import dataclass
 from functools import cached_property, lru_cache
 
 from petrel.placement.geometry import Geometry
-from petrel.placement.successors import get_owner
-from petrel.protocol.settings import Redundancy
+from petrel.placement.placement import Placement
 from petrel.storage.encryption import TAG_SIZE
 from petrel.storage.fragment_store import RECORD_HEADER_SIZE, Extent
 from petrel.storage.stripe_code import StripeCode, get_stripe_code
@@ -36,8 +35,7 @@ class Stripe:
 @dataclass(frozen=True)
 class Layout:
     geometry: Geometry
-    node_count: int
-    fault_tolerance: int
+    placement: Placement
     holders: tuple[int, ...]
     data_count: int
 
@@ -47,22 +45,23 @@ class Layout:
 
     @cached_property
     def stripes(self) -> list[Stripe]:
-        width = min(len(self.holders), self.data_count + self.fault_tolerance + 1)
-        code = get_stripe_code(self.data_count, width)
+        groups = [
+            self.placement.place_stripe(first_shard, self.holders, self.data_count)
+            for first_shard in range(0, self.geometry.shard_count, self.data_count)
+        ]
+        code = get_stripe_code(self.data_count, len(groups[0]))
         size = code.header_size + self.padded_slice_size
         stride = RECORD_HEADER_SIZE + size
-        first_shards = range(0, self.geometry.shard_count, self.data_count)
         stripes = [
-            Stripe(self._place_fragments(first_shard, width), Extent(index * stride, size), code)
-            for index, first_shard in enumerate(first_shards)
+            Stripe(nodes, Extent(index * stride, size), code) for index, nodes in enumerate(groups)
         ]
         sample_extent = Extent(len(stripes) * stride, self.geometry.sample_size + TAG_SIZE)
         sample_code = get_stripe_code(1, len(self.holders))
         return [*stripes, Stripe(self.holders, sample_extent, sample_code)]
 
     def locate_slice(self, slice_index: int) -> tuple[Stripe, int]:
-        """Return the stripe and position of a shard's slice; index `shard_count` is the sample."""
-        if slice_index == self.geometry.shard_count:
+        """Return the stripe and position of a shard's slice, or of the sample."""
+        if slice_index == self.geometry.sample_slice_index:
             return self.stripes[-1], 0
         stripe_index, position = divmod(slice_index, self.data_count)
         return self.stripes[stripe_index], position
@@ -72,7 +71,7 @@ class Layout:
 
     def is_durable(self, synced_nodes: Collection[int]) -> bool:
         """Return whether `synced_nodes` can recover every stripe after any f further losses."""
-        required_count = self.data_count + self.fault_tolerance
+        required_count = self.data_count + self.placement.membership.fault_tolerance
         return all(
             len(group.intersection(synced_nodes)) >= required_count for group in self._groups
         )
@@ -80,19 +79,6 @@ class Layout:
     @cached_property
     def _groups(self) -> set[frozenset[int]]:
         return {frozenset(stripe.nodes) for stripe in self.stripes}
-
-    def _place_fragments(self, first_shard: int, width: int) -> tuple[int, ...]:
-        """Give each slice to its shard's owner if that is a holder, and the rest in ring order."""
-        owners = [get_owner(first_shard + step, self.node_count) for step in range(self.node_count)]
-        data_owners, other_nodes = owners[: self.data_count], owners[self.data_count :]
-        free_nodes = [node for node in other_nodes if node in self.holders]
-        data_nodes = [node if node in self.holders else free_nodes.pop(0) for node in data_owners]
-        return tuple(data_nodes + free_nodes)[:width]
-
-
-def choose_data_count(redundancy: Redundancy, holder_count: int, fault_tolerance: int) -> int:
-    """Return k. Coded stripes span all holders and keep one spare fragment."""
-    return 1 if redundancy == "replicated" else max(1, holder_count - fault_tolerance - 1)
 
 
 get_layout = lru_cache(maxsize=64)(Layout)

@@ -25,7 +25,7 @@ from petrel.etcd.supervisor.resource_errors import (
 )
 from petrel.etcd.supervisor.start_rules import get_quorum_size
 from petrel.etcd.supervisor.timeline_guard import TimelineGuard
-from petrel.rpc.addresses import get_fault_tolerance
+from petrel.placement.membership import get_fault_tolerance
 
 STARTUP_POLL_INTERVAL_SECONDS = 0.1
 PROBE_INTERVAL_SECONDS = 0.5

@@ -11,7 +11,7 @@ import time
 import structlog
 
 from petrel.etcd.supervisor.messages import NodeStatus, Peers, StatusRequest
-from petrel.rpc.addresses import get_fault_tolerance
+from petrel.placement.membership import get_fault_tolerance
 
 # Longer than an election, and shorter than any outage in which an operator declares a node lost.
 MAX_LEADERLESS_SECONDS = 5.0

@@ -35,10 +35,9 @@ def get_receipts_name(archived: ArchivedRound) -> BlobName:
 
 
 class Archive:
-    def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs, copy_count: int) -> None:
+    def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs) -> None:
         self._store = store
         self._blobs = blobs
-        self._copy_count = copy_count
         self._pages = LRUCache[ArchivePointer, ArchivePage](CACHED_PAGE_COUNT)
 
     async def read_page(self, pointer: ArchivePointer) -> ArchivePage:
@@ -127,7 +126,6 @@ class Archive:
             runs,
             audit_names,
             [receipt_copies, run_copies, page_copies],
-            self._copy_count,
         )
 
     async def _find_archived_round(self, snapshot: Snapshot, number: int) -> ArchivedRound | None:

@@ -4,11 +4,12 @@ import asyncio
 import hashlib
 import random
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
 from petrel.metadata.epochs import Acknowledgements
+from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.server.concurrency import FanOut, SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
@@ -22,7 +23,14 @@ LOCAL_WRITE_TIMEOUT_SECONDS = 1.0
 
 
 class ReplicatedBlobs:
-    def __init__(self, peers: Peers, store: BlobStore, epoch: StorageEpoch) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        store: BlobStore,
+        epoch: StorageEpoch,
+        get_membership: Callable[[], Membership],
+    ) -> None:
+        self._get_membership = get_membership
         self.store = store
         self._peers = peers
         self._epoch = epoch
@@ -38,7 +46,7 @@ class ReplicatedBlobs:
         writes = FanOut(
             {i: self._peers.call(i, methods.WRITE_BLOB, name, [content]) for i in nodes}
         )
-        await writes.wait_until(lambda: len(writes.results) >= self._peers.copy_count)
+        await writes.wait_until(lambda: len(writes.results) >= self._get_membership().copy_count)
         return name, writes.results
 
     def track_local_write(self, write: asyncio.Future[Any]) -> None:

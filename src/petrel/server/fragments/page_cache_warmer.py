@@ -13,7 +13,6 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import get_enrolled_sites, get_newest_round, list_backlog
-from petrel.placement.successors import get_owner
 from petrel.server.concurrency import run_on_disk
 from petrel.server.round_plans import RoundPlanner, StoredUpload
 from petrel.storage.fragment_store import FragmentStore
@@ -38,13 +37,11 @@ class PageCacheWarmer:
     def __init__(
         self,
         node_index: int,
-        node_count: int,
         store: MetadataStore,
         planner: RoundPlanner,
         fragments: FragmentStore,
     ) -> None:
         self._node_index = node_index
-        self._node_count = node_count
         self._store = store
         self._planner = planner
         self._fragments = fragments
@@ -60,7 +57,12 @@ class PageCacheWarmer:
         if not uploads or not is_close_near(snapshot, round_, now):
             return
         geometry = self._planner.get_plan(round_).geometry
-        own_bytes = len(uploads) * geometry.image_count * geometry.finding_count / self._node_count
+        own_bytes = (
+            len(uploads)
+            * geometry.image_count
+            * geometry.finding_count
+            / round_.membership.node_count
+        )
         if own_bytes > self._max_bytes:
             return
         for saved in uploads:
@@ -77,6 +79,6 @@ class PageCacheWarmer:
         shard_count = layout.geometry.shard_count
         for index in range(shard_count + 1):
             stripe, position = layout.locate_slice(index)
-            is_own = index == shard_count or get_owner(index, layout.node_count) == self._node_index
+            is_own = index == shard_count or layout.placement.get_owner(index) == self._node_index
             if is_own and stripe.has_fragment(self._node_index, position):
                 self._fragments.read_fragment(upload.name, stripe.extent)

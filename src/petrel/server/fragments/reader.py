@@ -84,7 +84,7 @@ class FragmentReader:
         """Return the sampled votes [upload, finding, image] of one round, or raise ApiError."""
         geometry = uploads[0].layout.geometry
         rows = np.empty((len(uploads), geometry.sample_size), np.uint8)
-        await self.read_slices(uploads, geometry.shard_count, rows)
+        await self.read_slices(uploads, geometry.sample_slice_index, rows)
         return rows.reshape(len(rows), geometry.finding_count, -1)
 
     async def complete_reads(self, reads: list[FragmentRead], is_urgent: bool = True) -> None:

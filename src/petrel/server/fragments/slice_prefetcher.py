@@ -16,7 +16,6 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import get_newest_round, list_backlog
-from petrel.placement.successors import get_assignee
 from petrel.server.concurrency import run_on_disk
 from petrel.server.fragments.reader import BATCH_SIZE, FragmentRead, FragmentReader
 from petrel.server.peer.peers import Peers
@@ -92,7 +91,7 @@ class SlicePrefetcher:
             and not list_backlog(snapshot)
             and (newest.number, live_nodes) == self._assignment
             and self._peers.node_index in live_nodes
-            and len(live_nodes) >= self._peers.copy_count
+            and len(live_nodes) >= round_.membership.copy_count
             and self._get_usable_bytes() > (cache.size if cache else 0)
         )
 
@@ -105,11 +104,12 @@ class SlicePrefetcher:
     ) -> Iterator[tuple[SliceKey, FragmentRead]]:
         """Add each upload that it scans to `attempt_ids`."""
         peers, live_nodes = self._peers, self._peers.list_operational_nodes()
-        shard_count = self._planner.get_plan(round_).geometry.shard_count
+        plan = self._planner.get_plan(round_)
+        shard_count = plan.geometry.shard_count
         slice_indices = [
             shard_index
             for shard_index in range(shard_count)
-            if get_assignee(shard_index, peers.node_count, live_nodes) == peers.node_index
+            if plan.placement.get_assignee(shard_index, live_nodes) == peers.node_index
         ]
         slice_indices.append(shard_count)  # Every worker reads the sample.
         uploads = self._store.snapshot.get_all(records.UPLOADS.select_round(round_.number))

@@ -14,7 +14,7 @@ import structlog
 
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc import handshake
-from petrel.rpc.addresses import NodeAddress, PeerCertificates, get_fault_tolerance
+from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.server.concurrency import spawn_task
 from petrel.server.peer.connection import Connection, Payload
 from petrel.server.peer.methods import (
@@ -51,9 +51,6 @@ class Peers:
         self, node_index: int, addresses: list[NodeAddress], certificates: PeerCertificates
     ) -> None:
         self.node_index = node_index
-        self.node_count = len(addresses)
-        self.fault_tolerance = get_fault_tolerance(self.node_count)
-        self.copy_count = self.fault_tolerance + 1
         self.statuses: dict[int, NodeStatus] = {}
         """The last status of each reachable node."""
         self.protocol_versions: dict[int, int | None] = {node_index: handshake.PROTOCOL_VERSION}
@@ -87,7 +84,7 @@ class Peers:
             ssl=self._server_context,
         )
         try:
-            await asyncio.gather(*map(self._monitor_node, range(self.node_count)))
+            await asyncio.gather(*map(self._monitor_node, range(len(self._addresses))))
         finally:
             server.close()
 
@@ -96,7 +93,7 @@ class Peers:
         logged_reason = None
         while not self.list_operational_nodes():
             reason = handshake.describe_pending_upgrade(self.protocol_versions)
-            if reason is None and len(self.protocol_versions) == self.node_count:
+            if reason is None and len(self.protocol_versions) == len(self._addresses):
                 return
             if reason not in (None, logged_reason):
                 logger.warning("upgrade pending", reason=reason)
@@ -181,7 +178,7 @@ class Peers:
     async def _monitor_node(self, node_index: int) -> None:
         """Keep the node's status current. A missed status fails every pending call to it."""
         interval_seconds = max(
-            MIN_STATUS_INTERVAL_SECONDS, self.node_count / MAX_STATUS_REQUESTS_PER_SECOND
+            MIN_STATUS_INTERVAL_SECONDS, len(self._addresses) / MAX_STATUS_REQUESTS_PER_SECOND
         )
         while True:
             with suppress(ApiError, OSError), ExitStack() as cleanup:

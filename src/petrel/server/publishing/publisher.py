@@ -73,9 +73,7 @@ class Publisher:
         manifest = self._create_manifest(closed, parent.manifest if parent else None, digests)
         manifest_json = msgspec.json.encode(sign_document(manifest, self._signing_key))
         teacher = LatestTeacher(msgspec.Raw(manifest_json), digests.state_sha256)
-        await self._store.run_transaction(
-            publication.publish_teacher, teacher, acknowledgements, self._peers.copy_count
-        )
+        await self._store.run_transaction(publication.publish_teacher, teacher, acknowledgements)
         logger.info(
             "teacher published",
             round=number,
@@ -91,7 +89,7 @@ class Publisher:
         sealed = await distribute_tasks(
             findings,
             peers.list_operational_nodes(),
-            peers.node_count,
+            self._planner.get_plan(closed.round).placement,
             len(findings),
             lambda node, index: peers.call(node, methods.ANALYZE_FINDING, RoundTask(number, index)),
         )
@@ -101,35 +99,38 @@ class Publisher:
         content = self._keyring.seal(purpose, statistics.to_bytes())
         name, acknowledgements = await self._blobs.replicate_blob("statistics", number, content)
         await self._store.run_transaction(
-            publication.record_statistics, number, name.sha256, acknowledgements, peers.copy_count
+            publication.record_statistics, number, name.sha256, acknowledgements
         )
 
     async def _build_teacher(self, closed: ClosedRound) -> tuple[TeacherDigests, Acknowledgements]:
         """Return the digests of files that f + 1 nodes have assembled identically and synced."""
         number, peers, build_id = closed.round.number, self._peers, secrets.token_hex(8)
         geometry = self._planner.get_plan(closed.round).geometry
+        copy_count = closed.round.membership.copy_count
         shards = set(range(geometry.shard_count))
         for _ in range(MAX_SEAL_ATTEMPTS):
             await distribute_tasks(
                 shards,
                 peers.list_operational_nodes(),
-                peers.node_count,
+                self._planner.get_plan(closed.round).placement,
                 get_tile_count(len(closed.uploads) * geometry.max_slice_size) + 1,
                 lambda node, i: peers.call(
                     node, methods.COMBINE_SHARD, RoundTask(number, i, build_id, peers.node_index)
                 ),
             )
-            outcomes = await self._seal_teacher(RoundTask(number, 0, build_id, peers.node_index))
-            if digests := _find_agreement(outcomes, peers.copy_count):
+            outcomes = await self._seal_teacher(
+                RoundTask(number, 0, build_id, peers.node_index), copy_count
+            )
+            if digests := _find_agreement(outcomes, copy_count):
                 return digests, {i: o.epoch for i, o in outcomes.items() if o.digests == digests}
             shards = {shard for outcome in outcomes.values() for shard in outcome.missing_shards}
         raise ApiError(ErrorCode.NOT_DURABLE, f"too few nodes synced the teacher of round {number}")
 
-    async def _seal_teacher(self, task: RoundTask) -> dict[int, SealOutcome]:
+    async def _seal_teacher(self, task: RoundTask, copy_count: int) -> dict[int, SealOutcome]:
         peers = self._peers
         nodes = peers.list_operational_nodes()
         seals = FanOut({index: peers.call(index, methods.SEAL_TEACHER, task) for index in nodes})
-        await seals.wait_until(lambda: _find_agreement(seals.results, peers.copy_count) is not None)
+        await seals.wait_until(lambda: _find_agreement(seals.results, copy_count) is not None)
         return seals.results
 
     def _create_manifest(

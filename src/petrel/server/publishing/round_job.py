@@ -24,6 +24,7 @@ class RoundJob:
     def __init__(self, closed: ClosedRound, planner: RoundPlanner, reader: FragmentReader) -> None:
         self.closed = closed
         self.geometry = planner.get_plan(closed.round).geometry
+        self.placement = planner.get_plan(closed.round).placement
         self._reader = reader
         self._uploads = [planner.describe_upload(closed.round, u) for u in closed.uploads]
         self._sample: Codes | None = None

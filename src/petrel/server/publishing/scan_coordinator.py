@@ -12,6 +12,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata import publication, records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import list_backlog, list_rounds
+from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.peer import methods
@@ -133,8 +134,10 @@ class ScanCoordinator:
         if not (findings := scan.list_findings()):
             return
         if progress.selections is None:
-            owner_count = min(self._peers.node_count, job.geometry.shard_count)
-            selections = await collect_selections(self._peers, self._keyring, number, owner_count)
+            owner_count = min(job.placement.membership.node_count, job.geometry.shard_count)
+            selections = await collect_selections(
+                self._peers, self._keyring, number, job.placement, owner_count
+            )
             progress.selections = dict(zip(findings, selections, strict=True))
         last_round = number + scan.inputs.settings.exclusion_round_count
         for finding in list(progress.selections):
@@ -165,7 +168,7 @@ class ScanCoordinator:
 
 
 async def collect_selections(
-    peers: Peers, keyring: Keyring, round_number: int, owner_count: int
+    peers: Peers, keyring: Keyring, round_number: int, placement: Placement, owner_count: int
 ) -> list[Selection]:
     """Return the merged selection of each scanned finding. Raises ApiError.
 
@@ -191,5 +194,5 @@ async def collect_selections(
                 merged_owners.add(owner_index)
 
     nodes = peers.list_operational_nodes()
-    await distribute_tasks(range(owner_count), nodes, peers.node_count, 1, select_and_merge)
+    await distribute_tasks(range(owner_count), nodes, placement, 1, select_and_merge)
     return list(merged.values())

@@ -48,7 +48,6 @@ class ScanWorker:
         blobs: ReplicatedBlobs,
         keyring: Keyring,
     ) -> None:
-        self._node_count = peers.node_count
         self._store = store
         self._planner = planner
         self._reader = reader
@@ -81,11 +80,13 @@ class ScanWorker:
         return await self._runs.run(task, partial(self._scan_shards, task))
 
     async def _scan_shards(self, task: RoundTask) -> methods.Empty:
-        """Scan the shards of owner `task.index` that earlier calls have left."""
+        """Scan the remaining shards of the owner of shard `task.index`."""
         self.yield_to_publication()
         scan, job = await self.load_scan(task.round_number)
         if (progress := self._progress.get(task)) is None:
-            shards = list(range(task.index, job.geometry.shard_count, self._node_count))
+            shards = job.placement.list_shards(
+                job.placement.get_owner(task.index), job.geometry.shard_count
+            )
             progress = _Progress(await run_on_cpu(ImageSelector, scan), shards)
             self._progress[task] = progress
         while progress.remaining_shards and task in self._progress:

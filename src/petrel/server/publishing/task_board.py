@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
-from petrel.placement.successors import get_assignee
+from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError, UnavailableError
 
 MIN_TAKEOVER_DELAY_SECONDS = 0.5
@@ -24,11 +24,11 @@ class TaskBoard:
     """
 
     def __init__(
-        self, tasks: Iterable[int], nodes: Iterable[int], node_count: int, now: float
+        self, tasks: Iterable[int], nodes: Iterable[int], placement: Placement, now: float
     ) -> None:
         self.nodes = set(nodes)
         self.unfinished = sorted(tasks)
-        self._node_count = node_count
+        self._placement = placement
         self._started_at = now
         self._start_times: dict[int, dict[int, float]] = defaultdict(dict)
         """Task -> running node -> start time."""
@@ -57,7 +57,7 @@ class TaskBoard:
     def _select_task(self, node_index: int, now: float) -> int | None:
         waiting = [task for task in self.unfinished if not self._start_times[task]]
         for task in waiting:
-            if get_assignee(task, self._node_count, self.nodes) == node_index:
+            if self._placement.get_assignee(task, self.nodes) == node_index:
                 return task
         if any(node_index in self._start_times[task] for task in self.unfinished):
             return None
@@ -78,7 +78,7 @@ class TaskBoard:
 async def distribute_tasks(
     tasks: Iterable[int],
     nodes: list[int],
-    node_count: int,
+    placement: Placement,
     tasks_per_node: int,
     run_task: Callable[[int, int], Awaitable[Result]],
 ) -> dict[int, Result]:
@@ -86,7 +86,7 @@ async def distribute_tasks(
 
     A node that raises ApiError gets no further task; if all do, the last error is raised.
     """
-    board = TaskBoard(tasks, nodes, node_count, time.monotonic())
+    board = TaskBoard(tasks, nodes, placement, time.monotonic())
     results: dict[int, Result] = {}
     last_error: ApiError = UnavailableError("no node is operational")
     finished = asyncio.Event()

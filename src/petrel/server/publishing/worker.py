@@ -103,7 +103,9 @@ class Worker:
         sends = FanOut(
             {i: self._peers.call(i, methods.STORE_STATE_SLICE, request, payload) for i in nodes}
         )
-        if not await sends.wait_until(lambda: len(sends.results) >= self._peers.copy_count):
+        if not await sends.wait_until(
+            lambda: len(sends.results) >= job.closed.round.membership.copy_count
+        ):
             raise ApiError(ErrorCode.NOT_DURABLE, "too few nodes accepted a teacher slice")
         return methods.Empty()
 

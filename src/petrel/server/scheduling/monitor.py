@@ -7,6 +7,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 
 from petrel.metadata.schedule import ARRIVAL_GRACE, Observation
+from petrel.placement.membership import Membership
 from petrel.protocol.errors import UnavailableError
 from petrel.server.concurrency import FanOut
 from petrel.server.peer.methods import GET_SCHEDULE_REPORT, Empty
@@ -33,8 +34,13 @@ LATE_REPORT_SECONDS = 0.25
 
 class ScheduleMonitor:
     def __init__(
-        self, peers: Peers, sessions: Mapping[str, UploadSession], is_serving: Callable[[], bool]
+        self,
+        peers: Peers,
+        sessions: Mapping[str, UploadSession],
+        is_serving: Callable[[], bool],
+        get_membership: Callable[[], Membership],
     ) -> None:
+        self._get_membership = get_membership
         self._peers = peers
         self._sessions = sessions
         self._is_serving = is_serving
@@ -64,7 +70,8 @@ class ScheduleMonitor:
         """Ask every node. Raises UnavailableError unless a majority answers."""
         peers, started_at = self._peers, time.monotonic()
         calls = FanOut({index: self._request_report(index) for index in peers.statuses})
-        if not await calls.wait_until(lambda: len(calls.results) > peers.node_count / 2):
+        node_count = self._get_membership().node_count
+        if not await calls.wait_until(lambda: len(calls.results) > node_count / 2):
             raise UnavailableError("fewer than a majority of the nodes report their clocks")
         await calls.wait_for_all(LATE_REPORT_SECONDS)
         self._reports, self._polled_at = dict(calls.results), started_at
@@ -76,7 +83,7 @@ class ScheduleMonitor:
 
     def _merge_reports(self, now: float) -> Observation:
         assert self._clock_offset is not None
-        silent_nodes = frozenset(range(self._peers.node_count)).difference(self._reports)
+        silent_nodes = frozenset(self._get_membership().node_ids).difference(self._reports)
         return merge_reports(
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )

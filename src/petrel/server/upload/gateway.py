@@ -16,6 +16,7 @@ from petrel.metadata import attempts, records
 from petrel.metadata.attempts import AlreadySaved, UploadRequest
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round
+from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Receipt
 from petrel.protocol.signatures import sign_document
@@ -28,7 +29,6 @@ from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
 from petrel.server.upload.session import BodyDescription, UploadSession
 from petrel.storage.encryption import Keyring
-from petrel.storage.layout import choose_data_count
 
 Outcome = TypeVar("Outcome")
 
@@ -154,10 +154,10 @@ class Gateway:
         return await self._decide_unless_saved(request, resolve_in_etcd())
 
     def _create_pipeline(self, session: UploadSession, round_: Round, site: Site) -> None:
-        holders = self._select_holders()
-        redundancy = round_.settings.storage.redundancy
-        data_count = choose_data_count(redundancy, len(holders), self._peers.fault_tolerance)
+        holders = self._select_holders(round_.membership)
         plan = self._planner.get_plan(round_)
+        redundancy = round_.settings.storage.redundancy
+        data_count = plan.placement.choose_data_count(redundancy, len(holders))
         session.site_index = site.index
         session.pipeline = Pipeline(
             self._resources,
@@ -169,16 +169,16 @@ class Gateway:
             create_vote_hasher(self._keyring.cluster_secret),
         )
 
-    def _select_holders(self) -> list[int]:
+    def _select_holders(self, membership: Membership) -> list[int]:
         peers = self._peers
-        writable = peers.list_writable_nodes()
+        writable = [node for node in peers.list_writable_nodes() if node in membership.node_ids]
         for holders in ([index for index in writable if not peers.is_suspended(index)], writable):
-            if len(holders) >= peers.copy_count:
+            if len(holders) >= membership.copy_count:
                 return holders
-        is_full = len(peers.list_operational_nodes()) >= peers.copy_count
+        is_full = len(peers.list_operational_nodes()) >= membership.copy_count
         raise ApiError(
             ErrorCode.INSUFFICIENT_STORAGE if is_full else ErrorCode.NOT_DURABLE,
-            f"{len(writable)} nodes can store data, and an upload needs {peers.copy_count}",
+            f"{len(writable)} nodes can store data, and an upload needs {membership.copy_count}",
         )
 
     async def _save_upload(self, session: UploadSession) -> tuple[bytes, bool]:

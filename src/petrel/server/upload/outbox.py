@@ -5,6 +5,7 @@ from collections import deque
 from typing import NamedTuple
 
 from petrel.protocol.errors import ApiError
+from petrel.server.concurrency import spawn_task
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
 from petrel.storage.fragment_store import Extent, FileName
@@ -25,7 +26,7 @@ class Outbox:
         self._peers = peers
         self._node_index = node_index
         self._writes: deque[_Write] = deque()
-        self._has_writes = asyncio.Event()
+        self._free_slot_count = CONCURRENT_BATCH_COUNT
 
     def submit_write(self, name: FileName, extent: Extent, fragment: bytes) -> asyncio.Future[None]:
         """Return a future that fails with ApiError. Cancelling it drops a write not yet sent."""
@@ -33,17 +34,17 @@ class Outbox:
             self._writes.popleft()
         write = _Write(name, extent, fragment, asyncio.Future())
         self._writes.append(write)
-        self._has_writes.set()
+        if self._free_slot_count:
+            self._free_slot_count -= 1
+            spawn_task(self._send_batches())
         return write.completion
 
-    async def run(self) -> None:
-        await asyncio.gather(*(self._send_batches() for _ in range(CONCURRENT_BATCH_COUNT)))
-
     async def _send_batches(self) -> None:
-        while True:
-            await self._has_writes.wait()
-            if batch := self._take_batch():
+        try:
+            while batch := self._take_batch():
                 await self._send_batch(batch)
+        finally:
+            self._free_slot_count += 1
 
     def _take_batch(self) -> list[_Write]:
         batch, size = [], 0
@@ -52,8 +53,6 @@ class Outbox:
             if not write.completion.cancelled():
                 batch.append(write)
                 size += write.extent.size
-        if not self._writes:
-            self._has_writes.clear()
         return batch
 
     async def _send_batch(self, batch: list[_Write]) -> None:
@@ -71,3 +70,14 @@ class Outbox:
                 write.completion.set_result(None)
             else:
                 write.completion.set_exception(failure)
+
+
+class Outboxes(dict[int, Outbox]):
+    """By node ID, created on first use."""
+
+    def __init__(self, peers: Peers) -> None:
+        self._peers = peers
+
+    def __missing__(self, node_index: int) -> Outbox:
+        self[node_index] = Outbox(self._peers, node_index)
+        return self[node_index]

@@ -15,7 +15,7 @@ from petrel.server.concurrency import CPU_THREAD_COUNT, run_on_cpu, run_on_loop,
 from petrel.server.peer.peers import Peers
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader
-from petrel.server.upload.outbox import Outbox
+from petrel.server.upload.outbox import Outboxes
 from petrel.server.upload.stripe_encoder import EncodedStripe, StripeEncoder
 from petrel.server.upload.stripe_writer import StripeWriter
 from petrel.storage.disk import translate_disk_errors
@@ -34,10 +34,10 @@ StripeExecutor = BatchExecutor[EncodedStripe | None]
 class PipelineResources:
     """What the pipelines of one node share."""
 
-    def __init__(self, peers: Peers, temporary_directory: Path) -> None:
+    def __init__(self, peers: Peers, node_count: int, temporary_directory: Path) -> None:
         self.peers = peers
         self.temporary_directory = temporary_directory
-        self.outboxes = [Outbox(peers, index) for index in range(peers.node_count)]
+        self.outboxes = Outboxes(peers)
         self.thread_executor = StripeExecutor(run_on_cpu, max(1, CPU_THREAD_COUNT - 2))
         # TLS and the kernel's network stack fill two cores. A thread then adds only hand-overs of
         # the GIL (journal/performance.md).
@@ -46,7 +46,7 @@ class PipelineResources:
         )
         """For steps that never wait for the disk."""
         self.free_buffer_bytes = BUFFER_BUDGET_BYTES
-        stripe_bytes = peers.node_count * MAX_FRAGMENT_BYTES
+        stripe_bytes = node_count * MAX_FRAGMENT_BYTES
         self.transfer_slots = asyncio.Semaphore(max(4, TRANSFER_BUDGET_BYTES // stripe_bytes))
 
 

@@ -49,7 +49,7 @@ class StripeEncoder:
 
     def encode_sample(self) -> EncodedStripe:
         """Return the last stripe; requires every shard."""
-        slice_index = self._plan.geometry.shard_count
+        slice_index = self._plan.geometry.sample_slice_index
         stripe, _ = self._upload.layout.locate_slice(slice_index)
         ciphertext = self._upload.cipher.encrypt_slice(slice_index, self._sample.reshape(-1).data)
         return stripe, stripe.code.encode(ciphertext)

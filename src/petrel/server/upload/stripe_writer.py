@@ -8,7 +8,7 @@ from petrel.server.concurrency import FanOut
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
 from petrel.server.round_plans import StoredUpload
-from petrel.server.upload.outbox import Outbox
+from petrel.server.upload.outbox import Outboxes
 from petrel.server.upload.stripe_encoder import EncodedStripe
 
 # A dropped holder later rebuilds its file from k times as many bytes, so a short lag is awaited.
@@ -18,7 +18,7 @@ LAG_TIMEOUT_SECONDS = 2.0
 class StripeWriter:
     """Methods raise ApiError once the remaining holders cannot make the upload durable."""
 
-    def __init__(self, peers: Peers, outboxes: list[Outbox], upload: StoredUpload) -> None:
+    def __init__(self, peers: Peers, outboxes: Outboxes, upload: StoredUpload) -> None:
         self._peers = peers
         self._outboxes = outboxes
         self._name = upload.name

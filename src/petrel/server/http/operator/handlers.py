@@ -32,7 +32,7 @@ async def get_status(call: Call) -> messages.ClusterStatus:
     return messages.ClusterStatus(
         cluster_id=context.directory.config.cluster_id,
         server_time=now,
-        fault_tolerance=context.peers.fault_tolerance,
+        fault_tolerance=context.health.get_membership().fault_tolerance,
         nodes=nodes,
         round=reports.describe_round(snapshot, newest, rule),
         next_round_opens_at=None if newest.has_window_begun(now) else newest.window_start,

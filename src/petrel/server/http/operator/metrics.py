@@ -52,8 +52,9 @@ class _NodeCollector(Collector):
             "node",
             {str(index): status.is_diverged for index, status in peers.statuses.items()},
         )
-        yield _create_gauge("nodes", "Nodes in the cluster.", peers.node_count)
-        yield _create_gauge("fault_tolerance", "Nodes that may fail.", peers.fault_tolerance)
+        membership = self._context.health.get_membership()
+        yield _create_gauge("nodes", "Nodes in the cluster.", membership.node_count)
+        yield _create_gauge("fault_tolerance", "Nodes that may fail.", membership.fault_tolerance)
         operational_count = len(peers.list_operational_nodes())
         yield _create_gauge("operational_nodes", "Serving nodes within reach.", operational_count)
         quota = self._context.quota
