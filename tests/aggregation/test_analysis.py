@@ -105,8 +105,38 @@ def test_reference_labels_take_the_weight_from_a_colluding_majority():
         reference_labels=labels[3500:],
     )
 
-    assert without_labels.is_eligible[:, 0].tolist() == [True] * 90 + [False] * 50
+    assert not without_labels.is_eligible[90:].any()
     assert with_labels.is_eligible[:, 0].tolist() == [False] * 90 + [True] * 50
+
+
+def combine_sparse_finding(logits):
+    """Return the provisional labels of a finding that only these of 600 sites score."""
+    aggregator = Aggregator(600, logits.shape[1], 1, secret=SECRET)
+    votes = np.full((600, 1, logits.shape[1]), NAN_CODE, np.uint8)
+    votes[: len(logits), 0] = encode_logits(logits)
+    labels = aggregator.combine_codes(list(range(len(votes))), votes, include_provisional=True)
+    return labels[:, 0].astype(float), aggregator.statistics
+
+
+@pytest.mark.parametrize("transform", [lambda x: x + 6, lambda x: -4 - x])
+def test_provisional_finding_is_withheld_if_either_side_could_be_the_honest_one(transform):
+    _, logits = generate_logits(140, 2000)
+    logits[:90] = transform(logits[:90])
+
+    labels, statistics = combine_sparse_finding(logits)
+
+    assert np.isnan(labels).all()
+    assert ["disputed"] in statistics.get_categories()
+
+
+def test_colluding_majority_cannot_make_a_provisional_finding_overconfident():
+    signal, logits = generate_logits(140, 2000)
+    logits[:90] = 3 * logits[:90] + 3
+
+    labels, _ = combine_sparse_finding(logits)
+
+    assert logit(labels).std() < 1.2 * signal.std()
+    assert spearmanr(labels, signal).statistic > 0.95
 
 
 @pytest.mark.parametrize("narrow_count", [20, 40])

@@ -5,32 +5,22 @@ and never reduces the fault budget, so the guarantee of `release` holds even if 
 """
 
 from dataclasses import dataclass
-from math import sqrt
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation import noise, weighting
-from petrel.aggregation.calibration import (
-    compute_quantile,
-    fit_calibration,
-)
+from petrel.aggregation import tracking, weighting
+from petrel.aggregation.calibration import Calibration, fit_calibration
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
+from petrel.aggregation.disputes import shrink_calibration
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
-from petrel.aggregation.levels import CODE_LEVELS, Floats, apply_tables, build_tables
+from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables, build_tables
 from petrel.aggregation.reference_labels import compute_reference_weights
 from petrel.aggregation.release import Tile
 from petrel.aggregation.secret_weights import draw_secret_factors
-from petrel.aggregation.state import (
-    CENTER_BITS,
-    State,
-    get_centers,
-    round_centers,
-    select_released_cells,
-)
+from petrel.aggregation.state import State, round_centers
 from petrel.aggregation.statistics import (
     MAX_WEIGHT,
     SITE_DTYPE,
@@ -38,20 +28,12 @@ from petrel.aggregation.statistics import (
     FindingParameters,
     SiteStatistics,
 )
-from petrel.aggregation.windows import UNIT_STEP, Window, locate_centers
-from petrel.protocol.codes import CODES_PER_LOGIT, Codes
-from petrel.protocol.noise_schedule import SIGMA, get_update_precision
+from petrel.aggregation.windows import Window, locate_centers
+from petrel.protocol.codes import Codes
+from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_VOTE_SHARE = 1 / 8
 MIN_CORRELATION = 0.15
-WIDTH_PER_DEVIATION = 1.25
-MIN_WIDTH = 3
-FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
-"""The share of the window below the center, by the likely share of faulty votes, which must stay
-well under it."""
-MIN_STEP, MAX_STEP = UNIT_STEP // 8, UNIT_STEP * 9 // 8
-FULL_STEP = UNIT_STEP * 5 // 2
-"""The step that reaches the resting point, since about 40% of the votes are in the window."""
 
 
 @dataclass(frozen=True)
@@ -67,50 +49,61 @@ class FindingSample:
     """The votes on the images that have a reference label for this finding."""
     reference_labels: NDArray[np.bool_] | None = None
 
+    def get_levels(self) -> Floats:
+        levels = CODE_LEVELS if self.levels is None else self.levels
+        return np.broadcast_to(levels, (len(self.votes), levels.shape[-1]))
+
+
+@dataclass(frozen=True)
+class _CalibratedSample:
+    tables: Codes
+    window: Window
+    centers: Integers
+    """[image], with the prior weights."""
+
 
 def analyze_finding(
     secret: bytes, inputs: RoundInputs, version: int, finding_index: int, sample: FindingSample
 ) -> bytes:
     """Analyze one finding for teacher `version`. The result is as confidential as uploads."""
     inputs = inputs.select_finding(finding_index)
-    settings, site_count = inputs.settings, len(sample.votes)
-    levels = CODE_LEVELS if sample.levels is None else sample.levels
-    levels = np.broadcast_to(levels, (site_count, levels.shape[-1]))
-    scores = StandardScores(sample.votes, levels)
-    sites = np.zeros(site_count, SITE_DTYPE)
-    fit, priors = _screen_sites(inputs, sample, scores, sites["category"])
-    if not priors.any():
-        return SiteStatistics(sites[:, None], [FindingParameters()]).to_bytes()
+    sites = np.zeros((len(sample.votes), 1), SITE_DTYPE)
+    categories = sites["category"][:, 0]
+    scores = StandardScores(sample.votes, sample.get_levels())
+    fit, priors = _screen_sites(inputs, sample, scores, categories)
+    calibration = _calibrate_sites(inputs, sample, scores, fit, priors, categories)
+    if calibration is None:
+        categories[priors > 0] = Category.DISPUTED
+        return SiteStatistics(sites, [FindingParameters()]).to_bytes()
 
-    calibration = fit_calibration(fit, priors, settings.enable_calibration)
-    sites["prior"], sites["gain"], sites["offset"] = priors, calibration.gains, calibration.offsets
-    tables = build_tables(levels, sites["gain"], sites["offset"])
-    deviation = compute_quantile(calibration.residual_deviations, priors)
-    window = _choose_window(inputs, priors, deviation)
-    voters = Voters.from_weights(priors)
-    centers = locate_centers(sample.votes, tables, voters, window)
-
-    weights = weighting.compute_skill_weights(fit.correlations, priors)
-    if settings.enable_collusion_filter:
-        votes = apply_tables(tables, sample.votes)
-        order = draw_integers(secret, "blocks", inputs.round_number, site_count)
+    calibrated = _apply_calibration(inputs, sample, calibration, priors)
+    weights = priors * weighting.compute_skill_weights(fit.correlations, priors)
+    if inputs.settings.enable_collusion_filter:
         residuals = weighting.Residuals(
-            votes, round_centers(centers), window, calibration.importances
+            apply_tables(calibrated.tables, sample.votes),
+            round_centers(calibrated.centers),
+            calibrated.window,
+            calibration.importances,
         )
-        group_weights = weighting.compute_group_weights(
-            residuals, priors, inputs.group_sizes[0], order
-        )
-        sites["category"][group_weights < 1 / 2] = Category.CORRELATED_GROUP
-        weights *= group_weights
-    sites["category"][inputs.is_excluded[:, 0] & (priors > 0)] = Category.EXCLUDED
-    weights *= priors
-    weights /= weights.max()
-    counted_indices = [inputs.site_indices[row] for row in np.flatnonzero(priors)]
-    weights[priors > 0] *= draw_secret_factors(secret, inputs.round_number, counted_indices)
-    sites["weight"] = np.maximum(np.rint(MAX_WEIGHT * weights), priors > 0)
+        order = draw_integers(secret, "blocks", inputs.round_number, len(priors))
+        factors = weighting.compute_group_weights(residuals, priors, inputs.group_sizes[0], order)
+        categories[factors < 1 / 2] = Category.CORRELATED_GROUP
+        weights *= factors
+    categories[inputs.is_excluded[:, 0] & (priors > 0)] = Category.EXCLUDED
+    sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
+    sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
 
-    parameters = _choose_update(inputs, version, sample, sites, tables, centers, deviation)
-    return SiteStatistics(sites[:, None], [parameters]).to_bytes()
+    tile = Tile(
+        inputs, SiteStatistics(sites, []), sample.votes[:, None], calibrated.tables[:, None]
+    )
+    parameters = tracking.choose_parameters(
+        tile,
+        sample.parent_state,
+        calibrated.centers,
+        calibration.deviation,
+        get_update_precision(version),
+    )
+    return SiteStatistics(sites, [parameters]).to_bytes()
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
@@ -148,43 +141,46 @@ def _screen_sites(
     return fit, priors
 
 
-def _choose_window(inputs: RoundInputs, weights: NDArray[np.integer], deviation: float) -> Window:
-    max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
-    width = max(round(min(WIDTH_PER_DEVIATION * deviation, max_width)), MIN_WIDTH)
-    faulty_share = inputs.group_sizes[0] / np.count_nonzero(weights)
-    lower_radius = round(width * np.interp(faulty_share, FAULTY_SHARES, LOWER_SHARES))
-    return Window(lower_radius, width - lower_radius)
-
-
-def _choose_update(
+def _calibrate_sites(
     inputs: RoundInputs,
-    version: int,
     sample: FindingSample,
-    sites: NDArray[Any],
-    tables: Codes,
-    centers: Integers,
-    deviation: float,
-) -> FindingParameters:
-    """Choose the window and the step from how far the sample's states are from its consensus.
-
-    As in a Kalman filter, the step is long while that distance exceeds the noise, and short after.
-    """
-    window = _choose_window(inputs, sites["weight"], deviation)
-    precision = get_update_precision(version)
-    statistics = SiteStatistics(sites[:, None], [])
-    tile = Tile(inputs, statistics, sample.votes[:, None], tables[:, None])
-    parent_centers = get_centers(sample.parent_state[None]).clip(min=0)
-    counts = tile.compute_pulls(parent_centers, [window], statistics.voters).vote_counts
-    is_updated, _ = select_released_cells(sample.parent_state[None], tile.get_tiers(counts))
-    if not is_updated.any():
-        return FindingParameters(window, MAX_STEP, precision)
-    distances = (centers - parent_centers)[is_updated] / (1 << CENTER_BITS)
-    window = _choose_window(
-        inputs, sites["weight"], sqrt(deviation**2 + np.square(distances).mean())
+    scores: StandardScores,
+    fit: ConsensusFit,
+    priors: NDArray[np.int64],
+    categories: Codes,
+) -> Calibration | None:
+    """Return None if no vote may count."""
+    if not priors.any():
+        return None
+    is_enabled = inputs.settings.enable_calibration
+    calibration = fit_calibration(fit, priors, is_enabled)
+    if not is_enabled or np.count_nonzero(priors) >= inputs.trusted_vote_counts[0]:
+        return calibration
+    return shrink_calibration(
+        inputs,
+        calibration,
+        fit,
+        scores.compute_mean_probabilities(),
+        priors,
+        categories == Category.UNCORRELATED,
+        _apply_calibration(inputs, sample, calibration, priors).centers,
     )
-    pulls = tile.compute_pulls(parent_centers, [window], statistics.voters)
-    signal = np.square(pulls.sums[is_updated] / (MAX_WEIGHT * window.width)).mean()
-    sensitivities = noise.get_sensitivities(inputs.settings, precision).take(counts, mode="clip")
-    variance = np.square(SIGMA / sensitivities[is_updated]).mean()
-    step = round(FULL_STEP * signal / (signal + variance))
-    return FindingParameters(window, min(max(step, MIN_STEP), MAX_STEP), precision)
+
+
+def _apply_calibration(
+    inputs: RoundInputs, sample: FindingSample, calibration: Calibration, priors: NDArray[np.int64]
+) -> _CalibratedSample:
+    voters = Voters.from_weights(priors)
+    tables = build_tables(sample.get_levels(), calibration.gains, calibration.offsets)
+    window = tracking.choose_window(inputs, len(voters.rows), calibration.deviation)
+    return _CalibratedSample(tables, window, locate_centers(sample.votes, tables, voters, window))
+
+
+def _round_weights(secret: bytes, inputs: RoundInputs, weights: Doubles) -> Doubles:
+    """Apply the secret factors. A site whose votes count keeps a weight of at least 1."""
+    rows = np.flatnonzero(weights)
+    site_indices = [inputs.site_indices[row] for row in rows]
+    factors = draw_secret_factors(secret, inputs.round_number, site_indices)
+    rounded = np.zeros(len(weights))
+    rounded[rows] = np.rint(MAX_WEIGHT / weights.max() * weights[rows] * factors).clip(min=1)
+    return rounded

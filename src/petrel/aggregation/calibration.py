@@ -21,8 +21,8 @@ class Calibration:
 
     gains: Doubles
     offsets: Doubles
-    residual_deviations: Doubles
-    """[site]: the distance of the calibrated codes from the site's regression line."""
+    deviation: float
+    """The median site's distance from its regression line on the consensus, in calibrated codes."""
     importances: Doubles
     """[image]: integers, proportional to p (1 - p) at the typical site's probability p."""
 
@@ -56,7 +56,7 @@ def fit_calibration(
     gains, offsets = gains * CODES_PER_LOGIT, (offsets - MIN_LOGIT) * CODES_PER_LOGIT
     unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))
     deviations = gains * fit.scales * fit.consensus.std() * unexplained
-    return Calibration(gains, offsets, deviations, importances)
+    return Calibration(gains, offsets, compute_quantile(deviations, weights), importances)
 
 
 def _compute_importances(logits: Doubles) -> Doubles:

@@ -13,7 +13,14 @@ from petrel.aggregation.clipped_sums import Voters
 from petrel.aggregation.levels import Doubles, Floats, apply_tables, build_tables
 from petrel.aggregation.state import CENTER_BITS
 from petrel.aggregation.windows import Window, locate_centers
-from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
+from petrel.protocol.codes import (
+    CODES_PER_LOGIT,
+    MAX_CODE,
+    MIN_LOGIT,
+    NAN_CODE,
+    Codes,
+    get_decoding_table,
+)
 
 MEAN_SCORE = MAX_CODE // 2
 SCORES_PER_DEVIATION = 20
@@ -54,6 +61,14 @@ class StandardScores:
         # These differ from MEAN_SCORE and SCORES_PER_DEVIATION by the tables' clipping.
         self._score_moments = self._compute_moments(counts, self.tables[:, :level_count])
         self._votes, self._scores = votes, apply_tables(self.tables, votes)
+        self._levels, self._counts = levels, counts
+
+    def compute_mean_probabilities(self) -> Doubles:
+        """Return each site's mean probability over the images that it voted on."""
+        gains = np.full(len(self._levels), CODES_PER_LOGIT)
+        codes = build_tables(self._levels, gains, -MIN_LOGIT * gains)[:, : self._levels.shape[1]]
+        probabilities = np.nan_to_num(get_decoding_table().astype(np.float32))[codes]
+        return self._compute_moments(self._counts, probabilities)[0]
 
     def fit_consensus(self, weights: NDArray[np.integer]) -> ConsensusFit:
         """Regress every site on a robust mean of the standard scores with these `weights`."""

@@ -37,6 +37,8 @@ class Category(IntEnum):
     """Only in rounds that version 2 of the rule published."""
     EXCLUDED = 7
     """Counts, except on the cells where the sites that the scan excluded move together."""
+    DISPUTED = 8
+    """The finding has too few voters to be trusted, and they contradict each other."""
 
 
 COUNTED_CATEGORIES = (

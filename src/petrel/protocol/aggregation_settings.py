@@ -9,7 +9,7 @@ from msgspec import Meta
 class AggregationSettings(msgspec.Struct, frozen=True):
     max_faulty_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.15
     min_contributors: Annotated[int, Meta(ge=2)] = 30
-    quorum_margin: Annotated[int, Meta(ge=2, le=1000)] = 4
+    quorum_margin: Annotated[int, Meta(ge=2, le=1000)] = 2
     """The quorum of a cell is max(min_contributors, 2 * fault budget + quorum_margin)."""
     clip_radius_logits: Annotated[float, Meta(ge=0.1, le=18)] = 2.0
     """Half of the largest width of the clipping window."""

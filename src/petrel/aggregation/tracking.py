@@ -1,0 +1,66 @@
+"""How a finding's centers follow its consensus: the window and the step of a round.
+
+Both come from the secret sample. They grow with the distance between its consensus and its
+previous centers, so a real change is followed in a few rounds, and noise is averaged otherwise.
+"""
+
+from math import sqrt
+
+import numpy as np
+
+from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.noise import get_sensitivities
+from petrel.aggregation.release import Tile
+from petrel.aggregation.state import CENTER_BITS, State, get_centers, select_released_cells
+from petrel.aggregation.statistics import FindingParameters
+from petrel.aggregation.windows import UNIT_STEP, Window
+from petrel.protocol.codes import CODES_PER_LOGIT
+from petrel.protocol.noise_schedule import SIGMA
+
+WIDTH_PER_DEVIATION = 1.25
+MIN_WIDTH = 3
+FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
+"""The share of the window below the center, by the likely share of faulty votes. Faulty votes at
+the upper bound outweigh all others once their share exceeds it."""
+FULL_STEP = UNIT_STEP * 5 // 2
+"""The step that reaches the resting point, since about 40% of the votes are in the window."""
+MIN_STEP = UNIT_STEP // 8
+"""Follows a change on images that the sample misses."""
+MAX_STEP = UNIT_STEP * 9 // 8
+"""Limits what an attack on such images achieves in the round before the audit stops it."""
+
+
+def choose_window(inputs: RoundInputs, voter_count: int, deviation: float) -> Window:
+    """`deviation` is the typical distance of a vote from its center, in codes."""
+    max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
+    width = max(round(min(WIDTH_PER_DEVIATION * deviation, max_width)), MIN_WIDTH)
+    lower_share = np.interp(inputs.group_sizes[0] / voter_count, FAULTY_SHARES, LOWER_SHARES)
+    lower_radius = round(width * lower_share)
+    return Window(lower_radius, width - lower_radius)
+
+
+def choose_parameters(
+    sample: Tile, parent_state: State, centers: Integers, deviation: float, precision: int
+) -> FindingParameters:
+    """`sample` has one finding; `parent_state` and its noiseless `centers` are [image].
+
+    The step is the gain of a Kalman filter: the share of the noisy pulls that is not noise.
+    """
+    inputs, voters = sample.inputs, sample.statistics.voters
+    voter_count = len(voters[0].counted.rows)
+    window = choose_window(inputs, voter_count, deviation)
+    parent_centers = get_centers(parent_state[None]).clip(min=0)
+    counts = sample.compute_pulls(parent_centers, [window], voters).vote_counts
+    is_updated, _ = select_released_cells(parent_state[None], sample.get_tiers(counts))
+    if not is_updated.any():
+        return FindingParameters(window, MAX_STEP, precision)
+
+    distances = (centers - parent_centers)[is_updated] / (1 << CENTER_BITS)
+    window = choose_window(inputs, voter_count, sqrt(deviation**2 + np.square(distances).mean()))
+    pulls = sample.compute_pulls(parent_centers, [window], voters)
+    signal_power = np.square((pulls.sums / pulls.max_changes)[is_updated]).mean()
+    sensitivities = get_sensitivities(inputs.settings, precision).take(counts, mode="clip")
+    noise_power = np.square(SIGMA / sensitivities[is_updated]).mean()
+    step = round(FULL_STEP * signal_power / (signal_power + noise_power))
+    return FindingParameters(window, min(max(step, MIN_STEP), MAX_STEP), precision)
