@@ -13,7 +13,6 @@ from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import SiteInfo
-from petrel.server.http.operator.calls import ROUTES
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import run_command, run_json_command
 
@@ -126,7 +125,15 @@ def test_every_route_checks_the_role(cluster, admin, tmp_path):
     viewer = read_credentials(tmp_path / "viewer.toml")
     [site] = cluster.add_sites(["curious"])
     unknown = cluster.operator.create_credentials("unknown")
-    routes = [(route.operation.method, route.operation.path.format(round=1)) for route in ROUTES]
+    with Transport(viewer) as transport:
+        paths = json.loads(transport.send_request("GET", "/openapi.json").body)["paths"]
+    routes = [
+        (method.upper(), path.format(round=1))
+        for path, operations in paths.items()
+        for method in operations
+        if path.startswith("/v1/admin/")
+    ]
+    assert ("POST", "/v1/admin/settings") in routes
     for method, path in [*routes, ("GET", "/metrics")]:
         assert get_error_code(unknown, method, path) is ErrorCode.INVALID_TOKEN
         assert get_error_code(site, method, path) is ErrorCode.FORBIDDEN

@@ -6,12 +6,9 @@ import sys
 
 import pytest
 
-from petrel.server.config import NodeDirectory
-from petrel.server.http.application import create_application
-from petrel.server.http.operator.routes import encode_openapi_document
-from petrel.server.services import Services
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, create_predictions, publish_round
+from tests.server.raw_http import RawConnection
 
 SHAPE = (100, 2)
 CHECKS = [
@@ -101,13 +98,29 @@ def test_malformed_request_is_not_quoted_in_the_log(cluster):
     assert all("event" in json.loads(line) for line in log.splitlines())
 
 
-async def test_document_describes_exactly_the_served_routes(tmp_path):
-    cluster = LocalCluster(tmp_path, 1)
-    context = Services(NodeDirectory(cluster.get_node_directory(0)), tmp_path / "data")
-    routes = create_application(context).router.routes()
-    await context.etcd.close()
-    cluster.stop()
-    served = {(route.method.lower(), route.resource.canonical) for route in routes}
-    paths = json.loads(encode_openapi_document())["paths"]
-    documented = {(method, path) for path, operations in paths.items() for method in operations}
-    assert {route for route in served if route[0] != "head"} == documented
+def test_document_describes_parameters_of_every_location(cluster):
+    with RawConnection(cluster.sites[0]) as connection:
+        paths = connection.send_request("GET /openapi.json")[2]["paths"]
+
+    def list_parameters(path, method):
+        parameters = paths[path][method]["parameters"]
+        return {(entry["in"], entry["name"], entry["required"]) for entry in parameters}
+
+    assert list_parameters("/v1/rounds/{round}/uploads/{upload_id}", "patch") == {
+        ("path", "round", True),
+        ("path", "upload_id", True),
+        ("header", "Upload-Offset", True),
+        ("header", "Content-Digest", False),
+    }
+    assert list_parameters("/v1/teachers/latest", "get") == {
+        ("query", "after", False),
+        ("query", "wait", False),
+    }
+
+
+@pytest.mark.parametrize(
+    ("version", "status"), [("001", 200), ("0", 404), ("1e0", 400), ("-1", 400), ("1" * 16, 400)]
+)
+def test_integer_parameter_is_plain_digits(cluster, version, status):
+    with RawConnection(cluster.sites[0]) as connection:
+        assert connection.send_request(f"GET /v1/teachers/{version}")[0] == status

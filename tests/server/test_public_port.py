@@ -161,12 +161,13 @@ import sys
 from pathlib import Path
 from petrel.server import node
 from petrel.server.listener import acceptor, connection
-from petrel.server.http import application
+from petrel.server.http import access, probes, routes
 
-async def raise_error(request):
+@routes.route("GET", "/healthz", access.PUBLIC)
+async def raise_error(self) -> None:
     raise KeyError("seeded defect")
 
-application._get_liveness = raise_error
+probes.ProbeHandlers.get_liveness = raise_error
 acceptor.SILENCE_TIMEOUT_SECONDS = connection.FIRST_REQUEST_TIMEOUT_SECONDS = 3
 connection.KEEPALIVE_TIMEOUT_SECONDS = 3
 node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))

@@ -22,6 +22,7 @@ from petrel.protocol.errors import PetrelError
 from petrel.server.allocator import configure_allocator, release_free_memory
 from petrel.server.concurrency import repeat_step, run_on_cpu
 from petrel.server.config import ConfigError, NodeDirectory
+from petrel.server.http.application import create_application
 from petrel.server.http.listener import PublicListener
 from petrel.server.logs import configure_logging
 from petrel.server.peer import methods
@@ -52,7 +53,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
     address = config.nodes[config.node_index]
     services = Services(directory, data_directory)
     _register_peer_methods(services)
-    listener = PublicListener(services)
+    listener = PublicListener(directory, create_application(services))
     is_stopping = asyncio.Event()
 
     def request_stop(received_signal: signal.Signals) -> None:
@@ -66,7 +67,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         asyncio.get_running_loop().add_signal_handler(stop_signal, request_stop, stop_signal)
     tasks: list[asyncio.Task[Any]] = []
     try:
-        loops = [*await listener.start(), is_stopping.wait(), *_list_loops(services)]
+        loops = [await listener.start(), is_stopping.wait(), *_list_loops(services)]
         logger.info("node started", endpoint=address.endpoint)
         tasks = [asyncio.create_task(loop) for loop in loops]
         finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -158,6 +159,7 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         supervise_etcd(),
         store.run(),
         services.schedule_monitor.run(),
+        services.attempt_budget.run(),
         repeat_step(services.health.check_quorum, partial(asyncio.sleep, 0.5)),
         repeat_step(migrate_if_coordinating, partial(store.wait_for_change, 1)),
         repeat_step(services.quota.check_quota, partial(asyncio.sleep, 2)),

@@ -36,6 +36,7 @@ from petrel.server.publishing.worker import Worker
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
+from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.pipeline import PipelineResources
 from petrel.server.upload.resumption import Resumption
@@ -96,6 +97,8 @@ class Services:
             peers, store, planner, reader, data.temporary_path, lambda: bool(self.gateway.sessions)
         )
         self.warmer = PageCacheWarmer(index, store, planner, data.fragments)
+        cell_count = config.proxy_set.image_count * len(config.proxy_set.findings)
+        self.attempt_budget = AttemptBudget(store, cell_count)
         self.resumption = Resumption(peers, self.gateway, keyring)
         self.worker = Worker(peers, store, planner, reader, blobs, keyring)
         self.scan_worker = ScanWorker(peers, store, planner, reader, blobs, keyring)

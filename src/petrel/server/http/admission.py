@@ -5,15 +5,17 @@ import asyncio
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import migrations, records
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.credentials import hash_token
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.http.messages import CONTEXT, create_problem_response
+from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.connection import PublicConnection
 from petrel.server.listener.cpu_accounts import REQUEST_SECONDS, CpuScheduler
 from petrel.server.listener.registry import ANONYMOUS
 
+STORE = web.AppKey("store", MetadataStore)
 SCHEDULER = web.AppKey("scheduler", CpuScheduler)
 EXPECTS_CONTINUE = web.RequestKey("expects_continue", bool)
 """Whether the client still waits for 100 Continue."""
@@ -70,7 +72,7 @@ async def admit_request(request: web.Request, handler: Handler) -> web.StreamRes
 
 def _identify_client(request: web.Request) -> tuple[str, bool]:
     """Return the client by the local mirror, and whether it is a site. Authorizes nothing."""
-    snapshot = request.app[CONTEXT].store.snapshot
+    snapshot = request.app[STORE].snapshot
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer":
         return ANONYMOUS, False

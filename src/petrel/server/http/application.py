@@ -1,85 +1,72 @@
-"""The routes of the public port, and the translation of errors to problem documents."""
-
-from functools import partial
+"""The handler classes of the public port, each with the services that it uses."""
 
 from aiohttp import web
-from aiohttp.typedefs import Handler
+from cryptography import x509
 
-from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
-from petrel.server.http import rounds, seen_versions, teachers, uploads
-from petrel.server.http.access import ALL_ROLES, LIMITS, SITES, Limits, require_role
-from petrel.server.http.admission import admit_request
-from petrel.server.http.block_cache import BlockCache
-from petrel.server.http.messages import CONTEXT, create_json_response, create_problem_response
-from petrel.server.http.operator.routes import add_admin_routes
+from petrel.server.http.access import Authorizer
+from petrel.server.http.admission import SCHEDULER, STORE, admit_request
+from petrel.server.http.openapi import encode_document
+from petrel.server.http.operator.actions import OperatorActions
+from petrel.server.http.operator.administration import AdministrationHandlers
+from petrel.server.http.operator.dashboard import DashboardHandlers
+from petrel.server.http.operator.forks import ForkHandlers
+from petrel.server.http.operator.history import HistoryHandlers
+from petrel.server.http.operator.metrics import MetricsHandlers
+from petrel.server.http.operator.publications import PublicationReader
+from petrel.server.http.operator.status import StatusHandlers
+from petrel.server.http.probes import DocumentHandlers, ProbeHandlers
+from petrel.server.http.rounds import RoundHandlers
+from petrel.server.http.router import Router, translate_errors
+from petrel.server.http.routes import get_routes
+from petrel.server.http.seen_versions import SeenVersionHandlers
+from petrel.server.http.teachers import TeacherHandlers
+from petrel.server.http.uploads import UploadHandlers
+from petrel.server.listener.cpu_accounts import CpuScheduler
 from petrel.server.services import Services
-from petrel.server.upload.attempt_budget import AttemptBudget
-
-HTTP_ERROR_CODES = {
-    404: ErrorCode.NOT_FOUND,
-    405: ErrorCode.METHOD_NOT_ALLOWED,
-    413: ErrorCode.BODY_TOO_LARGE,
-}
 
 
-def create_application(context: Services) -> web.Application:
-    application = web.Application(middlewares=[admit_request, _translate_errors])
-    application[CONTEXT], application[LIMITS] = context, Limits()
-    application[teachers.BLOCK_CACHE] = BlockCache()
-    proxy_set = context.directory.config.proxy_set
-    cell_count = proxy_set.image_count * len(proxy_set.findings)
-    application[uploads.ATTEMPT_BUDGET] = AttemptBudget(context.store, cell_count)
-    require_uploader = partial(require_role, SITES, accepts_body=False)
-    upload_path = "/v1/rounds/{round}/uploads/{upload_id}"
-    application.add_routes(
-        [
-            web.get("/healthz", _get_liveness),
-            web.get("/readyz", _get_readiness),
-            web.get("/v1/proxy-set", require_role(ALL_ROLES, rounds.get_proxy_set)),
-            web.get("/v1/proxy-set/image-ids", require_role(ALL_ROLES, rounds.get_image_ids)),
-            web.get("/v1/site", require_role(SITES, rounds.get_site)),
-            web.get("/v1/rounds/current", require_role(ALL_ROLES, rounds.get_current_round)),
-            web.get("/v1/rounds/{round}/receipt", require_role(SITES, rounds.get_receipt)),
-            web.get("/v1/receipt", require_role(SITES, rounds.find_receipt)),
-            web.put("/v1/rounds/{round}/upload", require_uploader(uploads.put_upload)),
-            web.post("/v1/rounds/{round}/uploads", require_role(SITES, uploads.create_upload)),
-            web.patch(upload_path, require_uploader(uploads.continue_upload)),
-            web.get(upload_path, require_role(SITES, uploads.get_progress)),
-            web.get("/v1/teachers/latest", require_role(ALL_ROLES, teachers.get_latest_manifest)),
-            web.post(
-                "/v1/teachers/seen", require_role(ALL_ROLES, seen_versions.check_seen_version)
-            ),
-            web.get("/v1/teachers/{version}", require_role(ALL_ROLES, teachers.get_manifest)),
-            web.get(
-                "/v1/teachers/{version}/labels.npy", require_role(ALL_ROLES, teachers.get_labels)
-            ),
-            web.get("/v1/teachers/{version}/codes", require_role(ALL_ROLES, teachers.get_codes)),
-            web.get("/v1/teachers/{version}/delta", require_role(ALL_ROLES, teachers.get_delta)),
-        ]
-    )
-    add_admin_routes(application, context)
+def create_application(services: Services) -> web.Application:
+    application = web.Application(middlewares=[admit_request, translate_errors])
+    application[STORE] = services.store
+    # The labels are half of that size, which leaves as much for image IDs and retries.
+    application[SCHEDULER] = CpuScheduler(free_response_bytes=services.gateway.max_body_size)
+    authority_path = services.directory.peer_certificates.authority_path
+    authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
+    router, groups = Router(Authorizer(services.store), authority), _create_handlers(services)
+    classes = [*map(type, groups), DocumentHandlers]
+    operations = [route.operation for group in classes for route in get_routes(group).values()]
+    for handlers in [*groups, DocumentHandlers(encode_document(operations))]:
+        application.add_routes(router.define_routes(handlers))
     return application
 
 
-@web.middleware
-async def _translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-    try:
-        return await handler(request)
-    except ApiError as error:
-        return create_problem_response(error)
-    except web.HTTPClientError as error:
-        code = HTTP_ERROR_CODES.get(error.status, ErrorCode.INVALID_REQUEST)
-        response = create_problem_response(ApiError(code, error.text or error.reason))
-        if "Allow" in error.headers:
-            response.headers["Allow"] = error.headers["Allow"]
-        return response
-
-
-async def _get_liveness(request: web.Request) -> web.Response:
-    return create_json_response({"status": "alive"})
-
-
-async def _get_readiness(request: web.Request) -> web.Response:
-    if reason := request.app[CONTEXT].health.get_unready_reason():
-        raise UnavailableError(reason)
-    return create_json_response({"status": "ready"})
+def _create_handlers(services: Services) -> list[object]:
+    config, store, archive = services.directory.config, services.store, services.archive
+    keyring, rule, findings = services.keyring, services.planner.rule, config.proxy_set.findings
+    get_time = services.schedule_monitor.get_time
+    actions = OperatorActions(store, findings, get_time)
+    publications = PublicationReader(store, services.blobs, keyring)
+    reporter = services.node_reporter
+    return [
+        ProbeHandlers(services.health),
+        RoundHandlers(services.directory, store, services.receipts, services.signing_key, get_time),
+        UploadHandlers(
+            config.proxy_set.id,
+            store,
+            services.gateway,
+            services.resumption,
+            services.receipts,
+            services.attempt_budget,
+            keyring,
+        ),
+        SeenVersionHandlers(store, archive, services.signing_key.public_key(), get_time),
+        TeacherHandlers(store, archive, services.blobs),
+        StatusHandlers(
+            config, store, archive, keyring, rule, reporter, publications, actions, get_time
+        ),
+        AdministrationHandlers(store, findings, actions),
+        HistoryHandlers(store, archive, actions),
+        ForkHandlers(store, archive, rule, actions),
+        MetricsHandlers(store, services.peers, services.quota, rule, reporter, get_time),
+        DashboardHandlers(),
+    ]

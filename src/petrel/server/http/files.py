@@ -6,14 +6,21 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.http.admission import get_connection
-from petrel.server.http.messages import CONTEXT, create_problem_response
+from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
+from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.connection import BULK_WRITE_BYTES
+
+RANGE_HEADER = Parameter("Range", "header", str, "One byte range.", is_required=False)
 
 RangeReader = Callable[[int], Awaitable[bytes | memoryview]]
 """Returns the bytes from an offset to the end of its block; at least one."""
+
+
+def describe_file_responses(description: str, media_type: str) -> dict[int, Content]:
+    content = Content(description, media_types=[media_type])
+    return {200: content, 206: content, 304: Content("The `ETag` matches.", media_types=[])}
 
 
 async def send_file(
@@ -21,7 +28,8 @@ async def send_file(
     size: int,
     etag: str,
     read_block: RangeReader,
-    media_type: str = "application/octet-stream",
+    idle_timeout_seconds: float,
+    media_type: str = BINARY_MEDIA_TYPE,
 ) -> web.StreamResponse:
     headers = {
         "ETag": f'"{etag}"',
@@ -42,7 +50,6 @@ async def send_file(
         headers["Content-Range"] = f"bytes {offset}-{stop - 1}/{size}"
     response = web.StreamResponse(status=206 if requested else 200, headers=headers)
     response.content_type, response.content_length = media_type, stop - offset
-    limits = get_limits(request.app[CONTEXT].store.snapshot)
     connection = get_connection(request)
     try:
         while offset < stop and request.method == "GET":
@@ -50,11 +57,13 @@ async def send_file(
             await connection.get_account().acquire_response_bytes(write_size)
             block = (await read_block(offset))[:write_size]
             if not block:
-                raise UnavailableError("a file is shorter than expected")
+                raise UnavailableError(
+                    f"file {etag} ends at offset {offset}; expected {size} bytes"
+                )
             if write_size < BULK_WRITE_BYTES:
                 block = bytes(block)  # A view would keep its whole block in memory.
             # A reader that stops would otherwise hold its buffers and request slot for ever.
-            async with asyncio.timeout(limits.idle_timeout_seconds):
+            async with asyncio.timeout(idle_timeout_seconds):
                 await response.prepare(request)
                 await response.write(block)
             offset += len(block)

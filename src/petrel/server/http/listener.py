@@ -11,17 +11,13 @@ from aiohttp import web
 from aiohttp.http import HttpVersion11, RawRequestMessage
 
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ApiError, ErrorCode
-from petrel.server.config import PUBLIC_CERTIFICATE_FILE, PUBLIC_KEY_FILE
+from petrel.server.config import PUBLIC_CERTIFICATE_FILE, PUBLIC_KEY_FILE, NodeDirectory
 from petrel.server.http.admission import EXPECTS_CONTINUE, SCHEDULER
-from petrel.server.http.application import create_application
-from petrel.server.http.messages import create_problem_response
-from petrel.server.http.uploads import ATTEMPT_BUDGET
+from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.acceptor import Acceptor
 from petrel.server.listener.connection import MAX_HEAD_BYTES, MAX_HEAD_READ_COUNT, PublicConnection
-from petrel.server.listener.cpu_accounts import CpuScheduler
 from petrel.server.listener.handshakes import TimedSslObject
 from petrel.server.listener.registry import ConnectionRegistry
-from petrel.server.services import Services
 
 LISTEN_BACKLOG = 4096
 # Below the size of one TLS read, so that a waiting upload buffers one chunk instead of three.
@@ -31,21 +27,15 @@ MAX_UNSENT_BYTES = 2**18
 
 
 class PublicListener:
-    def __init__(self, context: Services) -> None:
-        self._directory = context.directory
+    def __init__(self, directory: NodeDirectory, application: web.Application) -> None:
+        self._directory = directory
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._tls_context.sslobject_class = TimedSslObject
-        self._application = create_application(context)
-        # The labels are half of that size, which leaves as much for image IDs and retries.
-        scheduler = CpuScheduler(free_response_bytes=context.gateway.max_body_size)
-        self._application[SCHEDULER] = scheduler
-        self._registry = ConnectionRegistry(scheduler)
-        self._runner = web.AppRunner(
-            self._application, handler_cancellation=True, shutdown_timeout=0.5
-        )
+        self._registry = ConnectionRegistry(application[SCHEDULER])
+        self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.5)
 
-    async def start(self) -> list[Coroutine[Any, Any, None]]:
-        """Return the loops that serve the port until they are cancelled.
+    async def start(self) -> Coroutine[Any, Any, None]:
+        """Return the loop that serves the port until it is cancelled.
 
         Raises OSError if the certificate cannot be read or the port cannot be bound.
         """
@@ -58,7 +48,7 @@ class PublicListener:
         listening_socket = socket.create_server(address, backlog=LISTEN_BACKLOG)
         listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
         acceptor = Acceptor(listening_socket, self._registry, self._start_connection)
-        return [acceptor.run(), self._application[ATTEMPT_BUDGET].run()]
+        return acceptor.run()
 
     async def stop(self) -> None:
         """Give active requests half a second, and close every connection."""

@@ -5,6 +5,9 @@ from importlib.resources import files
 from aiohttp import web
 
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.http.access import PUBLIC
+from petrel.server.http.openapi import Content
+from petrel.server.http.routes import route
 
 MEDIA_TYPES = {
     "index.html": "text/html",
@@ -22,9 +25,28 @@ HEADERS = {
 }
 
 
-async def get_dashboard_file(request: web.Request) -> web.Response:
-    name = request.match_info.get("file", "index.html")
-    if name not in MEDIA_TYPES:
-        raise ApiError(ErrorCode.NOT_FOUND, "the dashboard has no such file")
-    body = (files(__package__) / "static" / name).read_bytes()
-    return web.Response(body=body, content_type=MEDIA_TYPES[name], charset="utf-8", headers=HEADERS)
+class DashboardHandlers:
+    @route(
+        "GET",
+        "/dashboard",
+        PUBLIC,
+        responses={200: Content("The page.", media_types=["text/html"])},
+    )
+    async def get_dashboard(self) -> web.Response:
+        """The dashboard, which asks for an operator token."""
+        return await self.get_dashboard_file("index.html")
+
+    @route(
+        "GET",
+        "/dashboard/{file}",
+        PUBLIC,
+        responses={200: Content("The file.", media_types=sorted(set(MEDIA_TYPES.values())))},
+    )
+    async def get_dashboard_file(self, file: str) -> web.Response:
+        """A script or style sheet of the dashboard."""
+        if file not in MEDIA_TYPES:
+            raise ApiError(ErrorCode.NOT_FOUND, "the dashboard has no such file")
+        body = (files(__package__) / "static" / file).read_bytes()
+        return web.Response(
+            body=body, content_type=MEDIA_TYPES[file], charset="utf-8", headers=HEADERS
+        )

@@ -1,49 +1,66 @@
 """Prometheus metrics. None is labelled by site or derived from an unpublished vote."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from datetime import datetime
 
-from prometheus_client import REGISTRY, CollectorRegistry, generate_latest
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from petrel.etcd.quota import QuotaKeeper
+from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records, rounds
+from petrel.metadata.membership import get_membership
+from petrel.metadata.rounds import RoundRule
 from petrel.protocol.admin_messages import NodeReport
+from petrel.server.http.access import OBSERVERS
+from petrel.server.http.openapi import Content
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.resource_metrics import ResourceCollector
+from petrel.server.http.routes import route
 from petrel.server.node_reports import NodeReporter
-from petrel.server.services import Services
+from petrel.server.peer.peers import Peers
 
 
-async def render_metrics(context: Services, node_reporter: NodeReporter) -> bytes:
-    """Return the text format. It is this node's own view, and needs no quorum."""
-    registry = CollectorRegistry()
-    report = await node_reporter.describe_own_node()
-    registry.register(_NodeCollector(context, report, node_reporter.certificate_expiries))
-    registry.register(ResourceCollector())
-    return generate_latest(REGISTRY) + generate_latest(registry)
+@dataclass(frozen=True)
+class MetricsHandlers:
+    store: MetadataStore
+    peers: Peers
+    quota: QuotaKeeper
+    rule: RoundRule
+    node_reporter: NodeReporter
+    get_time: Callable[[], datetime]
 
+    @route(
+        "GET",
+        "/metrics",
+        OBSERVERS,
+        responses={200: Content("The text format.", media_types=["text/plain"])},
+        needs_quorum=False,
+    )
+    async def get_metrics(self) -> web.Response:
+        """This node's Prometheus metrics. They are its own view, and need no quorum."""
+        report = await self.node_reporter.describe_own_node()
+        registry = CollectorRegistry()
+        registry.register(_CollectedMetrics(list(self._collect_metrics(report))))
+        registry.register(ResourceCollector())
+        body = generate_latest(REGISTRY) + generate_latest(registry)
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
-class _NodeCollector(Collector):
-    def __init__(
-        self, context: Services, report: NodeReport, certificate_expiries: dict[str, datetime]
-    ) -> None:
-        self._context = context
-        self._report = report
-        self._certificate_expiries = certificate_expiries
-
-    def collect(self) -> Iterator[GaugeMetricFamily]:
-        yield from self._collect_node_metrics()
-        snapshot = self._context.store.snapshot
+    def _collect_metrics(self, report: NodeReport) -> Iterator[GaugeMetricFamily]:
+        yield from self._collect_node_metrics(report)
+        snapshot = self.store.snapshot
         has_fork = snapshot.get(records.FORK) is not None
         yield _create_gauge("teacher_fork", "1 if a site saw a version that is lost.", has_fork)
-        if self._report.state == "ready":
+        if report.state == "ready":
             yield from self._collect_round_metrics(snapshot)
             yield from _collect_teacher_metrics(snapshot)
 
-    def _collect_node_metrics(self) -> Iterator[GaugeMetricFamily]:
-        report, peers = self._report, self._context.peers
+    def _collect_node_metrics(self, report: NodeReport) -> Iterator[GaugeMetricFamily]:
+        peers = self.peers
         yield _create_gauge("node_ready", "1 if /readyz succeeds.", report.state == "ready")
         # A diverged node cannot check a scraper's token after a restart, so its peers report it.
         yield _create_labelled_gauge(
@@ -52,12 +69,12 @@ class _NodeCollector(Collector):
             "node",
             {str(index): status.is_diverged for index, status in peers.statuses.items()},
         )
-        membership = self._context.health.get_membership()
+        membership = get_membership(self.store.snapshot)
         yield _create_gauge("nodes", "Nodes in the cluster.", membership.node_count)
         yield _create_gauge("fault_tolerance", "Nodes that may fail.", membership.fault_tolerance)
         operational_count = len(peers.list_operational_nodes())
         yield _create_gauge("operational_nodes", "Serving nodes within reach.", operational_count)
-        quota = self._context.quota
+        quota = self.quota
         yield _create_gauge("etcd_space_alarm", "1 during NOSPACE.", bool(quota.alarm_reason))
         yield _create_gauge("etcd_space_alarms", "Those since the start.", quota.alarm_count)
         yield _create_gauge("stored_version", "Newest version on disk.", report.latest_version)
@@ -68,12 +85,15 @@ class _NodeCollector(Collector):
             "certificate_expiry_timestamp_seconds",
             "Expiry of a certificate in use.",
             "certificate",
-            {name: expiry.timestamp() for name, expiry in self._certificate_expiries.items()},
+            {
+                name: expiry.timestamp()
+                for name, expiry in self.node_reporter.certificate_expiries.items()
+            },
         )
 
     def _collect_round_metrics(self, snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
-        now, newest = self._context.schedule_monitor.get_time(), rounds.get_newest_round(snapshot)
-        report = reports.describe_round(snapshot, newest, self._context.planner.rule)
+        now, newest = self.get_time(), rounds.get_newest_round(snapshot)
+        report = reports.describe_round(snapshot, newest, self.rule)
         yield _create_gauge("round", "Number of the newest round.", report.round)
         yield _create_gauge(
             "round_open", "1 once its window has begun.", newest.has_window_begun(now)
@@ -93,6 +113,14 @@ class _NodeCollector(Collector):
         yield _create_gauge(
             "publication_delay_seconds", "Age of the oldest unpublished close.", max([0, *delays])
         )
+
+
+@dataclass(frozen=True, eq=False)
+class _CollectedMetrics(Collector):
+    metrics: list[GaugeMetricFamily]
+
+    def collect(self) -> list[GaugeMetricFamily]:
+        return self.metrics
 
 
 def _collect_teacher_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:

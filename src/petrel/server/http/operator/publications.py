@@ -2,12 +2,14 @@
 
 from dataclasses import dataclass
 
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.protocol.admin_messages import FindingReport
 from petrel.protocol.messages import Manifest
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.operator import reports
 from petrel.server.publishing.closed_round import read_statistics
-from petrel.server.services import Services
+from petrel.storage.encryption import Keyring
 
 
 @dataclass(frozen=True)
@@ -20,13 +22,15 @@ class Publication:
 
 
 class PublicationReader:
-    def __init__(self, context: Services) -> None:
-        self._context = context
+    def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs, keyring: Keyring) -> None:
+        self._store = store
+        self._blobs = blobs
+        self._keyring = keyring
         self._cached: Publication | None = None
 
     async def read_latest(self) -> Publication | None:
         """Describe the latest version in the store's snapshot. Raises ApiError."""
-        context, snapshot = self._context, self._context.store.snapshot
+        snapshot = self._store.snapshot
         latest = snapshot.get(records.LATEST_TEACHER)
         if latest is None:
             return None
@@ -40,7 +44,7 @@ class PublicationReader:
         assert round_ is not None and closure is not None, "the latest round is never archived"
         names = {site.index: name for name, site in snapshot.get_all(records.SITES).items()}
         uploader_indices = reports.list_uploader_indices(snapshot, number)
-        statistics = await read_statistics(snapshot, number, context.blobs, context.keyring)
+        statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
         rows = dict(zip(uploader_indices, statistics.get_categories(), strict=True))
         categories = reports.categorize_sites(closure, rows)
         self._cached = Publication(

@@ -11,6 +11,7 @@ import msgspec
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
 
 JSON_MEDIA_TYPE = "application/json"
+BINARY_MEDIA_TYPE = "application/octet-stream"
 REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 
 
@@ -48,7 +49,7 @@ class Operation:
     request: Content | None = None
 
 
-def build_document(operations: Sequence[Operation]) -> dict[str, Any]:
+def encode_document(operations: Sequence[Operation]) -> bytes:
     types = [Problem]
     for operation in operations:
         parts = [*operation.parameters, operation.request, *operation.responses.values()]
@@ -62,7 +63,7 @@ def build_document(operations: Sequence[Operation]) -> dict[str, Any]:
     for operation in operations:
         path_item = paths.setdefault(operation.path, {})
         path_item[operation.method.lower()] = _describe_operation(operation, schemas)
-    return {
+    document = {
         "openapi": "3.1.0",
         "info": {"title": "Petrel", "version": version("petrel-distill")},
         "security": [{"bearer": []}],
@@ -72,6 +73,7 @@ def build_document(operations: Sequence[Operation]) -> dict[str, Any]:
             "securitySchemes": {"bearer": {"type": "http", "scheme": "bearer"}},
         },
     }
+    return msgspec.json.encode(document)
 
 
 def _describe_operation(operation: Operation, schemas: Mapping[Any, Any]) -> dict[str, Any]:

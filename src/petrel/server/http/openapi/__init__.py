@@ -1,1 +1,0 @@
-"""The OpenAPI document of the public port, generated from the message types."""

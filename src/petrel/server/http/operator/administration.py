@@ -1,0 +1,106 @@
+"""The operator API for sites, operators and settings."""
+
+from dataclasses import dataclass
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import administration, enrolment, rounds
+from petrel.protocol import admin_messages as messages
+from petrel.protocol.admin_messages import SiteDetails
+from petrel.protocol.settings import flatten_settings
+from petrel.server.http.access import Caller
+from petrel.server.http.operator import reports
+from petrel.server.http.operator.actions import OperatorActions, operator_route
+
+
+@dataclass(frozen=True)
+class AdministrationHandlers:
+    store: MetadataStore
+    findings: list[str]
+    actions: OperatorActions
+
+    @operator_route("GET", "sites")
+    async def list_sites(self) -> list[SiteDetails]:
+        """Every site that was ever enrolled, in index order."""
+        snapshot = await self.store.read_snapshot()
+        return list(reports.describe_sites(snapshot, self.findings).values())
+
+    @operator_route("POST", "sites")
+    async def add_sites(self, caller: Caller, body: messages.SiteEnrolment) -> list[SiteDetails]:
+        """Enrol sites, all or none."""
+        await self.actions.run_action(caller, enrolment.enrol_sites, body, self.findings)
+        return await self._select_sites([site.name for site in body.sites])
+
+    @operator_route("POST", "sites/revoke")
+    async def revoke_sites(
+        self, caller: Caller, body: messages.SiteRevocation
+    ) -> list[SiteDetails]:
+        """Invalidate sites' tokens for ever. Their saved uploads still count."""
+        await self.actions.run_action(caller, enrolment.revoke_sites, body)
+        return await self._select_sites(body.names)
+
+    @operator_route("POST", "sites/rotate")
+    async def rotate_site_token(
+        self, caller: Caller, body: messages.TokenRotation
+    ) -> list[SiteDetails]:
+        """Replace a site's token."""
+        await self.actions.run_action(caller, enrolment.rotate_site_token, body)
+        return await self._select_sites([body.name])
+
+    @operator_route("POST", "sites/approve")
+    async def approve_findings(
+        self, caller: Caller, body: messages.RosterChange
+    ) -> list[SiteDetails]:
+        """Replace the findings that sites are approved for."""
+        await self.actions.run_action(caller, enrolment.change_rosters, body, self.findings)
+        return await self._select_sites(body.names)
+
+    @operator_route("POST", "sites/schedule")
+    async def schedule_sites(
+        self, caller: Caller, body: messages.SiteSchedule
+    ) -> list[SiteDetails]:
+        """Set the first and the last round of sites."""
+        await self.actions.run_action(caller, enrolment.schedule_sites, body)
+        return await self._select_sites(body.names)
+
+    @operator_route("GET", "operators")
+    async def list_operators(self) -> list[messages.OperatorDetails]:
+        """The holders of operator and read-only tokens."""
+        operators = administration.get_operators(await self.store.read_snapshot()).values()
+        details = [messages.OperatorDetails(holder.name, holder.role) for holder in operators]
+        return sorted(details, key=lambda operator: operator.name)
+
+    @operator_route("POST", "operators")
+    async def add_operator(
+        self, caller: Caller, body: messages.NewOperator
+    ) -> list[messages.OperatorDetails]:
+        """Add a named token."""
+        await self.actions.run_action(caller, administration.add_operator, body)
+        return await self.list_operators()
+
+    @operator_route("POST", "operators/revoke")
+    async def revoke_operator(
+        self, caller: Caller, body: messages.OperatorRevocation
+    ) -> list[messages.OperatorDetails]:
+        """Invalidate a named token, unless it is the last with the role `operator`."""
+        await self.actions.run_action(caller, administration.revoke_operator, body.name)
+        return await self.list_operators()
+
+    @operator_route("GET", "settings")
+    async def get_settings(self) -> messages.SettingsReport:
+        """The settings of the newest round and of the next."""
+        snapshot = await self.store.read_snapshot()
+        newest = rounds.get_newest_round(snapshot)
+        values = flatten_settings(rounds.get_settings(snapshot))
+        return messages.SettingsReport(newest.number + 1, values, flatten_settings(newest.settings))
+
+    @operator_route("POST", "settings")
+    async def set_settings(
+        self, caller: Caller, body: messages.SettingsChange
+    ) -> messages.SettingsReport:
+        """Change settings from the next round, all or none."""
+        await self.actions.run_action(caller, administration.change_settings, body.values)
+        return await self.get_settings()
+
+    async def _select_sites(self, names: list[str]) -> list[SiteDetails]:
+        sites = reports.describe_sites(await self.store.read_snapshot(), self.findings)
+        return [sites[name] for name in names]

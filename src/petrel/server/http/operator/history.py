@@ -1,0 +1,75 @@
+"""The operator API for past versions, their privacy loss, and the audit log."""
+
+from dataclasses import dataclass
+from typing import Annotated
+
+from msgspec import Meta
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import administration, records
+from petrel.metadata.publication import add_lost_privacy, get_latest_version
+from petrel.protocol import admin_messages as messages
+from petrel.protocol.accounting import PrivacyReport, build_privacy_report
+from petrel.protocol.admin_messages import Ordinal
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.messages import Manifest
+from petrel.server.blobs.archive import Archive, get_live_audit_records, list_pointers
+from petrel.server.http.access import Caller
+from petrel.server.http.operator.actions import OperatorActions, operator_route
+
+
+@dataclass(frozen=True)
+class HistoryHandlers:
+    store: MetadataStore
+    archive: Archive
+    actions: OperatorActions
+
+    @operator_route("GET", "teachers")
+    async def list_teachers(
+        self,
+        count: Annotated[int, Meta(ge=1, le=messages.MAX_LISTED_VERSIONS)] = 24,
+        before: Ordinal | None = None,
+    ) -> list[Manifest]:
+        """The manifests of the last `count` versions, or of those before `before`, oldest first."""
+        snapshot = await self.store.read_snapshot()
+        lost_histories = snapshot.get_all(records.LOST_HISTORIES).values()
+        max_gap = sum(lost.last_version - lost.first_version + 1 for lost in lost_histories)
+        end = min(before or 2**31, get_latest_version(snapshot) + 1)
+        manifests = await self.archive.list_manifests(snapshot, max(1, end - count - max_gap))
+        return [manifest for manifest in manifests if manifest.version < end][-count:]
+
+    @operator_route("POST", "teachers/prune")
+    async def prune_teachers(
+        self, caller: Caller, body: messages.PruneRequest
+    ) -> messages.PruneResult:
+        """Delete the files of old versions. Their manifests and receipts are kept."""
+        kept_version = await self.actions.run_action(
+            caller, administration.prune_teachers, body.first_kept_version
+        )
+        return messages.PruneResult(kept_version)
+
+    @operator_route("GET", "privacy")
+    async def get_privacy_report(self) -> PrivacyReport | None:
+        """The privacy loss of one value up to the latest version; null before the first."""
+        snapshot = await self.store.read_snapshot()
+        if (latest := snapshot.get(records.LATEST_TEACHER)) is None:
+            return None
+        return build_privacy_report(add_lost_privacy(snapshot, latest.manifest.privacy))
+
+    @operator_route("GET", "audit")
+    async def get_audit_page(self, page: Annotated[int, Meta(ge=0)] = 0) -> messages.AuditPage:
+        """One page of the operator actions and publications, oldest first."""
+        snapshot = await self.store.read_snapshot()
+        pointers = list_pointers(snapshot)
+        # Archival appends to the last page or starts a new one. The last page is therefore returned
+        # together with the records in etcd, and a reader that follows `next_page` misses none.
+        last_page = max(0, len(pointers) - 1)
+        if page > last_page:
+            raise ApiError(ErrorCode.NOT_FOUND, f"page is {page}; the last page is {last_page}")
+        recent = get_live_audit_records(snapshot) if page == last_page else []
+        archived = (await self.archive.read_page(pointers[page])).audit_records if pointers else []
+        entries = [
+            messages.AuditEntry(record.time, record.actor, record.action, record.details)
+            for record in archived + recent
+        ]
+        return messages.AuditPage(entries, None if page == last_page else page + 1)

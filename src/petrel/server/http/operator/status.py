@@ -1,0 +1,110 @@
+"""The operator API for the cluster's status and its rounds."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import datetime
+
+from msgspec.structs import replace
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import records, rounds
+from petrel.metadata.membership import get_membership
+from petrel.metadata.rounds import RoundRule
+from petrel.protocol import admin_messages as messages
+from petrel.protocol.admin_messages import Ordinal, RoundReport
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.blobs.archive import Archive
+from petrel.server.config import NodeConfig
+from petrel.server.http.access import Caller
+from petrel.server.http.operator import reports
+from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.operator.publications import PublicationReader
+from petrel.server.node_reports import NodeReporter
+from petrel.server.publishing.exclusions import unseal_exclusions
+from petrel.storage.encryption import Keyring
+
+
+@dataclass(frozen=True)
+class StatusHandlers:
+    config: NodeConfig
+    store: MetadataStore
+    archive: Archive
+    keyring: Keyring
+    rule: RoundRule
+    node_reporter: NodeReporter
+    publications: PublicationReader
+    actions: OperatorActions
+    get_time: Callable[[], datetime]
+
+    @operator_route("GET", "status")
+    async def get_status(self) -> messages.ClusterStatus:
+        """The nodes, the newest round, the latest version, and each finding's coverage."""
+        await self.store.read_snapshot()
+        nodes = await self.node_reporter.collect_reports()
+        publication = await self.publications.read_latest()
+        snapshot, rule = self.store.snapshot, self.rule
+        now = self.get_time()
+        newest = rounds.get_newest_round(snapshot)
+        return messages.ClusterStatus(
+            cluster_id=self.config.cluster_id,
+            server_time=now,
+            fault_tolerance=get_membership(snapshot).fault_tolerance,
+            nodes=nodes,
+            round=reports.describe_round(snapshot, newest, rule),
+            next_round_opens_at=None if newest.has_window_begun(now) else newest.window_start,
+            unpublished_rounds=[round_.number for round_ in rounds.list_backlog(snapshot)],
+            latest_version=publication.manifest.version if publication else None,
+            latest_teacher=publication.manifest if publication else None,
+            fork=snapshot.get(records.FORK),
+            findings=(
+                publication.findings
+                if publication
+                else reports.describe_unpublished_findings(
+                    snapshot, self.config.proxy_set.findings, rule
+                )
+            ),
+        )
+
+    @operator_route("GET", "rounds/{round}")
+    async def get_round(self, round: Ordinal) -> RoundReport:
+        """A round's progress and missing sites, and once it is closed, its inputs."""
+        snapshot = await self.store.read_snapshot()
+        round_ = snapshot.get(records.ROUNDS, round)
+        if round_ is None:
+            if archived := await self.archive.find_round(snapshot, round):
+                return reports.describe_archived_round(*archived)
+            raise ApiError(ErrorCode.NOT_FOUND, f"round {round} has not opened")
+        report = reports.describe_round(snapshot, round_, self.rule)
+        if (closure := snapshot.get(records.CLOSURES, round)) is None:
+            return report
+        exclusions = unseal_exclusions(self.keyring, closure.sealed_exclusions, round)
+        inputs = messages.RoundInputsReport(
+            round_.settings.aggregation,
+            reports.list_uploader_indices(snapshot, round),
+            closure.fault_budgets,
+            [(exclusion.site_index, exclusion.finding_index) for exclusion in exclusions],
+            round_.parent_state_sha256,
+        )
+        return replace(report, inputs=inputs)
+
+    @operator_route("POST", "rounds/{round}/close")
+    async def close_round(self, caller: Caller, round: Ordinal) -> RoundReport:
+        """Close a round that has round.min_uploads uploads. No effect unless it is open."""
+        await self.actions.run_action(caller, rounds.close_round, round, self.rule)
+        return await self.get_round(round)
+
+    @operator_route("POST", "rounds/{round}/abandon")
+    async def abandon_round(self, caller: Caller, round: Ordinal) -> RoundReport:
+        """Discard an unpublished round and its uploads."""
+        await self.actions.run_action(caller, rounds.abandon_round, round, self.rule)
+        return await self.get_round(round)
+
+    @operator_route("GET", "sites/categories")
+    async def get_site_categories(self) -> messages.SiteCategories:
+        """Whether each site's votes on each finding counted in the latest version."""
+        await self.store.read_snapshot()
+        if publication := await self.publications.read_latest():
+            return messages.SiteCategories(
+                publication.manifest.round, self.config.proxy_set.findings, publication.sites
+            )
+        return messages.SiteCategories(None, self.config.proxy_set.findings, {})

@@ -1,0 +1,38 @@
+"""The routes for load balancers and tools. They need no token."""
+
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from petrel.protocol.errors import UnavailableError
+from petrel.server.health import NodeHealth
+from petrel.server.http.access import PUBLIC
+from petrel.server.http.openapi import JSON_MEDIA_TYPE, Content
+from petrel.server.http.routes import route
+
+
+@dataclass(frozen=True)
+class ProbeHandlers:
+    health: NodeHealth
+
+    @route("GET", "/healthz", PUBLIC)
+    async def get_liveness(self) -> dict[str, str]:
+        """Succeeds while the process answers."""
+        return {"status": "alive"}
+
+    @route("GET", "/readyz", PUBLIC)
+    async def get_readiness(self) -> dict[str, str]:
+        """Succeeds while the node has a quorum and the latest version; else 503 with the reason."""
+        if reason := self.health.get_unready_reason():
+            raise UnavailableError(reason)
+        return {"status": "ready"}
+
+
+@dataclass(frozen=True)
+class DocumentHandlers:
+    document: bytes
+
+    @route("GET", "/openapi.json", PUBLIC, responses={200: Content("OpenAPI 3.1.", dict)})
+    async def get_openapi_document(self) -> web.Response:
+        """This document."""
+        return web.Response(body=self.document, content_type=JSON_MEDIA_TYPE)

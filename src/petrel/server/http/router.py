@@ -1,0 +1,72 @@
+"""Serving routes: authorization, parsing, the cluster key's proof, and errors as HTTP responses."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from functools import partial
+from typing import Any
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from cryptography import x509
+
+from petrel.protocol.cluster_key import PROOF_HEADER, verify_proof
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.http.access import Authorizer, Caller
+from petrel.server.http.responses import create_json_response, create_problem_response
+from petrel.server.http.routes import Route, get_routes
+
+HTTP_ERROR_CODES = {
+    404: ErrorCode.NOT_FOUND,
+    405: ErrorCode.METHOD_NOT_ALLOWED,
+    413: ErrorCode.BODY_TOO_LARGE,
+}
+
+
+class Router:
+    def __init__(self, authorizer: Authorizer, authority: x509.Certificate) -> None:
+        self._authorizer = authorizer
+        self._authority = authority
+
+    def define_routes(self, handlers: object) -> list[web.RouteDef]:
+        """Bind each route of a handler class to the instance `handlers`. GET implies HEAD."""
+        definitions = []
+        for name, route in get_routes(type(handlers)).items():
+            call_handler = partial(self._call_handler, route, getattr(handlers, name))
+            handler: Handler = call_handler
+            if route.roles:
+                handler = self._authorizer.require_role(
+                    route.roles, call_handler, route.needs_quorum, route.accepts_body
+                )
+            definitions.append(web.route(route.operation.method, route.operation.path, handler))
+        return definitions
+
+    async def _call_handler(
+        self,
+        route: Route,
+        handler: Callable[..., Awaitable[Any]],
+        request: web.Request,
+        caller: Caller | None = None,
+    ) -> web.StreamResponse:
+        body = b"" if route.body_type is None else await request.read()
+        arguments = route.parse_arguments(request, body)
+        if route.checks_proof and caller and (proof := request.headers.get(PROOF_HEADER)):
+            challenge = verify_proof(self._authority, proof, request.path, body)
+            caller = replace(caller, signed_challenge=challenge)
+        for name, injected_type in route.injected_types.items():
+            arguments[name] = caller if injected_type is Caller else request
+        result = await handler(**arguments)
+        return result if isinstance(result, web.StreamResponse) else create_json_response(result)
+
+
+@web.middleware
+async def translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except ApiError as error:
+        return create_problem_response(error)
+    except web.HTTPClientError as error:
+        code = HTTP_ERROR_CODES.get(error.status, ErrorCode.INVALID_REQUEST)
+        response = create_problem_response(ApiError(code, error.text or error.reason))
+        if "Allow" in error.headers:
+            response.headers["Allow"] = error.headers["Allow"]
+        return response
