@@ -66,6 +66,9 @@ async def admit_request(request: web.Request, handler: Handler) -> web.StreamRes
         if is_last:
             response.force_close()
         return response
+    except web.HTTPException as raised_response:
+        raised_response.force_close()
+        raise
     finally:
         connection.end_request(is_last)
 

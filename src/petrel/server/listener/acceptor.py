@@ -27,11 +27,8 @@ EXPIRY_INTERVAL_SECONDS = 1.0
 # Each bounds the work of one event loop iteration.
 MAX_ACCEPT_BATCH_SIZE = 512
 MAX_HANDSHAKE_BATCH_SIZE = 64
-ACCEPT_PAUSE_SECONDS = 0.15
+ACCEPT_PAUSE_SECONDS = 0.25
 HANDSHAKE_PAUSE_SECONDS = 0.01
-# Clients give up on a connection after seconds, so in a long queue the newest are worth the most.
-# The oldest still gets one turn in this many.
-OLDEST_FIRST_INTERVAL = 4
 WARNING_INTERVAL_SECONDS = 60
 
 logger = structlog.get_logger()
@@ -167,12 +164,13 @@ class Acceptor:
             await asyncio.sleep(0)
 
     def _start_next_handshake(self) -> None:
-        queue = self._queue or self._suspect_queue
         self._turn_count += 1
-        is_oldest_first = (
-            len(queue) <= MAX_HANDSHAKE_BATCH_SIZE or self._turn_count % OLDEST_FIRST_INTERVAL == 0
-        )
-        accepted, address = queue.popleft() if is_oldest_first else queue.pop()
+        # Sites may share a suspect address, so its oldest socket gets every eighth turn.
+        is_suspect_turn = self._turn_count % 8 == 0 and self._suspect_queue
+        queue = self._suspect_queue if is_suspect_turn or not self._queue else self._queue
+        # A liveness probe cannot wait for a long queue, so every second turn goes to the newest.
+        is_newest_first = len(queue) > MAX_HANDSHAKE_BATCH_SIZE and self._turn_count % 2 == 1
+        accepted, address = queue.pop() if is_newest_first else queue.popleft()
         if _is_abandoned(accepted):
             accepted.close()
         else:

@@ -173,6 +173,10 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def get_buffer(self, size_hint: int) -> memoryview:
         """The transport decrypts after this call, so `buffer_updated` can time that too."""
+        if self._repayment is not None or self._held_input:
+            # aiohttp resumes reading whenever its own buffer is drained. uvloop skips this read.
+            self._transport.pause_reading()
+            return _read_buffer[:0]
         self._read_started_at = time.thread_time()
         self._input_size = size_hint
         if self._state in (State.HEAD, State.HOLD):
