@@ -5,9 +5,8 @@ import time
 from typing import Protocol
 
 from petrel.server.listener.cpu_accounts import CpuScheduler
-from petrel.server.listener.handshakes import HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION
+from petrel.server.listener.handshakes import HandshakeBudget
 from petrel.server.listener.pools import Evictable, FairPool
-from petrel.server.listener.token_bucket import TokenBucket
 
 ANONYMOUS = ""
 
@@ -33,7 +32,7 @@ class Registered(Evictable, Protocol):
 class ConnectionRegistry:
     def __init__(self, scheduler: CpuScheduler) -> None:
         self.scheduler = scheduler
-        self.handshake_time = TokenBucket(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
+        self.handshake_time = HandshakeBudget()
         self.connections: set[Registered] = set()
         self.parked_since: dict[socket.socket, float] = {}
         """The unread sockets of evicted connections that were in use, without their TLS state.
@@ -89,7 +88,7 @@ class ConnectionRegistry:
         return connection in self._bulk
 
     def can_start_handshake(self) -> bool:
-        return self.handshake_time.get_level() > 0 and (
+        return self.handshake_time.is_available() and (
             len(self._anonymous_since) < MAX_ANONYMOUS_COUNT
             or self._find_stale_anonymous() is not None
         )
