@@ -35,7 +35,6 @@ work, so the times are rough, and the changes' own gains could not be separated 
 | Abandoned sockets skipped; newest first; smaller pools | 100,000 | 14 | 345 of 510 in 60 | 719 |
 | Chunks charged fourfold | 500,000 | 57 | 10 of 510 in 200 | 732 |
 | The pause enforced in `get_buffer` | 100,000 | 16 | 505 of 510 in 55 | 681 |
-RESULTS
 
 - A handshake was assumed to cost 1 ms. It costs 3.4 ms with OpenSSL 3.0 here, and took 56% of the
   event loop. It is now timed, which also covers a client that picks an expensive group.
