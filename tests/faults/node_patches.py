@@ -16,7 +16,7 @@ from petrel.cli.main import main
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import attempts
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import StorageFullError
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing import closed_round
 from petrel.storage.blob_store import BlobStore
@@ -111,7 +111,7 @@ def fail_statistics_writes():
 
     def write_blob(store, kind, *arguments):
         if kind == "statistics" and next(write_counter) < FAILED_WRITE_COUNT:
-            raise ApiError(ErrorCode.INSUFFICIENT_STORAGE, "the disk is full")
+            raise StorageFullError("the disk is full")
         return original_write(store, kind, *arguments)
 
     def combine_shard(*arguments):

@@ -13,7 +13,11 @@ from petrel.etcd.client import EtcdClient, KeyChange
 from petrel.etcd.commit_queue import CommitQueue
 from petrel.etcd.errors import EtcdError, EtcdFailure
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.protocol.errors import (
+    OutcomeUnconfirmedError,
+    StorageFullError,
+    UnavailableError,
+)
 
 # Both timeouts outlast an etcd election.
 READ_TIMEOUT_SECONDS = 5.0
@@ -105,10 +109,9 @@ class MetadataStore:
                     if not transaction.has_writes:
                         return result
                     if is_over_quota and not was_unknown:
-                        raise ApiError(
-                            ErrorCode.INSUFFICIENT_STORAGE,
+                        raise StorageFullError(
                             "nothing was written: etcd is over its quota; the nodes are freeing "
-                            "space, so repeat the request",
+                            "space, so repeat the request"
                         )
                     was_unknown, is_outcome_unknown = is_outcome_unknown, True
                     try:
@@ -120,9 +123,8 @@ class MetadataStore:
                         is_over_quota = error.failure is EtcdFailure.NO_SPACE
                     await asyncio.sleep(random.uniform(0, RETRY_DELAY_SECONDS))
         if is_outcome_unknown:
-            raise ApiError(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "the metadata quorum did not confirm the write; repeat the same request",
+            raise OutcomeUnconfirmedError(
+                "the metadata quorum did not confirm the write; repeat the same request"
             )
         raise UnavailableError("this node cannot reach a metadata quorum")
 

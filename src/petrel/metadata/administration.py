@@ -11,7 +11,7 @@ from petrel.metadata.publication import get_latest_version, prune_versions
 from petrel.metadata.records import Principal
 from petrel.metadata.rounds import get_settings
 from petrel.protocol.admin_messages import NewOperator, check_new_name
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ConflictError
 from petrel.protocol.settings import flatten_settings, override_settings
 
 
@@ -24,9 +24,7 @@ def get_operators(snapshot: Snapshot) -> dict[str, Principal]:
 def add_token(transaction: Transaction, token_sha256: str, principal: Principal) -> None:
     is_pending = f"{records.TOKENS.prefix}{token_sha256}" in transaction.writes
     if is_pending or transaction.get(records.TOKENS, token_sha256) is not None:
-        raise ApiError(
-            ErrorCode.CONFLICT, f"the token for {principal.name!r} already has another holder"
-        )
+        raise ConflictError(f"the token for {principal.name!r} already has another holder")
     transaction.put(records.TOKENS, token_sha256, principal)
 
 
@@ -37,7 +35,7 @@ def add_operator(transaction: Transaction, request: NewOperator, actor: str, now
         return
     for other in get_operators(transaction.snapshot).values():
         if other.name.casefold() == request.name.casefold():
-            raise ApiError(ErrorCode.CONFLICT, f"an operator is already named {other.name!r}")
+            raise ConflictError(f"an operator is already named {other.name!r}")
     add_token(transaction, request.token_sha256, principal)
     record_action(transaction, now, actor, "operator.add", name=request.name, role=request.role)
 
@@ -54,7 +52,7 @@ def revoke_operator(transaction: Transaction, name: str, actor: str, now: dateti
         if holder.role == "operator" and digest != revoked
     ]
     if not remaining:
-        raise ApiError(ErrorCode.CONFLICT, f"{name!r} is the last operator; add another first")
+        raise ConflictError(f"{name!r} is the last operator; add another first")
     # Two operators who revoke each other at the same time must conflict.
     transaction.get(records.TOKENS, remaining[0])
     transaction.get(records.TOKENS, revoked)
@@ -86,10 +84,9 @@ def prune_teachers(
 ) -> int:
     """Return the first kept version. Raises CONFLICT if the latest version would be pruned."""
     if first_kept_version > (latest_version := get_latest_version(transaction.snapshot)):
-        raise ApiError(
-            ErrorCode.CONFLICT,
+        raise ConflictError(
             f"first_kept_version is {first_kept_version}, but the latest version is "
-            f"{latest_version or 'not published yet'}",
+            f"{latest_version or 'not published yet'}"
         )
     kept = prune_versions(transaction, first_kept_version)
     if transaction.has_writes:

@@ -8,7 +8,7 @@ from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round, is_backlog_full, list_rounds
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, NotDurableError
 
 MAX_LIVE_ATTEMPTS = 2
 
@@ -93,7 +93,7 @@ def commit_attempt(
     ):
         raise _create_aborted_error()
     if not is_durable(select_current_nodes(transaction, acknowledgements)):
-        raise ApiError(ErrorCode.NOT_DURABLE, "a node lost its data before the upload was saved")
+        raise NotDurableError("a node lost its data before the upload was saved")
     transaction.put(uploads, request.site_name, upload)
     transaction.delete(attempts, request.site_name)
     return None

@@ -24,7 +24,7 @@ from petrel.protocol.admin_messages import (
     TokenRotation,
     check_new_name,
 )
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotFoundError
 
 MAX_SITE_COUNT = 10_000
 
@@ -163,7 +163,7 @@ def _update_sites(
     for name in dict.fromkeys(names):
         site = transaction.get(records.SITES, name)
         if site is None:
-            raise ApiError(ErrorCode.NOT_FOUND, f"no site is named {name!r}")
+            raise NotFoundError(f"no site is named {name!r}")
         if (updated_site := update_site(name, site)) != site:
             transaction.put(records.SITES, name, updated_site)
             changed_names.append(name)
@@ -193,9 +193,7 @@ def _parse_roster(approved: Sequence[str] | None, findings: Sequence[str]) -> li
 
 def _check_first_round(snapshot: Snapshot, first_round: int) -> None:
     if first_round < (current := get_current_round_number(snapshot)):
-        raise ApiError(
-            ErrorCode.CONFLICT, f"first_round is {first_round}; expected {current} or later"
-        )
+        raise ConflictError(f"first_round is {first_round}; expected {current} or later")
 
 
 def _check_not_revoked(name: str, site: Site) -> None:
@@ -204,4 +202,4 @@ def _check_not_revoked(name: str, site: Site) -> None:
 
 
 def _create_conflict(name: str, problem: str) -> ApiError:
-    return ApiError(ErrorCode.CONFLICT, f"site {name!r} {problem}")
+    return ConflictError(f"site {name!r} {problem}")

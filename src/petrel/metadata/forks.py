@@ -16,7 +16,7 @@ from petrel.metadata.publication import find_lost_history, get_latest_version
 from petrel.metadata.rounds import RoundRule, get_newest_round, get_settings, open_round
 from petrel.protocol.accounting import get_prepaid_rho
 from petrel.protocol.admin_messages import Fork, LostHistory
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest
 
 
@@ -65,9 +65,8 @@ def estimate_lost_history(
         last_version = evidence.version + period_count
     unseen_count = last_version - evidence.version
     if unseen_count < 0:
-        raise ApiError(
-            ErrorCode.CONFLICT,
-            f"last_lost_version is {last_version}, but a site holds version {evidence.version}",
+        raise ConflictError(
+            f"last_lost_version is {last_version}, but a site holds version {evidence.version}"
         )
     common_rho = common.privacy.cumulative_rho - get_prepaid_rho(common.privacy) if common else 0.0
     seen_rho = max(evidence.privacy.rho, evidence.privacy.cumulative_rho - common_rho)
@@ -95,7 +94,7 @@ def acknowledge_fork(
     if transaction.get(records.LOST_HISTORIES, name) is not None:
         return
     if transaction.get(records.FORK) != fork:
-        raise ApiError(ErrorCode.CONFLICT, "the evidence of the fork has changed; review it again")
+        raise ConflictError("the evidence of the fork has changed; review it again")
     transaction.put(records.LOST_HISTORIES, name, lost)
     transaction.delete(records.FORK, "")
     # Rounds with receipts keep their numbers, because those receipts must count.

@@ -17,7 +17,7 @@ from petrel.metadata.records import ArchivePointer, KeyRun, LatestTeacher, Round
 from petrel.metadata.rounds import list_backlog, list_rounds
 from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import LostHistory
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotDurableError
 from petrel.protocol.messages import PrivacyParameters
 
 ROUNDS_PER_ARCHIVE_PAGE = 128
@@ -102,7 +102,7 @@ def publish_teacher(
         or get_latest_version(snapshot) != (manifest.parent_version or 0)
         or get_next_version(snapshot) != manifest.version
     ):
-        raise ApiError(ErrorCode.CONFLICT, f"round {manifest.round} is not the next to publish")
+        raise ConflictError(f"round {manifest.round} is not the next to publish")
     require_copies(transaction, acknowledgements, round_.membership)
     digest = parent.state_sha256 if parent else None
     published = round_.change_state(
@@ -129,7 +129,7 @@ def finish_audit(
     if round_ is None or not round_.awaits_audit:
         return
     if transaction.get(records.EXCLUSIONS) != previous:
-        raise ApiError(ErrorCode.CONFLICT, "another audit changed the exclusions")
+        raise ConflictError("another audit changed the exclusions")
     if exclusions is not None:
         transaction.put(records.EXCLUSIONS, "", exclusions)
     transaction.put(records.ROUNDS, round_number, replace(round_, is_audit_finished=True))
@@ -160,7 +160,7 @@ def archive_round(
     if transaction.get(records.ROUNDS, number) is None:
         return
     if transaction.get_all(records.AUDIT_LOG).keys() != audit_names:
-        raise ApiError(ErrorCode.CONFLICT, "the audit log changed during archival")
+        raise ConflictError("the audit log changed during archival")
     transaction.require_unchanged(records.MEMBERSHIP)
     for acknowledgements in acknowledgements_by_blob:
         require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
@@ -185,7 +185,7 @@ def prune_versions(transaction: Transaction, first_kept_version: int) -> int:
 def _require_closed_round(transaction: Transaction, round_number: int) -> Round:
     round_ = transaction.get(records.ROUNDS, round_number)
     if round_ is None or not round_.awaits_publication:
-        raise ApiError(ErrorCode.CONFLICT, f"round {round_number} does not await publication")
+        raise ConflictError(f"round {round_number} does not await publication")
     return round_
 
 
@@ -194,7 +194,6 @@ def require_copies(
 ) -> None:
     holders = select_current_nodes(transaction, acknowledgements).intersection(membership.node_ids)
     if len(holders) < membership.copy_count:
-        raise ApiError(
-            ErrorCode.NOT_DURABLE,
-            f"{len(holders)} nodes hold the data; expected at least {membership.copy_count}",
+        raise NotDurableError(
+            f"{len(holders)} nodes hold the data; expected at least {membership.copy_count}"
         )

@@ -19,7 +19,7 @@ from petrel.metadata.schedule import Observation
 from petrel.placement.membership import Membership
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.settings import LimitSettings, Settings
 
 KEY_ID = 1
@@ -190,7 +190,7 @@ def abandon_round(
     """Discard an open or closed round. Idempotent. Raises CONFLICT or ROUND_NOT_OPEN."""
     round_ = _get_opened_round(transaction, number)
     if round_ is None or round_.is_published:
-        raise ApiError(ErrorCode.CONFLICT, f"round {number} is finished and cannot be abandoned")
+        raise ConflictError(f"round {number} is finished and cannot be abandoned")
     if round_.is_finished:
         return
     abandoned = round_.change_state("abandoned", closed_at=round_.closed_at or now)

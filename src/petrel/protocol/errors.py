@@ -1,4 +1,8 @@
-"""Stable error codes and their RFC 9457 problem documents."""
+"""Stable error codes, their RFC 9457 problem documents, and the exception types.
+
+Code inside a node raises and catches the subclasses of ApiError, which name a cause. Only the
+public port turns them into a status. A plain ApiError is a refusal that only its client handles.
+"""
 
 from enum import StrEnum
 from typing import Self
@@ -10,7 +14,7 @@ RETRYABLE_STATUSES = frozenset({408, 429, 503, 507})
 
 
 class ErrorCode(StrEnum):
-    """The `code` member of a problem document, with its HTTP status."""
+    """The `code` field of a problem document, with its HTTP status."""
 
     status: int
 
@@ -77,6 +81,8 @@ class PetrelError(Exception):
 class ApiError(PetrelError):
     """A refused request. `detail` names the cause and never contains a prediction value."""
 
+    code: ErrorCode
+
     def __init__(self, code: ErrorCode, detail: str) -> None:
         super().__init__(detail)
         self.code = code
@@ -87,12 +93,97 @@ class ApiError(PetrelError):
         return Problem(title, self.code.status, self.code.value, self.detail)
 
 
-class UnavailableError(ApiError):
-    """A quorum, a peer or stored data is unreachable; the operation may succeed later."""
+class TypedError(ApiError):
+    """An error whose class determines its `code`."""
 
     def __init__(self, detail: str) -> None:
-        super().__init__(ErrorCode.UNAVAILABLE, detail)
+        super().__init__(self.code, detail)
+
+
+class InvalidInputError(TypedError):
+    """An argument is malformed or out of range; a retry fails in the same way."""
+
+    code = ErrorCode.INVALID_REQUEST
+
+
+class NotFoundError(TypedError):
+    """The named record or file does not exist, or has been deleted."""
+
+    code = ErrorCode.NOT_FOUND
+
+
+class ConflictError(TypedError):
+    """The current state does not permit the operation, for example after a lost race."""
+
+    code = ErrorCode.CONFLICT
+
+
+class PostponedError(ConflictError):
+    """Background work yielded to a publication, and must be repeated after it."""
+
+
+class UnavailableError(TypedError):
+    """A quorum, a peer or stored data is unreachable; the operation may succeed later."""
+
+    code = ErrorCode.UNAVAILABLE
+
+
+class IncompatibleError(UnavailableError):
+    """A peer or a record has a version that this node does not support. An operator must act."""
+
+
+class NotDurableError(TypedError):
+    """Too few nodes stored the data, so nothing refers to it."""
+
+    code = ErrorCode.NOT_DURABLE
+
+
+class StorageFullError(TypedError):
+    """A disk or etcd's quota is full, and nothing was written."""
+
+    code = ErrorCode.INSUFFICIENT_STORAGE
+
+
+class OutcomeUnconfirmedError(TypedError):
+    """A write may have taken effect, or may still do so."""
+
+    code = ErrorCode.OUTCOME_UNKNOWN
 
 
 class VerificationError(PetrelError):
     """A signature or digest does not match the data that it covers."""
+
+
+_ERROR_TYPES: dict[str, type[TypedError]] = {
+    error_type.__name__: error_type
+    for error_type in (
+        InvalidInputError,
+        NotFoundError,
+        ConflictError,
+        PostponedError,
+        UnavailableError,
+        IncompatibleError,
+        NotDurableError,
+        StorageFullError,
+        OutcomeUnconfirmedError,
+    )
+}
+
+
+class ErrorRecord(msgspec.Struct, frozen=True, array_like=True):
+    """An ApiError without its traceback, to raise again on another node or in another task."""
+
+    code: ErrorCode
+    detail: str
+    type_name: str | None = None
+
+    @classmethod
+    def from_error(cls, error: ApiError) -> Self:
+        """Keep the error's closest base class of this module."""
+        names = (base.__name__ for base in type(error).__mro__ if base in _ERROR_TYPES.values())
+        return cls(error.code, error.detail, next(names, None))
+
+    def create_error(self) -> ApiError:
+        if self.type_name in _ERROR_TYPES:
+            return _ERROR_TYPES[self.type_name](self.detail)
+        return ApiError(self.code, self.detail)

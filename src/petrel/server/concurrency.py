@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -10,7 +11,7 @@ from typing import Any, Generic, TypeVar, TypeVarTuple
 
 import structlog
 
-from petrel.protocol.errors import ApiError
+from petrel.protocol.errors import ApiError, IncompatibleError
 
 Arguments = TypeVarTuple("Arguments")
 Key = TypeVar("Key", bound=Hashable)
@@ -18,6 +19,7 @@ Result = TypeVar("Result")
 
 logger = structlog.get_logger()
 
+INCOMPATIBILITY_LOG_INTERVAL_SECONDS = 60
 CPU_THREAD_COUNT = min(8, len(os.sched_getaffinity(0)))
 # Separate pools keep slow syncs from delaying reads and writes, and both from delaying computation.
 _cpu_pool = ThreadPoolExecutor(CPU_THREAD_COUNT, "cpu")
@@ -64,14 +66,22 @@ def _finish_task(task: asyncio.Task[Any]) -> None:
 async def repeat_step(
     step: Callable[[], Awaitable[None]], wait: Callable[[], Awaitable[None]]
 ) -> None:
-    """Alternate `step` and `wait` for ever. A run of equal ApiErrors is logged once."""
-    last_detail = None
+    """Alternate `step` and `wait` for ever.
+
+    A run of equal ApiErrors is logged once. An IncompatibleError persists until an operator acts,
+    so it is logged as an error every INCOMPATIBILITY_LOG_INTERVAL_SECONDS.
+    """
+    last_detail, next_log_time = None, 0.0
     while True:
         try:
             await step()
             last_detail = None
         except ApiError as error:
-            if error.detail != last_detail:
+            if isinstance(error, IncompatibleError):
+                if error.detail != last_detail or time.monotonic() >= next_log_time:
+                    logger.error("step incompatible", step=step.__qualname__, reason=error.detail)
+                    next_log_time = time.monotonic() + INCOMPATIBILITY_LOG_INTERVAL_SECONDS
+            elif error.detail != last_detail:
                 logger.warning("step postponed", step=step.__qualname__, reason=error.detail)
             last_detail = error.detail
             await asyncio.sleep(0.2)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.protocol.errors import StorageFullError, UnavailableError
 
 MAX_RESERVE_BYTES = 2**30
 EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN}
@@ -26,7 +26,7 @@ def translate_disk_errors() -> Iterator[None]:
     except OSError as error:
         raise_if_exhausted(error)
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
-            raise ApiError(ErrorCode.INSUFFICIENT_STORAGE, "a node's disk is full") from error
+            raise StorageFullError(f"a node's disk is full: {error.strerror}") from error
         raise UnavailableError(f"a node's disk failed: {error.strerror}") from error
 
 

@@ -24,7 +24,11 @@ from petrel.etcd.supervisor.replacement import Replacement
 from petrel.etcd.supervisor.resource_errors import retry_after_resource_errors
 from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from petrel.etcd.supervisor.start_rules import get_restart_term
-from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.protocol.errors import (
+    ConflictError,
+    InvalidInputError,
+    UnavailableError,
+)
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 
 POLL_INTERVAL_SECONDS = 0.1
@@ -112,14 +116,13 @@ class MemberSupervisor:
         The declaration ends with the outage, and has no effect on a node that answers.
         """
         if not node_indices or not set(node_indices) <= set(self._peers.other_indices):
-            raise ApiError(
-                ErrorCode.INVALID_REQUEST,
-                f"node_indices is {node_indices}; expected some of {self._peers.other_indices}",
+            raise InvalidInputError(
+                f"node_indices is {node_indices}; expected some of {self._peers.other_indices}"
             )
         if self._member is None:
             raise UnavailableError(self._status)
         if self.has_leader:
-            raise ApiError(ErrorCode.CONFLICT, "etcd has a quorum, so no recovery is waiting")
+            raise ConflictError("etcd has a quorum, so no recovery is waiting")
         logger.warning("nodes_declared_lost", node_indices=node_indices)
         self._member.lost_nodes |= set(node_indices)
 

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import NotFoundError
 from petrel.server.batch_executor import BatchExecutor
 from petrel.server.concurrency import CPU_THREAD_COUNT, SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
@@ -63,5 +63,7 @@ class FragmentService:
     async def handle_sync(self, request: methods.SyncRequest) -> int:
         epoch = self._epoch.get_value()
         if await self.sync_file(request.name, request.extents):
-            raise ApiError(ErrorCode.NOT_FOUND, "fragments were lost or deleted before their sync")
+            raise NotFoundError(
+                f"fragments of {request.name} were lost or deleted before their sync"
+            )
         return epoch

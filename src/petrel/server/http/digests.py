@@ -5,7 +5,7 @@ import hashlib
 import re
 from collections.abc import Mapping
 
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 
 CONTENT_DIGEST = "Content-Digest"
 REPR_DIGEST = "Repr-Digest"
@@ -17,7 +17,7 @@ def parse_digest(headers: Mapping[str, str], name: str) -> str | None:
     if (header := headers.get(name)) is None:
         return None
     if (match := re.search(r"\bsha-256=:([A-Za-z0-9+/]{43}=):", header)) is None:
-        raise ApiError(ErrorCode.INVALID_REQUEST, f"{name} must contain sha-256=:BASE64:")
+        raise InvalidInputError(f"{name} must contain sha-256=:BASE64:")
     return base64.b64decode(match[1]).hex()
 
 

@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpVersion11, RawRequestMessage
 
-from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ApiError, ErrorCode
+from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ApiError, ErrorCode, InvalidInputError
 from petrel.server.config import PUBLIC_CERTIFICATE_FILE, PUBLIC_KEY_FILE, NodeDirectory
 from petrel.server.http.admission import EXPECTS_CONTINUE, SCHEDULER
 from petrel.server.http.responses import create_problem_response
@@ -78,8 +78,9 @@ class _HttpProtocol(web.RequestHandler):
     ) -> web.StreamResponse:
         """Log a malformed request or an unexpected exception, and return a problem document."""
         super().handle_error(request, status, exc, message)
+        error: ApiError
         if status == ErrorCode.INVALID_REQUEST.status:
-            error = ApiError(ErrorCode.INVALID_REQUEST, f"malformed HTTP request: {message}")
+            error = InvalidInputError(f"malformed HTTP request: {message}")
         else:
             error = ApiError(ErrorCode.INTERNAL_ERROR, "unexpected error; see the node's log")
         response = create_problem_response(error)
@@ -110,7 +111,7 @@ def _encode_oversized_head_response() -> bytes:
         f"the request line and headers exceed {MAX_HEAD_BYTES} bytes, or arrived in more than "
         f"{MAX_HEAD_READ_COUNT} parts"
     )
-    body = msgspec.json.encode(ApiError(ErrorCode.INVALID_REQUEST, detail).to_problem())
+    body = msgspec.json.encode(InvalidInputError(detail).to_problem())
     return (
         f"HTTP/1.1 400 Bad Request\r\nContent-Type: {PROBLEM_MEDIA_TYPE}\r\n"
         f"Content-Length: {len(body)}\r\nConnection: close\r\n\r\n"

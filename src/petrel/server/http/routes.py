@@ -20,7 +20,7 @@ import msgspec
 from aiohttp import web
 
 from petrel.metadata.records import Role
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import InvalidInputError
 from petrel.server.http.access import Caller
 from petrel.server.http.openapi import Content, Operation, Parameter
 
@@ -57,14 +57,14 @@ class Route:
                 name = parameter.name
                 text = _get_values(request, parameter.location).get(name)
                 if not text and parameter.is_required:
-                    raise ApiError(ErrorCode.INVALID_REQUEST, f"{name} is required")
+                    raise InvalidInputError(f"{name} is required")
                 if text is not None:
                     arguments[argument_name] = _convert_text(text, parameter)
             if self.body_type is not None:
                 name = "body"
                 arguments[name] = msgspec.json.decode(body, type=self.body_type)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-            raise ApiError(ErrorCode.INVALID_REQUEST, f"invalid {name}: {error}") from error
+            raise InvalidInputError(f"invalid {name}: {error}") from error
         return arguments
 
 
@@ -155,9 +155,8 @@ def _convert_text(text: str, parameter: Parameter) -> Any:
     if not _is_integer_type(parameter.type):
         return msgspec.convert(text, parameter.type, strict=False)
     if not (text.isascii() and text.isdigit() and len(text) <= MAX_DIGIT_COUNT):
-        raise ApiError(
-            ErrorCode.INVALID_REQUEST,
-            f"{parameter.name} is {text[:40]!r}; expected at most {MAX_DIGIT_COUNT} decimal digits",
+        raise InvalidInputError(
+            f"{parameter.name} is {text[:40]!r}; expected at most {MAX_DIGIT_COUNT} decimal digits"
         )
     return msgspec.convert(int(text), parameter.type)
 

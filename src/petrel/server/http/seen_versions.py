@@ -13,7 +13,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata.forks import record_evidence
 from petrel.metadata.publication import find_lost_history
 from petrel.protocol.admin_messages import Fork
-from petrel.protocol.errors import ApiError, ErrorCode, VerificationError
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
 from petrel.protocol.messages import Manifest, SeenVersion
 from petrel.protocol.signatures import decode_signed
 from petrel.server.blobs.archive import Archive
@@ -50,7 +50,7 @@ class SeenVersionHandlers:
             manifest = msgspec.json.decode(body, type=Manifest)
             signature = bytes.fromhex(manifest.signature)
         except (ValueError, RecursionError) as error:
-            raise ApiError(ErrorCode.INVALID_REQUEST, f"invalid manifest: {error}") from error
+            raise InvalidInputError(f"invalid manifest: {error}") from error
         # The read must follow the body, whose version may be newer than the request's headers.
         snapshot = await self.store.read_snapshot()
         own = await self.archive.find_manifest(snapshot, manifest.version)

@@ -13,7 +13,7 @@ from petrel.metadata import records
 from petrel.metadata.publication import get_first_kept_version, get_latest_version
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.codes import decode_codes
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.teacher_files import build_labels_header
 from petrel.server.blobs.archive import Archive
@@ -89,9 +89,7 @@ class TeacherHandlers:
         """The compressed difference from the parent version's codes."""
         manifest = await self._find_kept_manifest(version)
         if (name := get_delta_name(manifest)) is None:
-            raise ApiError(
-                ErrorCode.NOT_FOUND, f"version {manifest.version} has no parent, so no delta"
-            )
+            raise NotFoundError(f"version {manifest.version} has no parent, so no delta")
         return await self._send_blob(request, name)
 
     @file_route("/v1/teachers/{version}/labels.npy")

@@ -16,7 +16,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata.attempts import UploadRequest
 from petrel.metadata.rounds import get_limits, get_newest_round
 from petrel.protocol import messages
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
 from petrel.protocol.upload_body import CODES_MEDIA_TYPE
 from petrel.server.blobs.receipts import Receipts, compute_key_digest
@@ -163,10 +163,8 @@ class UploadHandlers:
         """Append bytes to a resumable upload, at any node."""
         declared_sha256 = digests.parse_digest(request.headers, digests.CONTENT_DIGEST)
         if digests.REPR_DIGEST in request.headers:
-            raise ApiError(
-                ErrorCode.INVALID_REQUEST,
-                f"{digests.REPR_DIGEST} belongs on the POST; a PATCH takes "
-                f"{digests.CONTENT_DIGEST}",
+            raise InvalidInputError(
+                f"{digests.REPR_DIGEST} belongs on the POST; a PATCH takes {digests.CONTENT_DIGEST}"
             )
         gateway_index = self._find_gateway(caller, round, upload_id)
         outcome = await self.resumption.resume_upload(
@@ -258,9 +256,8 @@ class UploadHandlers:
 
 def check_idempotency_key(name: str, key: str) -> None:
     if not key.isprintable() or len(key.encode()) > messages.MAX_IDEMPOTENCY_KEY_BYTES:
-        raise ApiError(
-            ErrorCode.INVALID_REQUEST,
-            f"{name} must be printable and have at most {messages.MAX_IDEMPOTENCY_KEY_BYTES} bytes",
+        raise InvalidInputError(
+            f"{name} must be printable and have at most {messages.MAX_IDEMPOTENCY_KEY_BYTES} bytes"
         )
 
 

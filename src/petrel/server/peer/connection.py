@@ -14,7 +14,7 @@ from typing import cast
 import msgspec
 import numpy as np
 
-from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.protocol.errors import ApiError, ErrorRecord, UnavailableError
 from petrel.rpc import handshake
 from petrel.server.concurrency import spawn_task
 
@@ -22,7 +22,9 @@ FRAME_HEADER = struct.Struct("<BQII")
 """Frame type, request ID, message size, payload size. Types above ERROR are method IDs."""
 REPLY = 0
 ERROR = 1
-UNEXPECTED_ERROR = msgspec.msgpack.encode((ErrorCode.UNAVAILABLE, "a peer failed unexpectedly"))
+UNEXPECTED_ERROR = msgspec.msgpack.encode(
+    ErrorRecord.from_error(UnavailableError("a peer failed unexpectedly; see its log"))
+)
 KEEPALIVE_IDLE_SECONDS = 30
 
 Payload = Sequence[bytes | memoryview]
@@ -36,6 +38,7 @@ class Connection(asyncio.BufferedProtocol):
         self.total_received_bytes = 0
         self.protocol_version: int | None = None
         self._dispatch = dispatch
+        self._peer_address: tuple[str, int] | None = None
         self._transport: asyncio.Transport | None = None
         self._request_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[tuple[memoryview, memoryview]]] = {}
@@ -52,7 +55,7 @@ class Connection(asyncio.BufferedProtocol):
     ) -> tuple[memoryview, memoryview]:
         """Return the reply's message and payload; raise the peer's ApiError or UnavailableError."""
         if self._transport is None:
-            raise UnavailableError("a peer is disconnected")
+            raise UnavailableError(f"peer {self._peer_address} is disconnected")
         request_id = next(self._request_ids)
         reply = self._replies[request_id] = asyncio.Future()
         try:
@@ -67,6 +70,7 @@ class Connection(asyncio.BufferedProtocol):
         self.connection_lost(None)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._peer_address = transport.get_extra_info("peername")
         selected_name = transport.get_extra_info("ssl_object").selected_alpn_protocol()
         self.protocol_version = handshake.parse_protocol_name(selected_name)
         if self.protocol_version != handshake.PROTOCOL_VERSION:
@@ -82,7 +86,7 @@ class Connection(asyncio.BufferedProtocol):
         self._transport = None
         for reply in self._replies.values():
             if not reply.done():
-                reply.set_exception(UnavailableError("a peer is disconnected"))
+                reply.set_exception(UnavailableError(f"peer {self._peer_address} is disconnected"))
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._buffer[self._received_size :]
@@ -107,8 +111,8 @@ class Connection(asyncio.BufferedProtocol):
             if frame_type == REPLY:
                 reply.set_result((message, payload))
             else:
-                code, detail = msgspec.msgpack.decode(message, type=tuple[ErrorCode, str])
-                reply.set_exception(ApiError(code, detail))
+                record = msgspec.msgpack.decode(message, type=ErrorRecord)
+                reply.set_exception(record.create_error())
 
     async def _answer_request(
         self, method_id: int, request_id: int, message: memoryview, payload: memoryview
@@ -120,7 +124,7 @@ class Connection(asyncio.BufferedProtocol):
             reply = await self._dispatch(method_id, message, payload)
             frame_type = REPLY
         except ApiError as error:
-            reply = msgspec.msgpack.encode((error.code, error.detail)), ()
+            reply = msgspec.msgpack.encode(ErrorRecord.from_error(error)), ()
         finally:
             self._send_frame(frame_type, request_id, *reply)
 

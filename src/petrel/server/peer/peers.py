@@ -1,6 +1,6 @@
 """Calls to other nodes, and this node's view of which of them respond.
 
-The view only steers work. No decision that must be correct depends on it.
+The view affects scheduling, not safety.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 import structlog
 
-from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.protocol.errors import ApiError, IncompatibleError, UnavailableError
 from petrel.rpc import handshake
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.server.concurrency import spawn_task
@@ -151,18 +151,20 @@ class Peers:
                     return reply, memoryview(b"".join(parts))
                 connection = self._connections.get((node_index, method.is_bulk))
                 if connection is None or not connection.is_open:
-                    raise UnavailableError(self._describe_unreachable_node(node_index))
+                    raise self._create_unreachable_error(node_index)
                 encoded = msgspec.msgpack.encode(request)
                 message, data = await connection.send_request(method.id, encoded, payload)
         except TimeoutError:
-            raise PeerTimeoutError(f"node {node_index} did not answer in time") from None
+            raise PeerTimeoutError(
+                f"node {node_index} did not answer method {method.id} in {method.timeout_seconds} s"
+            ) from None
         return msgspec.msgpack.decode(message, type=method.reply_type), data
 
-    def _describe_unreachable_node(self, node_index: int) -> str:
+    def _create_unreachable_error(self, node_index: int) -> UnavailableError:
         version = self.protocol_versions.get(node_index)
         if version in (None, handshake.PROTOCOL_VERSION):
-            return f"node {node_index} is unreachable"
-        return (
+            return UnavailableError(f"node {node_index} is unreachable")
+        return IncompatibleError(
             f"node {node_index} has peer protocol version {version}; expected "
             f"{handshake.PROTOCOL_VERSION}. Install one release on every node"
         )
@@ -170,6 +172,8 @@ class Peers:
     async def _dispatch_request(
         self, method_id: int, message: memoryview, payload: memoryview
     ) -> tuple[bytes, Payload]:
+        if method_id not in self._handlers:
+            raise IncompatibleError(f"node {self.node_index} has no peer method {method_id}")
         method, handler = self._handlers[method_id]
         request = msgspec.msgpack.decode(message, type=method.request_type)
         reply, parts = await handler(request, payload)

@@ -10,7 +10,10 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round, SavedUpload
 from petrel.protocol.codes import CODE_TABLE_VERSION
-from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.protocol.errors import (
+    ConflictError,
+    IncompatibleError,
+)
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.publishing.exclusions import unseal_exclusions
 from petrel.storage.blob_store import BlobName
@@ -30,13 +33,16 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     """Raises ApiError unless `snapshot` has the round's closure and this release can combine it."""
     round_, closure = snapshot.get(records.ROUNDS, number), snapshot.get(records.CLOSURES, number)
     if round_ is None or closure is None:
-        raise ApiError(ErrorCode.CONFLICT, f"round {number} is not closed, or is archived")
+        raise ConflictError(f"round {number} is not closed, or is archived")
     if (
         round_.algorithm_version not in aggregation.COMPATIBLE_ALGORITHM_VERSIONS
         or round_.code_table_version != CODE_TABLE_VERSION
     ):
-        raise UnavailableError(
-            f"round {number} was opened by a release with another combining rule"
+        raise IncompatibleError(
+            f"round {number} has algorithm version {round_.algorithm_version} and code table "
+            f"version {round_.code_table_version}; expected one of "
+            f"{aggregation.COMPATIBLE_ALGORITHM_VERSIONS}, and {CODE_TABLE_VERSION}. Upgrade this "
+            "node, or abandon the round"
         )
     uploads = snapshot.get_all(records.UPLOADS.select_round(number)).values()
     ordered = sorted(uploads, key=lambda upload: upload.site_index)
@@ -70,6 +76,6 @@ async def read_statistics(
 ) -> SiteStatistics:
     sha256 = snapshot.get(records.STATISTICS, number)
     if sha256 is None:
-        raise ApiError(ErrorCode.CONFLICT, f"round {number} has no site statistics")
+        raise ConflictError(f"round {number} has no site statistics")
     sealed = await blobs.read_range(BlobName("statistics", number, sha256))
     return SiteStatistics.from_bytes(keyring.unseal(get_sealing_purpose(number), sealed))

@@ -11,7 +11,7 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import LatestTeacher
 from petrel.metadata.rounds import list_backlog
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.reconciler import get_state_name
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.publishing.teacher_builder import STATE_DTYPE
@@ -33,7 +33,7 @@ class ParentState:
     ) -> Self:
         """The parent of the oldest closed round cannot change, so all nodes use the same one."""
         if [round_.number for round_ in list_backlog(snapshot)][:1] != [round_number]:
-            raise ApiError(ErrorCode.CONFLICT, f"round {round_number} is not the next to publish")
+            raise ConflictError(f"round {round_number} is not the next to publish")
         return cls(snapshot.get(records.LATEST_TEACHER), blobs, finding_count)
 
     @property

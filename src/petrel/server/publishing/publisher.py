@@ -16,7 +16,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import publication, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import LatestTeacher
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import NotDurableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.protocol.signatures import sign_document
@@ -124,7 +124,7 @@ class Publisher:
             if digests := _find_agreement(outcomes, copy_count):
                 return digests, {i: o.epoch for i, o in outcomes.items() if o.digests == digests}
             shards = {shard for outcome in outcomes.values() for shard in outcome.missing_shards}
-        raise ApiError(ErrorCode.NOT_DURABLE, f"too few nodes synced the teacher of round {number}")
+        raise NotDurableError(f"fewer than {copy_count} nodes synced the teacher of round {number}")
 
     async def _seal_teacher(self, task: RoundTask, copy_count: int) -> dict[int, SealOutcome]:
         peers = self._peers

@@ -13,13 +13,13 @@ from petrel.metadata import publication, records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import list_backlog, list_rounds
 from petrel.placement.placement import Placement
-from petrel.protocol.errors import ApiError
+from petrel.protocol.errors import ApiError, PostponedError
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.closed_round import get_sealing_purpose
 from petrel.server.publishing.exclusions import Exclusion, add_exclusions
-from petrel.server.publishing.scan_worker import YIELD_DETAIL, ScanWorker
+from petrel.server.publishing.scan_worker import ScanWorker
 from petrel.server.publishing.task_board import distribute_tasks
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
@@ -107,7 +107,7 @@ class ScanCoordinator:
             await self._handle_failure(progress, "timed_out", f"no result in {TIMEOUT_SECONDS} s")
             return False
         except ApiError as error:
-            if error.detail == YIELD_DETAIL:
+            if isinstance(error, PostponedError):
                 SCANS.labels("postponed").inc()
             else:
                 await self._handle_failure(progress, "failed", error.detail)

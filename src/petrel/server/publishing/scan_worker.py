@@ -7,7 +7,7 @@ from petrel.aggregation.collusion_scan import ImageSelector, RoundScan
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.rounds import list_backlog
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import NotFoundError, PostponedError
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.fragments.reader import FragmentReader
@@ -23,8 +23,6 @@ from petrel.server.publishing.closed_round import (
 from petrel.server.publishing.round_job import RoundJob
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
-
-YIELD_DETAIL = "a publication takes precedence over the collusion scan"
 
 
 @dataclass
@@ -63,9 +61,9 @@ class ScanWorker:
                 del self._progress[task]
 
     def yield_to_publication(self) -> None:
-        """Raises ApiError with YIELD_DETAIL while a closed round awaits publication."""
+        """Raises PostponedError while a closed round awaits publication."""
         if list_backlog(self._store.snapshot):
-            raise ApiError(ErrorCode.CONFLICT, YIELD_DETAIL)
+            raise PostponedError("a publication takes precedence over the collusion scan")
 
     async def load_scan(self, round_number: int) -> tuple[RoundScan, RoundJob]:
         """Raises ApiError."""
@@ -99,7 +97,7 @@ class ScanWorker:
     async def read_selections(self, task: RoundTask, _: memoryview) -> tuple[list[int], Payload]:
         progress, purpose = self._progress.get(task), get_sealing_purpose(task.round_number)
         if progress is None or progress.remaining_shards:
-            raise ApiError(ErrorCode.NOT_FOUND, f"no finished scan of round {task.round_number}")
+            raise NotFoundError(f"no finished scan of round {task.round_number}")
         selections = progress.selector.selections.values()
         parts = await run_on_cpu(
             lambda: [self._keyring.seal(purpose, part.to_bytes()) for part in selections]

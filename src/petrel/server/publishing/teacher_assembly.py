@@ -7,7 +7,7 @@ from pathlib import Path
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_disk, run_with_fsync, spawn_task
 from petrel.server.epoch import StorageEpoch
@@ -99,7 +99,7 @@ class TeacherAssembly:
         if task.build_id not in self._builds:
             round_ = self._store.snapshot.get(records.ROUNDS, task.round_number)
             if round_ is None or not round_.awaits_publication:
-                raise ApiError(ErrorCode.CONFLICT, f"round {task.round_number} is not closed")
+                raise ConflictError(f"round {task.round_number} is not closed")
             geometry = self._planner.get_plan(round_).geometry
             builder = TeacherBuilder(
                 round_.number, geometry, self._blobs.store, self._temporary_directory

@@ -11,7 +11,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.codes import Codes
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import NotDurableError
 from petrel.protocol.teacher_files import compress_delta
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import FanOut, SingleFlight, run_on_cpu
@@ -103,10 +103,12 @@ class Worker:
         sends = FanOut(
             {i: self._peers.call(i, methods.STORE_STATE_SLICE, request, payload) for i in nodes}
         )
-        if not await sends.wait_until(
-            lambda: len(sends.results) >= job.closed.round.membership.copy_count
-        ):
-            raise ApiError(ErrorCode.NOT_DURABLE, "too few nodes accepted a teacher slice")
+        copy_count = job.closed.round.membership.copy_count
+        if not await sends.wait_until(lambda: len(sends.results) >= copy_count):
+            raise NotDurableError(
+                f"{len(sends.results)} nodes accepted shard {task.index} of round "
+                f"{task.round_number}; expected at least {copy_count}"
+            )
         return methods.Empty()
 
     async def _compute_slice(self, job: RoundJob, shard_index: int, votes: Codes) -> list[bytes]:

@@ -17,7 +17,7 @@ from petrel.metadata.attempts import AlreadySaved, UploadRequest
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round
 from petrel.placement.membership import Membership
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, NotDurableError, StorageFullError
 from petrel.protocol.messages import Receipt
 from petrel.protocol.signatures import sign_document
 from petrel.protocol.upload_body import get_max_body_size
@@ -176,8 +176,8 @@ class Gateway:
             if len(holders) >= membership.copy_count:
                 return holders
         is_full = len(peers.list_operational_nodes()) >= membership.copy_count
-        raise ApiError(
-            ErrorCode.INSUFFICIENT_STORAGE if is_full else ErrorCode.NOT_DURABLE,
+        error_type = StorageFullError if is_full else NotDurableError
+        raise error_type(
             f"{len(writable)} nodes can store data, and an upload needs {membership.copy_count}",
         )
 
@@ -207,9 +207,7 @@ class Gateway:
         request, layout = session.request, pipeline.layout
         try:
             vote_digest, acknowledgements = await pipeline.finish_body()
-        except ApiError as error:
-            if error.code is not ErrorCode.NOT_DURABLE:
-                raise
+        except NotDurableError:
             snapshot = await self._store.read_snapshot()
             if session.attempt_id in attempts.list_needed_attempts(snapshot, request.round_number):
                 raise

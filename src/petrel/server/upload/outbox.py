@@ -4,7 +4,7 @@ import asyncio
 from collections import deque
 from typing import NamedTuple
 
-from petrel.protocol.errors import ApiError
+from petrel.protocol.errors import ApiError, ErrorRecord
 from petrel.server.concurrency import spawn_task
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
@@ -62,7 +62,7 @@ class Outbox:
         try:
             await self._peers.call(self._node_index, methods.WRITE_FRAGMENTS, request, payload)
         except ApiError as error:
-            failure = ApiError(error.code, error.detail)
+            failure = ErrorRecord.from_error(error).create_error()
         for write in batch:
             if write.completion.cancelled():
                 continue

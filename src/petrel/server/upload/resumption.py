@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import OutcomeUnconfirmedError, UnavailableError
 from petrel.server.peer import methods
 from petrel.server.peer.connection import Payload
 from petrel.server.peer.methods import ResumeRequest, UploadOutcome
@@ -37,11 +37,11 @@ class Resumption:
         sealed = self._keyring.seal(f"resume/{request.upload_id}", chunk)
         try:
             return await self._peers.call(gateway_index, methods.RESUME_UPLOAD, request, [sealed])
-        except ApiError as error:
-            if error.code is not ErrorCode.UNAVAILABLE or request.offset is None:
+        except UnavailableError as error:
+            if request.offset is None:
                 raise
             # The gateway may have received the last bytes, and may still commit them.
-            raise ApiError(ErrorCode.OUTCOME_UNKNOWN, error.detail) from error
+            raise OutcomeUnconfirmedError(error.detail) from error
 
     async def handle_resume(
         self, request: ResumeRequest, sealed: memoryview

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from petrel.metadata.attempts import UploadRequest
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, ErrorRecord
 from petrel.protocol.messages import UploadProgress
 from petrel.server.upload.pipeline import Pipeline
 
@@ -69,7 +69,7 @@ class UploadSession:
         """Give exclusive access at `offset`. Any failure inside ends the session."""
         async with self._lock:
             if self.error is not None:
-                raise ApiError(self.error.code, self.error.detail)
+                raise ErrorRecord.from_error(self.error).create_error()
             if offset != self.offset:
                 raise ApiError(
                     ErrorCode.OFFSET_MISMATCH, f"the offset is {offset}; expected {self.offset}"

@@ -1,9 +1,9 @@
 """Writing one attempt's stripes to their holders, and dropping holders that fail or lag."""
 
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 from petrel.metadata.epochs import Acknowledgements
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, NotDurableError, NotFoundError, StorageFullError
 from petrel.server.concurrency import FanOut
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
@@ -41,7 +41,7 @@ class StripeWriter:
         if not await writes.wait_until(
             lambda: self._layout.is_durable(self._holders - list_unconfirmed())
         ):
-            raise self._describe_failure(writes.errors.items())
+            raise self._create_error(writes.errors)
         if not all(map(self._peers.is_suspended, writes.pending)):
             await writes.wait_for_all(LAG_TIMEOUT_SECONDS)
         for node_index in list_unconfirmed():
@@ -55,7 +55,7 @@ class StripeWriter:
         """Return once the upload is durable; later acknowledgements are added to the result."""
         syncs = FanOut({node: self._sync_holder(node) for node in self._holders})
         if not await syncs.wait_until(lambda: self._layout.is_durable(syncs.results)):
-            raise self._describe_failure(syncs.errors.items())
+            raise self._create_error(syncs.errors)
         return syncs.results
 
     async def _sync_holder(self, node_index: int) -> int:
@@ -63,13 +63,14 @@ class StripeWriter:
         request = methods.SyncRequest(self._name, extents)
         return await self._peers.call(node_index, methods.SYNC_FRAGMENTS, request)
 
-    def _describe_failure(self, errors: Iterable[tuple[int, BaseException]]) -> ApiError:
-        code = ErrorCode.NOT_DURABLE
-        for node_index, error in errors:
-            cause = error.code if isinstance(error, ApiError) else None
+    def _create_error(self, errors: Mapping[int, BaseException]) -> ApiError:
+        for node_index, error in errors.items():
             # Healthy holders delete the fragments of an aborted attempt, which any site can cause.
-            if cause is not ErrorCode.NOT_FOUND:
+            if not isinstance(error, NotFoundError):
                 self._peers.suspend_node(node_index)
-            if cause is ErrorCode.INSUFFICIENT_STORAGE:
-                code = cause
-        return ApiError(code, "too few nodes could store the upload; nothing was saved")
+        is_full = any(isinstance(error, StorageFullError) for error in errors.values())
+        error_type = StorageFullError if is_full else NotDurableError
+        return error_type(
+            f"too few nodes could store the upload of round {self._name.round_number}: nodes "
+            f"{sorted(errors)} of {sorted(self._holders)} failed; nothing was saved"
+        )

@@ -4,7 +4,7 @@ from importlib.resources import files
 
 from aiohttp import web
 
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import NotFoundError
 from petrel.server.http.access import PUBLIC
 from petrel.server.http.openapi import Content
 from petrel.server.http.routes import route
@@ -45,7 +45,7 @@ class DashboardHandlers:
     async def get_dashboard_file(self, file: str) -> web.Response:
         """A script or style sheet of the dashboard."""
         if file not in MEDIA_TYPES:
-            raise ApiError(ErrorCode.NOT_FOUND, "the dashboard has no such file")
+            raise NotFoundError("the dashboard has no such file")
         body = (files(__package__) / "static" / file).read_bytes()
         return web.Response(
             body=body, content_type=MEDIA_TYPES[file], charset="utf-8", headers=HEADERS

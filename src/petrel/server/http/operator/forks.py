@@ -13,7 +13,7 @@ from petrel.protocol.admin_messages import (
     Ordinal,
     VersionOrZero,
 )
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.archive import Archive
 from petrel.server.http.access import Caller
 from petrel.server.http.operator.actions import OperatorActions, operator_route
@@ -56,8 +56,7 @@ class ForkHandlers:
             )
         if lost := find_lost_history(await self.store.read_snapshot(), body.seen_version):
             return lost
-        raise ApiError(
-            ErrorCode.CONFLICT,
+        raise ConflictError(
             f"seen_version is {body.seen_version}, but the newest lost version that a site "
-            f"presented is {report.fork.manifest.version if report else 'none'}",
+            f"presented is {report.fork.manifest.version if report else 'none'}"
         )

@@ -11,7 +11,7 @@ from petrel.metadata.publication import add_lost_privacy, get_latest_version
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.accounting import PrivacyReport, build_privacy_report
 from petrel.protocol.admin_messages import Ordinal
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import NotFoundError
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.archive import Archive, get_live_audit_records, list_pointers
 from petrel.server.http.access import Caller
@@ -65,7 +65,7 @@ class HistoryHandlers:
         # together with the records in etcd, and a reader that follows `next_page` misses none.
         last_page = max(0, len(pointers) - 1)
         if page > last_page:
-            raise ApiError(ErrorCode.NOT_FOUND, f"page is {page}; the last page is {last_page}")
+            raise NotFoundError(f"page is {page}; the last page is {last_page}")
         recent = get_live_audit_records(snapshot) if page == last_page else []
         archived = (await self.archive.read_page(pointers[page])).audit_records if pointers else []
         entries = [

@@ -12,7 +12,7 @@ from petrel.metadata.membership import get_membership
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.admin_messages import Ordinal, RoundReport
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import NotFoundError
 from petrel.server.blobs.archive import Archive
 from petrel.server.config import NodeConfig
 from petrel.server.http.access import Caller
@@ -73,7 +73,7 @@ class StatusHandlers:
         if round_ is None:
             if archived := await self.archive.find_round(snapshot, round):
                 return reports.describe_archived_round(*archived)
-            raise ApiError(ErrorCode.NOT_FOUND, f"round {round} has not opened")
+            raise NotFoundError(f"round {round} has not opened")
         report = reports.describe_round(snapshot, round_, self.rule)
         if (closure := snapshot.get(records.CLOSURES, round)) is None:
             return report
