@@ -3,8 +3,8 @@
 An event is one missed upload, a miss in every eighth round, a departure or a new model. The reader
 knows its round, has the images' features and has trained 128 sites of the same population. The
 score is the share of the variance (R²) of the site's deviation from the consensus that the reader
-recovers; the same score for other sites is the chance level. No other site changes its votes, and
-the collusion scan is off, so nothing but the rule masks the event.
+recovers; its score in the same run without the event is the chance level. No other site changes its
+votes, and the collusion scan is off, so nothing but the rule masks the event.
 
 Run it with an interpreter that has commit 039d992 installed to measure version 2 of the rule.
 """
@@ -40,7 +40,7 @@ def print_scores(experiment: Experiment, observations: list[Observation]) -> Non
             score = readers.score_span_reader(models, selected, experiment.site_count)
             scores["span", longest] = score
         for (reader, window), score in scores.items():
-            values = {"above_chance": score.mean - score.chance} | score._asdict()
+            values = score._asdict()
             row = {"event": event, "reader": reader, "window": window}
             print(json.dumps(row | {name: round(float(each), 3) for name, each in values.items()}))
 

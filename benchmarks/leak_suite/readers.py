@@ -1,5 +1,7 @@
 """Estimates a site's deviation from the versions around an event, and scores the estimates."""
 
+from collections.abc import Callable
+from dataclasses import replace
 from itertools import product
 from typing import NamedTuple
 
@@ -16,9 +18,9 @@ FOLD_COUNT = 4
 
 
 class Score(NamedTuple):
-    """R² of the deviation of the site that had the event, and of sites that had none."""
+    """The R² of the site's deviation, minus `chance`: its R² in the run without the event."""
 
-    mean: float
+    above_chance: float
     standard_error: float
     maximum: float
     chance: float
@@ -31,26 +33,28 @@ def score_filter_reader(models: Models, observations: list[Observation], window:
     the smoothing and averages the noise of any rule. A Wiener filter over the basis follows; it
     suppresses the directions in which the teacher also moves without an event.
     """
-    features = np.array([_average_versions(observation, window) for observation in observations])
     targets = models.deviations[[_get_target(observation) for observation in observations], :-1]
+    features = np.array([_average_versions(observation, window) for observation in observations])
     folds = np.array([observation.trial_index % FOLD_COUNT for observation in observations])
-    estimates = np.empty_like(targets)
-    for fold in set(folds):
-        design = features[folds != fold].reshape(-1, features.shape[2])
-        weights = np.linalg.lstsq(design, targets[folds != fold].ravel(), rcond=1e-4)[0]
-        estimates[folds == fold] = features[folds == fold] @ weights
-    shadows = models.deviations[SITE_COUNT:, :-1]
-    prior = _compute_covariance(shadows)
-    candidates = [estimates]
+    filters = {
+        fold: np.linalg.lstsq(
+            np.concatenate(features[folds != fold]), targets[folds != fold].ravel(), rcond=1e-4
+        )[0]
+        for fold in set(folds)
+    }
+    prior = _compute_covariance(models.deviations[SITE_COUNT:, :-1])
     white = np.eye(len(prior)) / len(prior)
-    masks = [_compute_covariance(_list_changes(each, window)) for each in observations]
-    for white_ratio, mask_ratio in product(WHITE_RATIOS, MASK_RATIOS):
-        rows = [
+
+    def list_estimates(observation: Observation) -> list[np.ndarray]:
+        weights = filters[observation.trial_index % FOLD_COUNT]
+        estimate = _average_versions(observation, window) @ weights
+        mask = _compute_covariance(_list_changes(observation, window))
+        return [estimate] + [
             prior @ np.linalg.solve(prior + white_ratio * white + mask_ratio * mask, estimate)
-            for mask, estimate in zip(masks, estimates, strict=True)
+            for white_ratio, mask_ratio in product(WHITE_RATIOS, MASK_RATIOS)
         ]
-        candidates.append(np.array(rows))
-    return _select_best_score(models, observations, candidates)
+
+    return _select_best_score(models, observations, list_estimates)
 
 
 def score_span_reader(models: Models, observations: list[Observation], site_count: int) -> Score:
@@ -59,11 +63,12 @@ def score_span_reader(models: Models, observations: list[Observation], site_coun
     Secret weights move the teacher within that span. The direction that it loses with a departed
     site, or gains with a new model, isolates that site's weight, and a regression its deviation.
     """
-    candidates = [
-        np.array([_estimate_from_span(each, round(ratio * site_count)) for each in observations])
-        for ratio in SPAN_SIZE_RATIOS
-    ]
-    return _select_best_score(models, observations, candidates)
+
+    def list_estimates(observation: Observation) -> list[np.ndarray]:
+        sizes = [round(ratio * site_count) for ratio in SPAN_SIZE_RATIOS]
+        return [_estimate_from_span(observation, size) for size in sizes]
+
+    return _select_best_score(models, observations, list_estimates)
 
 
 def _get_target(observation: Observation) -> int:
@@ -114,17 +119,20 @@ def _estimate_from_span(observation: Observation, span_size: int) -> np.ndarray:
 
 
 def _select_best_score(
-    models: Models, observations: list[Observation], candidates: list[np.ndarray]
+    models: Models, observations: list[Observation], list_estimates: Callable
 ) -> Score:
-    """A negative correlation counts as 0. The best candidate is the furthest above chance."""
-    deviations = models.deviations[:SITE_COUNT]
-    directions = (deviations / np.linalg.norm(deviations, axis=1, keepdims=True))[:, :-1]
-    is_target = np.eye(SITE_COUNT, dtype=bool)[[_get_target(each) for each in observations]]
-    scores = []
-    for estimates in candidates:
-        norms = np.linalg.norm(estimates, axis=1, keepdims=True) + 1e-12
-        shares = np.square((estimates / norms @ directions.T).clip(min=0))
-        own = shares[is_target]
-        error = own.std(ddof=1) / np.sqrt(len(own))
-        scores.append(Score(own.mean(), error, own.max(), shares[~is_target].mean()))
-    return max(scores, key=lambda score: score.mean - score.chance)
+    """Return the score of the variant of the reader that is furthest above chance."""
+
+    def compute_shares(observation: Observation) -> np.ndarray:
+        """A negative correlation counts as 0."""
+        deviation = models.deviations[_get_target(observation)]
+        estimates = np.array(list_estimates(observation))
+        norms = np.linalg.norm(estimates, axis=1) * np.linalg.norm(deviation) + 1e-12
+        return np.square((estimates @ deviation[:-1] / norms).clip(min=0))
+
+    shares = np.array([compute_shares(each) for each in observations])
+    chances = np.array([compute_shares(replace(each, after=each.control)) for each in observations])
+    best = (shares - chances).mean(axis=0).argmax()
+    gains = shares[:, best] - chances[:, best]
+    error = gains.std(ddof=1) / np.sqrt(len(gains))
+    return Score(gains.mean(), error, gains.max(), chances[:, best].mean())

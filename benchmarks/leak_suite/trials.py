@@ -20,7 +20,8 @@ BATCH_ROUND_COUNT = 32
 
 @dataclass(frozen=True)
 class Observation:
-    """`before` and `after` are [version, coefficient]; the event is in the first of `after`."""
+    """Arrays are [version, coefficient]. The event is in the first version of `after`, and
+    `control` has the same versions without the event."""
 
     event: str
     trial_index: int
@@ -28,6 +29,7 @@ class Observation:
     new_model_index: int
     before: np.ndarray
     after: np.ndarray
+    control: np.ndarray
 
 
 class _Baseline:
@@ -64,14 +66,17 @@ class Experiment:
         everyone = list(range(self.site_count)), models.votes[members]
         rule = self._create_rule(generator.bytes(32))
         before = _record_versions(models, rule, [everyone] * (WARM_UP_ROUND_COUNT + self.window))
+        before = before[-self.window :]
+        control = _record_versions(
+            models, deepcopy(rule), [everyone] * max(self.window, MISS_PERIOD)
+        )
         observations = []
         for event in self.events * self.branch_count:
             row, spare = int(generator.integers(self.site_count)), int(generator.choice(spares))
             uploads = self._plan_uploads(event, everyone, row, models.votes[spare])
             after = _record_versions(models, deepcopy(rule), uploads)
-            observations.append(
-                Observation(event, trial_index, members[row], spare, before[-self.window :], after)
-            )
+            versions = before, after, control[: len(after)]
+            observations.append(Observation(event, trial_index, members[row], spare, *versions))
         return observations
 
     def _create_rule(self, secret: bytes):
