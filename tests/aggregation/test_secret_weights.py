@@ -10,7 +10,7 @@ def draw_factors(round_number, site_count=600, secret=SECRET):
 
 
 @pytest.mark.parametrize(
-    ("site_count", "expected_count"), [(1, 0), (5, 0), (12, 2), (40, 20), (200, 33), (600, 37)]
+    ("site_count", "expected_count"), [(1, 0), (5, 0), (12, 2), (40, 20), (200, 33), (600, 75)]
 )
 def test_a_fixed_number_of_sites_is_muted(site_count, expected_count):
     expected = [MUTED_FACTOR] * expected_count + [1] * (site_count - expected_count)

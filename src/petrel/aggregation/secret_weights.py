@@ -16,6 +16,8 @@ PERIODS = (1, 5, 25, 125, 625, 3125)
 """In rounds. A site's score sums one random term per period, each redrawn at its own phase."""
 MASKING_SITE_COUNT = 40
 """The muting changes the teacher about as much as this many sites' absences, in variance."""
+MIN_MUTED_SHARE = 1 / 8
+"""In a large network, a smaller set would change too little over long windows."""
 MUTED_FACTOR = 1 / MAX_WEIGHT
 TERM_BITS = 32
 
@@ -33,7 +35,8 @@ def draw_secret_factors(secret: bytes, round_number: int, site_indices: list[int
 
 def get_muted_count(site_count: int) -> int:
     """At most half. Fewer than MASKING_SITE_COUNT sites cannot spare enough to hide one."""
-    return site_count * min(site_count, MASKING_SITE_COUNT) // (site_count + MASKING_SITE_COUNT)
+    count = site_count * min(site_count, MASKING_SITE_COUNT) // (site_count + MASKING_SITE_COUNT)
+    return max(count, int(MIN_MUTED_SHARE * site_count))
 
 
 def _draw_scores(secret: bytes, round_number: int, site_count: int) -> NDArray[np.uint64]:
