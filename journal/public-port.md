@@ -35,6 +35,7 @@ work, so the times are rough, and the changes' own gains could not be separated 
 | Abandoned sockets skipped; newest first; smaller pools | 100,000 | 14 | 345 of 510 in 60 | 719 |
 | Chunks charged fourfold | 500,000 | 57 | 10 of 510 in 200 | 732 |
 | The pause enforced in `get_buffer` | 100,000 | 16 | 505 of 510 in 55 | 681 |
+| Handshakes may use an idle loop; fewer free ones | 250,000 | 78 | 149, every receipt | 916 |
 
 - A handshake was assumed to cost 1 ms. It costs 3.4 ms with OpenSSL 3.0 here, and took 56% of the
   event loop. It is now timed, which also covers a client that picks an expensive group.
@@ -46,6 +47,9 @@ work, so the times are rough, and the changes' own gains could not be separated 
   resumes a paused transport after each, so the first pacing had no effect: 42% of the loop.
 
 ## What remains
+
+The last row is one pair of runs. Its ratio of 1.9 misses the goal of 1.5, and its memory misses
+768 MiB; the quiet burst took 562 MiB.
 
 The misbehaving clients open about 2,300 TLS connections per node at the start, which is 9 s of the
 event loop whatever the size of the burst. Handshakes on another thread or process would remove it.
