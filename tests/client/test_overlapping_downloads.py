@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from petrel.client.output_file import OutputChangedError, observe_file
-from petrel.client.state import replace_atomically
+from petrel.files.atomic_writes import replace_atomically
 from tests.client.network import SiteShell, wait_for_process
 
 

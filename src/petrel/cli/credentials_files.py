@@ -12,12 +12,12 @@ import msgspec
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
+from petrel.files.atomic_writes import replace_private_file
 from petrel.protocol.admin_messages import check_name
 from petrel.protocol.credentials import (
     Credentials,
     CredentialsError,
     read_credentials,
-    replace_private_file,
 )
 
 CONCURRENT_SYNC_COUNT = 16

@@ -7,7 +7,7 @@ import click
 from petrel.cli.client_support import pass_client
 from petrel.cli.options import print_json
 from petrel.client.site import Client
-from petrel.client.state import replace_atomically
+from petrel.files.atomic_writes import replace_atomically
 
 
 @click.group()

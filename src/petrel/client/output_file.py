@@ -4,12 +4,12 @@ A job observes the file before it asks for the latest version. If the file is un
 rename, it holds a version that was published before that request, and so is not newer.
 """
 
-import fcntl
 import os
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
+from petrel.files.locks import lock_file
 from petrel.protocol.errors import PetrelError
 
 
@@ -41,10 +41,9 @@ def _lock_unchanged_file(path: Path, inode: int | None) -> Iterator[None]:
     # The name is shortened to stay within the limit of a file name in any encoding.
     lock_path = path.with_name(f".{path.name[:50]}.petrel-lock")
     while True:
-        with lock_path.open("ab") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with lock_file(lock_path) as descriptor:
             # The previous holder deletes the lock file, so that none remains beside the output.
-            if os.fstat(lock_file.fileno()).st_ino != _get_inode(lock_path):
+            if os.fstat(descriptor).st_ino != _get_inode(lock_path):
                 continue
             try:
                 if _get_inode(path) != inode:

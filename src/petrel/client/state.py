@@ -9,55 +9,31 @@
 Records are synced and replaced atomically. Caches are verified on use, so they are not synced.
 """
 
-import fcntl
 import hashlib
 import logging
 import os
-import secrets
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import TypeVar
 
 import msgspec
 import platformdirs
 
 from petrel.client.errors import StateError
-from petrel.files.directories import create_directory, sync_directory
+from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
+from petrel.files.directories import create_directory
+from petrel.files.locks import lock_file
 from petrel.protocol.messages import Manifest, SiteInfo
 
 T = TypeVar("T")
 
 STATE_DIRECTORY_VARIABLE = "PETREL_STATE_DIRECTORY"
 FORMAT_VERSION = "v1"
-TEMPORARY_SUFFIX = ".petrel-tmp"
 MAX_TEMPORARY_AGE_SECONDS = 3600
 
 logger = logging.getLogger(__name__)
-
-
-@contextmanager
-def replace_atomically(
-    path: Path,
-    *,
-    should_sync: bool = True,
-    rename_guard: AbstractContextManager[None] | None = None,
-) -> Iterator[BinaryIO]:
-    """Yield a temporary file that replaces `path`, inside `rename_guard`, if the block succeeds."""
-    temporary_path = path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
-    try:
-        with temporary_path.open("xb") as file:
-            yield file
-            file.flush()
-            if should_sync:
-                os.fsync(file.fileno())
-        with rename_guard or nullcontext():
-            temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-    if should_sync:
-        sync_directory(path.parent)
 
 
 def _hash_name(name: str) -> str:
@@ -117,17 +93,15 @@ class StateDirectory:
     @contextmanager
     def lock_directory(self, directory: Path, waiting_message: str = "") -> Iterator[None]:
         """Exclude other threads and processes. The kernel releases a dead process's lock."""
-        with self._translate_errors():
-            create_directory(directory)
-            file = (directory / ".lock").open("ab")
-        with file:
+
+        def report_contention() -> None:
+            if waiting_message:
+                logger.warning("%s", waiting_message)
+
+        with ExitStack() as stack:
             with self._translate_errors():
-                try:
-                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                except BlockingIOError:
-                    if waiting_message:
-                        logger.warning("%s", waiting_message)
-                    fcntl.flock(file, fcntl.LOCK_EX)
+                create_directory(directory)
+                stack.enter_context(lock_file(directory / ".lock", report_contention))
             yield
 
     def record_manifest(self, manifest: Manifest, document: bytes) -> Manifest:

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.client.proxy_set import ProxySet
-from petrel.client.state import replace_atomically
+from petrel.files.atomic_writes import replace_atomically
 from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest

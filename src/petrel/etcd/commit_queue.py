@@ -1,12 +1,12 @@
 """Group commit: concurrent transactions of one node share one etcd request and one log entry."""
 
-import asyncio
 from base64 import b64encode
 from collections.abc import Iterable
 from typing import Any
 
-from petrel.etcd.client import EtcdClient, EtcdError, encode_key, encode_prefix
+from petrel.etcd.client import EtcdClient, encode_key, encode_prefix
 from petrel.etcd.transaction import Transaction
+from petrel.rpc.batch_queue import BatchQueue
 
 # Each request in flight needs its own TLS connection, which costs etcd a handshake and memory.
 CONCURRENT_REQUEST_COUNT = 2
@@ -19,37 +19,17 @@ MAX_BATCHED_VALUE_BYTES = 8192
 class CommitQueue:
     def __init__(self, client: EtcdClient) -> None:
         self._client = client
-        self._pending: dict[asyncio.Future[bool], Transaction] = {}
-        self._has_pending = asyncio.Event()
-
-    async def run(self) -> None:
-        await asyncio.gather(*(self._send_batches() for _ in range(CONCURRENT_REQUEST_COUNT)))
+        self._queue = BatchQueue[Transaction, bool](
+            self._commit_batch, get_batch_size, CONCURRENT_REQUEST_COUNT
+        )
 
     async def commit_transaction(self, transaction: Transaction) -> bool:
         """Return whether the conditions held. After an EtcdError, it may still commit."""
-        outcome = asyncio.Future[bool]()
-        self._pending[outcome] = transaction
-        self._has_pending.set()
-        try:
-            return await outcome
-        finally:
-            self._pending.pop(outcome, None)
+        return await self._queue.submit_item(transaction)
 
-    async def _send_batches(self) -> None:
-        while True:
-            while not self._pending:
-                self._has_pending.clear()
-                await self._has_pending.wait()
-            outcomes = list(self._pending)[: get_batch_size(self._pending.values())]
-            requests = [_build_request(self._pending.pop(outcome)) for outcome in outcomes]
-            try:
-                for outcome, result in zip(outcomes, await self._send_batch(requests), strict=True):
-                    if not outcome.done():
-                        outcome.set_result(bool(result.get("succeeded")))
-            except EtcdError as error:
-                for outcome in outcomes:
-                    if not outcome.done():
-                        outcome.set_exception(EtcdError(error.detail))
+    async def _commit_batch(self, transactions: list[Transaction]) -> list[bool]:
+        results = await self._send_batch(list(map(_build_request, transactions)))
+        return [bool(result.get("succeeded")) for result in results]
 
     async def _send_batch(self, requests: list[dict[str, Any]]) -> list[dict[str, Any]]:
         if len(requests) == 1:

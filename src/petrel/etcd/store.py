@@ -51,7 +51,7 @@ class MetadataStore:
         self._expected_revision = 0
 
     async def run(self) -> None:
-        await asyncio.gather(self._mirror_changes(), self._serve_reads(), self._commits.run())
+        await asyncio.gather(self._mirror_changes(), self._serve_reads())
 
     @property
     def is_quorum_check_due(self) -> bool:

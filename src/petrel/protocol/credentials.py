@@ -1,14 +1,13 @@
 """Bearer tokens and the credentials file of a site or an operator."""
 
 import hashlib
-import os
 import secrets
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
-from petrel.files.directories import sync_directory
+from petrel.files.atomic_writes import write_private_file
 from petrel.protocol.errors import PetrelError
 
 
@@ -42,20 +41,3 @@ def read_credentials(path: Path) -> Credentials:
 
 def write_credentials(path: Path, credentials: Credentials) -> None:
     write_private_file(path, msgspec.toml.encode(credentials))
-
-
-def write_private_file(path: Path, content: bytes) -> None:
-    """Create and sync `path` with mode 0600; raise FileExistsError if it exists."""
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-
-
-def replace_private_file(path: Path, content: bytes) -> None:
-    """Like `write_private_file`, but replace an existing file atomically and durably."""
-    staged_path = path.with_name(f"{path.name}.new")
-    staged_path.unlink(missing_ok=True)
-    write_private_file(staged_path, content)
-    staged_path.replace(path)
-    sync_directory(path.parent)

@@ -8,7 +8,8 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from petrel.protocol.credentials import read_credentials, replace_private_file
+from petrel.files.atomic_writes import replace_private_file
+from petrel.protocol.credentials import read_credentials
 from petrel.provisioning import cluster_directory
 from petrel.provisioning.node_addresses import get_endpoint_host
 from petrel.rpc.addresses import get_expiry

@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from petrel.files.atomic_writes import write_private_file
 from petrel.files.directories import sync_directory
 from petrel.protocol.cluster_key import AUTHORITY_DIRECTORY
 from petrel.protocol.credentials import (
@@ -22,7 +23,6 @@ from petrel.protocol.credentials import (
     generate_token,
     hash_token,
     write_credentials,
-    write_private_file,
 )
 from petrel.protocol.proxy_set import compute_proxy_set_id
 from petrel.protocol.settings import Settings

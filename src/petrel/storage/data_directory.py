@@ -1,11 +1,11 @@
 """The data directory of a node: its lock, its format version and its stores."""
 
-import fcntl
 import os
 import shutil
 from pathlib import Path
 
 from petrel.files.directories import create_directory
+from petrel.files.locks import try_lock
 from petrel.protocol.errors import PetrelError
 from petrel.storage.blob_store import BlobStore
 from petrel.storage.fragment_store import FragmentStore
@@ -26,7 +26,8 @@ class DataDirectory:
         self.temporary_path = path / "tmp"
         try:
             create_directory(path)
-            fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if not try_lock(os.open(path, os.O_RDONLY)):
+                raise DataDirectoryError(f"another node is running on {path}")
             if markers := {marker.name for marker in path.glob("format-*")} - {FORMAT_MARKER}:
                 raise DataDirectoryError(
                     f"{path} has {min(markers)}; this release reads {FORMAT_MARKER}"
@@ -36,7 +37,5 @@ class DataDirectory:
             create_directory(self.temporary_path)
             self.fragments = FragmentStore(path / "fragments")
             self.blobs = BlobStore(path / "blobs", self.temporary_path)
-        except BlockingIOError:
-            raise DataDirectoryError(f"another node is running on {path}") from None
         except OSError as error:
             raise DataDirectoryError(f"cannot use the data directory {path}: {error}") from error

@@ -1,7 +1,6 @@
 """Finding the etcd executable, and installing it when there is none."""
 
 import asyncio
-import fcntl
 import shutil
 import subprocess
 import sys
@@ -12,6 +11,7 @@ import structlog
 
 from petrel.etcd import versions as etcd_versions
 from petrel.etcd.supervisor.etcd_process import get_platform_environment
+from petrel.files.locks import lock_file
 from petrel.protocol.errors import PetrelError
 
 CONDA_ETCD_VERSION = "3.4.16"
@@ -48,8 +48,7 @@ def find_etcd_binary(configured_binary: str | None) -> Path:
         raise EtcdBinaryError(f"etcd_binary {configured_binary!r} is not an executable file")
     cache_directory = platformdirs.user_cache_path("petrel", ensure_exists=True)
     prefix = cache_directory / f"etcd-{CONDA_ETCD_VERSION}"
-    with (cache_directory / "etcd.lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+    with lock_file(cache_directory / "etcd.lock"):
         if not (prefix / "bin" / "etcd").exists():
             _install_atomically(prefix)
     return prefix / "bin" / "etcd"

@@ -9,8 +9,6 @@ etcd/member/       etcd's own files
 """
 
 import asyncio
-import fcntl
-import os
 import shutil
 import zlib
 from collections.abc import AsyncIterator
@@ -23,7 +21,9 @@ import msgspec
 from petrel.etcd.supervisor import wal
 from petrel.etcd.supervisor.resource_errors import is_resource_error
 from petrel.etcd.supervisor.timelines import History
+from petrel.files.atomic_writes import replace_atomically
 from petrel.files.directories import sync_directory
+from petrel.files.locks import try_lock
 from petrel.protocol.errors import PetrelError
 
 Content = TypeVar("Content")
@@ -66,14 +66,10 @@ class MemberDirectory:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         with (self.path / "lock").open("a") as lock_file:
-            while True:
-                try:
-                    fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    break
-                except BlockingIOError:
-                    if asyncio.get_running_loop().time() > deadline:
-                        raise MemberDirectoryError(f"another process uses {self.path}") from None
-                    await asyncio.sleep(0.05)
+            while not try_lock(lock_file.fileno()):
+                if asyncio.get_running_loop().time() > deadline:
+                    raise MemberDirectoryError(f"another process uses {self.path}")
+                await asyncio.sleep(0.05)
             yield lock_file.fileno()
 
     def read_marker(self) -> VoterMarker | None:
@@ -144,14 +140,10 @@ class MemberDirectory:
 
     def _write_file(self, path: Path, content: bytes) -> None:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        temporary_path = path.with_suffix(".tmp")
-        with temporary_path.open("wb") as file:
+        with replace_atomically(path) as file:
             file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
         # etcd syncs its files, but not the entries of the directories above them.
-        for directory in (self.path / "member", self.path, self.path.parent):
+        for directory in (self.path / "member", self.path.parent):
             if directory.exists():
                 sync_directory(directory)
 
