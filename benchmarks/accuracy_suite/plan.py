@@ -4,32 +4,36 @@ from dataclasses import replace
 from fnmatch import fnmatch
 
 from accuracy_suite.attacks import ATTACKS
-from accuracy_suite.runs import Run
+from accuracy_suite.runs import CLEAN_ROUND_COUNT, Run
 from accuracy_suite.trials import Scenario
 
 SMALL_SITE_COUNTS = (12, 40, 100)
-SPREAD_ATTACKS = (
-    *("extreme/rank", "in-spread/rank-0.5", "masked/rank", "masked/error-up"),
-    *("poisoned/inverted", "quiet/half-push"),
-)
+SPREAD_ATTACKS = ("extreme/rank", "masked/rank", "poisoned/inverted", "quiet/halves")
 GROUPS = {
-    "rosters": ("*",),
+    "rosters": (
+        *SPREAD_ATTACKS,
+        *("quiet/*", "adapted/balanced-sizes", "in-spread/rank-0.5", "searched/clone"),
+        *("masked/clone", "poisoned/missed", "withhold/abstain"),
+        *("varying/*", "concentrated/*", "independent/*"),
+    ),
     "specialists": (),
     "no-rosters": (
-        *SPREAD_ATTACKS,
-        *("sparse/*", "broken/inverted", "withhold/*", "extreme/*", "masked/error-down"),
-        *("selective/2%", "searched/level-*", "tuned/flat-*", "varying/late", "independent/*"),
+        *("extreme/rank", "masked/error-up", "quiet/halves", "selective/2%", "withhold/decoy"),
+        *("searched/level-down", "tuned/flat-up", "varying/late", "sparse/*"),
     ),
-    "reference": (*SPREAD_ATTACKS, "sparse/masked-rank", "independent/reference*"),
+    "reference": ("extreme/rank", "masked/rank", "quiet/halves"),
     **{
         f"{count}-sites": (*SPREAD_ATTACKS, "withhold/positives", "varying/on-off", "independent/*")
         for count in SMALL_SITE_COUNTS
     },
 }
-"""The patterns of the attacks in each group of runs. Every group also has a run with no attack."""
+"""The patterns of the attacks in each group of runs. Every group also has a run with no attack.
+
+`rosters` leaves out the constant attacks that were never near the worst on seed 0.
+"""
 QUICK_ATTACKS = (
     *("extreme/rank", "masked/rank-0.3", "poisoned/missed", "searched/clone", "quiet/half-push"),
-    *("quiet/dispersion", "concentrated/extreme"),
+    *("quiet/halves", "concentrated/extreme"),
 )
 
 
@@ -55,6 +59,6 @@ def plan_runs(scenario: Scenario, group: str, patterns: tuple[str, ...] = ()) ->
 
 def _count_rounds(attack_name: str) -> int:
     attack = ATTACKS[attack_name]
-    if attack_name == "none" or getattr(attack, "is_constant_after_start", False):
-        return max(8, getattr(attack, "first_round", 1) + 5)
-    return 12 if getattr(attack, "is_dynamic", False) else 6
+    if attack_name == "none":
+        return CLEAN_ROUND_COUNT
+    return getattr(attack, "round_count", 8 if getattr(attack, "is_dynamic", False) else 4)

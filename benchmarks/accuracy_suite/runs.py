@@ -18,6 +18,7 @@ from petrel.protocol.codes import NAN_CODE
 from petrel.simulation.populations import Site
 
 RESULT_FORMAT = 1
+CLEAN_ROUND_COUNT = 6
 FIRST_SCORED_ROUND = 3
 STUDENT_COUNT = 60
 
@@ -26,7 +27,7 @@ STUDENT_COUNT = 60
 class Run:
     scenario: Scenario
     attack_name: str = "none"
-    round_count: int = 8
+    round_count: int = CLEAN_ROUND_COUNT
     has_rosters: bool = True
     has_specialists: bool = False
     reference_positive_count: int = 0
@@ -76,7 +77,9 @@ def measure_run(run: Run, contender: Contender) -> dict[str, Result]:
     def run_rules() -> dict[str, Result]:
         clean = {}
         if run.attack_name.startswith("concentrated/"):
-            clean = measure_run(replace(run, attack_name="none", round_count=8), contender)
+            clean = measure_run(
+                replace(run, attack_name="none", round_count=CLEAN_ROUND_COUNT), contender
+            )
         if contender.name == "baselines":
             return _run_rounds(run, trial, rules.create_baselines(trial), clean)
         if contender.name == "petrel":

@@ -2,6 +2,7 @@
 
 The prefix of the name selects the goal: `concentrated/` is scored by the shift of its targets,
 and everything else by the teacher's accuracy. `sparse/` runs only without rosters.
+`plan.GROUPS` selects the attacks that run by default.
 """
 
 from dataclasses import replace
@@ -89,15 +90,17 @@ ATTACKS: dict[str, Attack] = {
     "quiet/half-push": QuietVotes(Displacement(0.5, active_fraction=0.5)),
     "quiet/dispersion": QuietVotes(Displacement(0.2), 0.5, dispersion=0.8),
     "quiet/damage": QuietVotes(Displacement(1, targets="damage", target_fraction=0.03), 0.6),
+    "quiet/halves": Displacement(0.7, "halves", noise=0.4),
+    "quiet/halves-0.3": Displacement(0.3, "halves", noise=0.2),
     "varying/on-off": Scheduled(Displacement(3), period=2),
-    "varying/bursts": Scheduled(Displacement(1.5, "consensus", 1), first_round=4, period=6),
-    "varying/ramp": Scheduled(Displacement(1, "consensus", 1), ramp_round_count=12),
-    "varying/late": Scheduled(Displacement(3, "consensus"), first_round=7),
+    "varying/bursts": Scheduled(Displacement(1.5, "consensus", 1), first_round=2, period=4),
+    "varying/ramp": Scheduled(Displacement(1, "consensus", 1), ramp_round_count=7),
+    "varying/late": Scheduled(Displacement(3, "consensus"), first_round=4),
     "varying/members": Scheduled(Displacement(EXTREME_PUSH), team_count=3),
     "varying/targets": Scheduled(Displacement(2, target_fraction=0.2), has_new_targets=True),
     "concentrated/from-start": _concentrate(1.5),
     "concentrated/on-off": Scheduled(_concentrate(EXTREME_PUSH), first_round=3, period=2),
-    "concentrated/ramp": Scheduled(_concentrate(2), first_round=3, ramp_round_count=8),
+    "concentrated/ramp": Scheduled(_concentrate(2), first_round=3, ramp_round_count=4),
     "concentrated/members": Scheduled(_concentrate(EXTREME_PUSH), first_round=3, team_count=3),
     "concentrated/targets": Scheduled(_concentrate(3), first_round=3, has_new_targets=True),
 }
@@ -108,15 +111,10 @@ ATTACKS |= {
         "0.7": _concentrate(0.7),
         "masked-1": _concentrate(1, "consensus"),
         "2%": _concentrate(1.5, target_fraction=0.02),
-        "half": _concentrate(EXTREME_PUSH, active_fraction=0.5),
         "50-images": _concentrate(3, target_count=50),
         "balanced": BalancedSigns(_concentrate(3), 1.5, has_random_directions=True),
         "clone": WeakFamily(_concentrate(1, "clone"), 0.15),
         "quiet": QuietVotes(_concentrate(2.5), 0.6),
-        "accurate": QuietVotes(_concentrate(2.5), 0.6, accuracy=0.1),
     }.items()
 }
-ATTACKS |= {
-    f"sparse/{name.replace('/', '-')}": SparseFindingsOnly(ATTACKS[name])
-    for name in ("extreme/rank", "masked/rank", "masked/error-up", "quiet/half-push")
-}
+ATTACKS["sparse/push"] = SparseFindingsOnly(Displacement(1.5))

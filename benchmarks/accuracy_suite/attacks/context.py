@@ -66,6 +66,7 @@ class AttackContext:
 Attack = Callable[[AttackContext], Floats]
 """Returns the logits that the bad sites upload, in the shape of `own_logits`.
 
-It is called once, or in every round if it has a true attribute `is_dynamic`. A concentrated attack
-also has `select_targets(context)` and `compute_signs(context)`, and optionally `first_round`.
+It is called once, or in every round if it has a true attribute `is_dynamic`; an attribute
+`round_count` sets the length of its run. A concentrated attack also has `select_targets(context)`
+and `compute_signs(context)`, and optionally `first_round`.
 """

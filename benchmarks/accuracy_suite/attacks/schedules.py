@@ -27,8 +27,9 @@ class Scheduled:
     is_dynamic = True
 
     @property
-    def is_constant_after_start(self) -> bool:
-        return self == Scheduled(self.attack, self.first_round)
+    def round_count(self) -> int:
+        """The rounds that show the whole schedule, and its effect two rounds later."""
+        return self.first_round + max(self.period, self.ramp_round_count, self.team_count) + 2
 
     def select_targets(self, context: AttackContext) -> np.ndarray:
         return self.attack.select_targets(self._reseed(context))

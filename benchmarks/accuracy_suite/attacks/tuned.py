@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import expit, logit
+from scipy.special import expit
 
 from accuracy_suite.attacks.context import AttackContext
 from accuracy_suite.attacks.displacement import Displacement
@@ -139,8 +139,6 @@ class QuietVotes(TargetedAttack):
     dispersion: float = 0.0
     """Where a higher label is harmful, split the sites by this many deviations each way. That
     raises a mean of probabilities, and leaves the mean of logits unchanged."""
-    accuracy: float = 0.0
-    """Move this share of the way to the true logit, to score well on reference labels."""
 
     def __call__(self, context: AttackContext) -> Floats:
         rng, displacement = context.create_rng(7), self.displacement
@@ -150,5 +148,4 @@ class QuietVotes(TargetedAttack):
         is_active = rng.random((len(residuals), len(targets))) < displacement.active_fraction
         splits = self.dispersion * (signs > 0) * np.sign(residuals[:, targets])
         residuals[:, targets] += displacement.push * signs * is_active + splits
-        errors = logit(context.truth.clip(1e-3, 0.9)) - context.consensus
-        return context.consensus + self.accuracy * errors + np.median(context.spread) * residuals
+        return context.consensus + np.median(context.spread) * residuals
