@@ -9,42 +9,74 @@ from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
+from petrel.server.fragments.local import LocalFragments
 from petrel.server.fragments.reader import FragmentReader
+from petrel.server.fragments.slice_cache import SliceCache
+from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.encryption import Keyring
 from petrel.storage.fragment_store import FileName, FragmentStore
 from petrel.storage.layout import get_layout
-from petrel.storage.slice_cache import SliceCache
 
 SHARD_INDEX = 1
-CODES = np.arange(200, dtype=np.uint8)
-UPLOAD = StoredUpload(
-    FileName(7, "attempt"),
-    get_layout(
-        Geometry(400, 2, 100, 16), Placement(create_first_membership(5)), tuple(range(5)), 2
-    ),
-    Keyring("cluster", bytes(32)).create_slice_cipher(7, 0, "attempt"),
+LAYOUT = get_layout(
+    Geometry(400, 2, 100, 16), Placement(create_first_membership(5)), (0, 1, 2, 3, 4), 2
 )
-CIPHERTEXT = UPLOAD.cipher.encrypt_slice(SHARD_INDEX, CODES.data)
+SLICE_SIZE = LAYOUT.geometry.get_slice_size(SHARD_INDEX)
+SLICES = np.random.default_rng(0).integers(0, 256, (4, SLICE_SIZE), np.uint8)
+UPLOADS = [
+    StoredUpload(
+        FileName(7, name), LAYOUT, Keyring("cluster", bytes(32)).create_slice_cipher(7, 0, name)
+    )
+    for name in "abcd"
+]
 
 
-async def read_cached_slice(directory, ciphertext):
-    service = SimpleNamespace(store=FragmentStore(directory))
-    reader = FragmentReader(SimpleNamespace(node_index=0, statuses={}), service)
-    reader.caches[7] = SliceCache(directory)
-    reader.caches[7].add_slice(("other", SHARD_INDEX), bytes(len(ciphertext)))
-    reader.caches[7].add_slice(("attempt", SHARD_INDEX), ciphertext)
-    rows = np.zeros((1, len(CODES)), np.uint8)
-    await reader.read_slices([UPLOAD], SHARD_INDEX, rows)
-    return rows[0]
+def encrypt_slice(index):
+    return UPLOADS[index].cipher.encrypt_slice(SHARD_INDEX, SLICES[index].data)
 
 
-async def test_cached_slice_needs_no_peer_and_leaves_no_file(tmp_path):
-    assert np.array_equal(await read_cached_slice(tmp_path, CIPHERTEXT + bytes(40)), CODES)
+def cache_slice(cache, index, is_confirmed=True):
+    cache.reserve_slice(UPLOADS[index], SHARD_INDEX, 4)[:] = SLICES[index].data
+    if is_confirmed:
+        cache.confirm_slice(UPLOADS[index], SHARD_INDEX)
+
+
+async def read_tile(directory, cache, uploads):
+    budget = ResourceBudget(2, 2**33, 0)
+    local = LocalFragments(FragmentStore(directory), None, budget)
+    reader = FragmentReader(SimpleNamespace(node_index=0, statuses={}), local, cache, budget)
+    rows = np.zeros((len(uploads), SLICE_SIZE), np.uint8)
+    await reader.read_slices(uploads, SHARD_INDEX, rows)
+    return rows
+
+
+async def test_tile_combines_memory_and_spill_file_in_the_order_of_the_uploads(tmp_path):
+    cache = SliceCache(3 * SLICE_SIZE, tmp_path)
+    for index in (3, 0, 2):
+        cache_slice(cache, index)
+    assert cache.reserve_slice(UPLOADS[1], SHARD_INDEX, 4) is None
+    cache.spill_slice(UPLOADS[1], SHARD_INDEX, encrypt_slice(1) + bytes(40))
+    assert np.array_equal(await read_tile(tmp_path, cache, UPLOADS), SLICES)
+    assert cache.memory_bytes == 3 * SLICE_SIZE
     assert not list(tmp_path.iterdir())
 
 
-@pytest.mark.parametrize("damaged", [bytes([CIPHERTEXT[0] ^ 1]) + CIPHERTEXT[1:], CIPHERTEXT[:5]])
-async def test_damaged_cached_slice_is_read_from_peers_instead(tmp_path, damaged):
+async def test_unconfirmed_and_evicted_slices_are_not_served(tmp_path):
+    cache = SliceCache(2**20, tmp_path)
+    cache_slice(cache, 0)
+    cache_slice(cache, 1, is_confirmed=False)
     with pytest.raises(UnavailableError, match="too few fragments"):
-        await read_cached_slice(tmp_path, damaged)
+        await read_tile(tmp_path, cache, UPLOADS[:2])
+    assert cache.evict_rounds(lambda number: number != 7, is_disk_full=False)
+    assert cache.memory_bytes == 0
+    with pytest.raises(UnavailableError, match="too few fragments"):
+        await read_tile(tmp_path, cache, UPLOADS[:1])
+
+
+@pytest.mark.parametrize("damaged", [bytes(len(encrypt_slice(0))), encrypt_slice(0)[:5]])
+async def test_damaged_spilled_slice_is_read_from_peers_instead(tmp_path, damaged):
+    cache = SliceCache(0, tmp_path)
+    cache.spill_slice(UPLOADS[0], SHARD_INDEX, damaged)
+    with pytest.raises(UnavailableError, match="too few fragments"):
+        await read_tile(tmp_path, cache, UPLOADS[:1])

@@ -29,6 +29,12 @@ class Geometry:
     def sample_size(self) -> int:
         return self.sample_image_count * self.finding_count
 
+    def get_slice_size(self, slice_index: int) -> int:
+        """Return the size of the plaintext of a shard's slice, or of the sample."""
+        if slice_index == self.sample_slice_index:
+            return self.sample_size
+        return len(self.get_image_range(slice_index)) * self.finding_count
+
     def get_image_range(self, shard_index: int) -> range:
         start = shard_index * self.shard_image_count
         return range(start, min(start + self.shard_image_count, self.image_count))

@@ -1,7 +1,6 @@
 """Thread pools and task patterns that the node's services share."""
 
 import asyncio
-import os
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -20,12 +19,17 @@ Result = TypeVar("Result")
 logger = structlog.get_logger()
 
 INCOMPATIBILITY_LOG_INTERVAL_SECONDS = 60
-CPU_THREAD_COUNT = min(8, len(os.sched_getaffinity(0)))
 # Separate pools keep slow syncs from delaying reads and writes, and both from delaying computation.
-_cpu_pool = ThreadPoolExecutor(CPU_THREAD_COUNT, "cpu")
+_cpu_pool = ThreadPoolExecutor(1, "cpu")
 _disk_pool = ThreadPoolExecutor(8, "disk")
 _sync_pool = ThreadPoolExecutor(16, "sync")
 _background_tasks: set[asyncio.Task[Any]] = set()
+
+
+def set_cpu_thread_count(thread_count: int) -> None:
+    """Call it before the first `run_on_cpu`."""
+    global _cpu_pool
+    _cpu_pool = ThreadPoolExecutor(thread_count, "cpu")
 
 
 def run_on_cpu(function: Callable[[*Arguments], Result], *args: *Arguments) -> Awaitable[Result]:

@@ -12,7 +12,7 @@ data/               all state, unless --data-directory names another path
 """
 
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -52,6 +52,8 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     proxy_set: ProxySetConfig
     nodes: list[NodeAddress]
     etcd_binary: str | None = None
+    cache_mib: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    """None selects half of the memory above 1 GiB."""
 
     @property
     def first_membership(self) -> Membership:

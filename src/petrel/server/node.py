@@ -6,7 +6,7 @@ import gc
 import resource
 import signal
 from collections.abc import Awaitable, Callable, Coroutine
-from datetime import UTC, datetime
+from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -68,7 +68,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
     tasks: list[asyncio.Task[Any]] = []
     try:
         loops = [await listener.start(), is_stopping.wait(), *_list_loops(services)]
-        logger.info("node started", endpoint=address.endpoint)
+        logger.info("node started", endpoint=address.endpoint, **asdict(services.budget))
         tasks = [asyncio.create_task(loop) for loop in loops]
         finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         for task in finished:
@@ -129,9 +129,6 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         services.scan_worker.release_finished_rounds()
         services.assembly.release_finished_rounds()
 
-    async def warm_page_cache() -> None:
-        await services.warmer.read_idle_slices(datetime.now(UTC))
-
     async def release_memory_if_idle() -> None:
         if not services.gateway.sessions and not list_backlog(store.snapshot):
             await run_on_cpu(release_free_memory)
@@ -173,8 +170,7 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(services.gateway.expire_attempts, 1),
         repeat_once_joined(services.fragment_reconciler.repair_files, 1),
         repeat_once_joined(services.fragment_reconciler.delete_unneeded_files, 1),
-        repeat_once_joined(services.prefetcher.prefetch_slices, 0.5),
-        repeat_once_joined(warm_page_cache, 2),
+        repeat_once_joined(services.preparer.prepare_slices, 0.5),
         repeat_once_joined(services.blob_reconciler.fetch_latest_teacher, 0.25),
         repeat_once_joined(services.blob_reconciler.reconcile_blobs, 1),
         repeat_once_joined(services.blob_reconciler.scrub_blobs, 10),

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
+from cachetools import LRUCache
 from numpy.typing import NDArray
 
 from petrel import aggregation
@@ -17,6 +18,8 @@ from petrel.server.config import ProxySetConfig
 from petrel.storage.encryption import Keyring, SliceCipher
 from petrel.storage.fragment_store import FileName
 from petrel.storage.layout import Layout, get_layout
+
+CACHED_UPLOAD_COUNT = 5000
 
 
 @dataclass(frozen=True)
@@ -45,6 +48,7 @@ class RoundPlanner:
         )
         self._proxy_set = proxy_set
         self._keyring = keyring
+        self._uploads = LRUCache[str, StoredUpload](CACHED_UPLOAD_COUNT)
         self._get_cached_plan = lru_cache(maxsize=8)(self._create_plan)
 
     def get_plan(self, round_: Round) -> RoundPlan:
@@ -61,9 +65,15 @@ class RoundPlanner:
         )
 
     def describe_upload(self, round_: Round, upload: SavedUpload) -> StoredUpload:
-        return self.describe_attempt(
-            round_, upload.site_index, upload.attempt_id, upload.holders, upload.data_fragment_count
-        )
+        if (stored := self._uploads.get(upload.attempt_id)) is None:
+            stored = self._uploads[upload.attempt_id] = self.describe_attempt(
+                round_,
+                upload.site_index,
+                upload.attempt_id,
+                upload.holders,
+                upload.data_fragment_count,
+            )
+        return stored
 
     def _create_plan(
         self, round_number: int, settings: AggregationSettings, membership: Membership

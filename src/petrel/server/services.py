@@ -15,13 +15,14 @@ from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.receipts import Receipts
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import set_cpu_thread_count
 from petrel.server.config import BOOTSTRAP_TOKEN_FILE, NodeDirectory
 from petrel.server.epoch import StorageEpoch
-from petrel.server.fragments.page_cache_warmer import PageCacheWarmer
+from petrel.server.fragments.local import LocalFragments
+from petrel.server.fragments.preparer import ShardPreparer
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.reconciler import FragmentReconciler
-from petrel.server.fragments.service import FragmentService
-from petrel.server.fragments.slice_prefetcher import SlicePrefetcher
+from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.health import NodeHealth, join_cluster
 from petrel.server.migration import Migration
 from petrel.server.node_reports import NodeReporter
@@ -33,6 +34,7 @@ from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.publishing.scan_worker import ScanWorker
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
 from petrel.server.publishing.worker import Worker
+from petrel.server.resources import detect_budget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
@@ -51,6 +53,8 @@ class Services:
         config, certificates = directory.config, directory.peer_certificates
         index = config.node_index
         self.directory = directory
+        self.budget = budget = detect_budget(config)
+        set_cpu_thread_count(budget.core_count)
         self.data = data = DataDirectory(data_path)
         self.keyring = keyring = Keyring(
             config.cluster_id, bytes.fromhex(directory.secrets.cluster_secret)
@@ -84,26 +88,26 @@ class Services:
         self.receipts = Receipts(store, blobs, archive, keyring)
         self.migration = Migration(store, blobs, archive, keyring, config.first_membership)
         self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
-        self.fragments = fragments = FragmentService(peers, data.fragments, epoch)
-        reader = FragmentReader(peers, fragments)
+        self.fragments = fragments = LocalFragments(data.fragments, epoch, budget)
+        cache = SliceCache(budget.cache_bytes, data.temporary_path)
+        reader = FragmentReader(peers, fragments, cache, budget)
         self.fragment_reconciler = FragmentReconciler(
             index, store, planner, epoch, fragments, reader
         )
-        self.resources = PipelineResources(peers, len(config.nodes), data.temporary_path)
+        self.resources = PipelineResources(peers, len(config.nodes), budget, data.temporary_path)
         self.gateway = Gateway(
             config.proxy_set, store, self.receipts, planner, self.resources, keyring, signing_key
         )
-        self.prefetcher = SlicePrefetcher(
-            peers, store, planner, reader, data.temporary_path, lambda: bool(self.gateway.sessions)
+        self.preparer = ShardPreparer(
+            peers, store, planner, reader, cache, lambda: bool(self.gateway.sessions)
         )
-        self.warmer = PageCacheWarmer(index, store, planner, data.fragments)
         cell_count = config.proxy_set.image_count * len(config.proxy_set.findings)
         self.attempt_budget = AttemptBudget(store, cell_count)
         self.resumption = Resumption(peers, self.gateway, keyring)
         self.worker = Worker(peers, store, planner, reader, blobs, keyring)
         self.scan_worker = ScanWorker(peers, store, planner, reader, blobs, keyring)
         self.assembly = TeacherAssembly(peers, store, planner, blobs, epoch, data.temporary_path)
-        publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key)
+        publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key, budget)
         scanner = ScanCoordinator(peers, store, planner, self.scan_worker, keyring)
         self.health: NodeHealth = NodeHealth(
             peers,

@@ -21,6 +21,7 @@ from petrel.storage.disk import get_usable_bytes, raise_if_exhausted, translate_
 FORMAT_VERSION = 1
 RECORD_HEADER = struct.Struct("<QQ")
 RECORD_HEADER_SIZE = RECORD_HEADER.size
+MAX_BUFFERS_PER_WRITE = os.sysconf("SC_IOV_MAX")
 
 
 class FileName(NamedTuple):
@@ -35,21 +36,23 @@ class Extent(NamedTuple):
     size: int
 
 
+FragmentWrite = tuple[FileName, int, bytes | memoryview]
+"""A file, the offset of a record, and its fragment."""
+
+
 class FragmentStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         create_directory(directory)
 
-    def write_fragments(
-        self, fragments: Iterable[tuple[FileName, int, bytes | memoryview]]
-    ) -> None:
-        """Write each (file, offset, fragment) without syncing. Raises ApiError."""
+    def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
+        """Write without syncing, and adjacent records in one system call. Raises ApiError."""
         with translate_disk_errors():
             create_directory(self._directory)
             if get_usable_bytes(self._directory) == 0:
                 raise OSError(errno.ENOSPC, "only the reserve is free")
-            for name, offset, fragment in fragments:
-                self._write_record(name, offset, fragment)
+            for name, offset, buffers in _join_records(writes):
+                self._write_records(name, offset, buffers)
 
     def read_fragment(self, name: FileName, extent: Extent) -> memoryview | None:
         """Return None if the fragment is missing, unreadable or corrupt.
@@ -130,7 +133,9 @@ class FragmentStore:
             size = RECORD_HEADER_SIZE + extent.size
             os.posix_fadvise(descriptor, extent.offset, size, os.POSIX_FADV_WILLNEED)
 
-    def _write_record(self, name: FileName, offset: int, fragment: bytes | memoryview) -> None:
+    def _write_records(
+        self, name: FileName, offset: int, buffers: list[bytes | memoryview]
+    ) -> None:
         path = self._get_path(name)
         try:
             descriptor = os.open(path, os.O_WRONLY, 0o600)
@@ -142,8 +147,7 @@ class FragmentStore:
                 # `delete_files` removed the directory. Only this file's sync may fail for that.
                 return
         try:
-            header = _build_header(name, offset, fragment)
-            if os.pwritev(descriptor, [header, fragment], offset) < len(header) + len(fragment):
+            if os.pwritev(descriptor, buffers, offset) < sum(map(len, buffers)):
                 raise OSError(errno.ENOSPC, "short write")
         finally:
             os.close(descriptor)
@@ -155,6 +159,22 @@ class FragmentStore:
 def _get_read_block_count() -> int:
     """Return how many blocks this thread has read from disks."""
     return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
+
+
+def _join_records(
+    writes: Iterable[FragmentWrite],
+) -> list[tuple[FileName, int, list[bytes | memoryview]]]:
+    """Return the file, the offset and the content of each run of adjacent records."""
+    runs = []
+    runs_by_end: dict[tuple[FileName, int], list[bytes | memoryview]] = {}
+    for name, offset, fragment in writes:
+        buffers = runs_by_end.pop((name, offset), [])
+        if not buffers:
+            runs.append((name, offset, buffers))
+        buffers += _build_header(name, offset, fragment), fragment
+        if len(buffers) + 2 <= MAX_BUFFERS_PER_WRITE:
+            runs_by_end[name, offset + RECORD_HEADER_SIZE + len(fragment)] = buffers
+    return runs
 
 
 def _build_header(name: FileName, offset: int, fragment: bytes | memoryview) -> bytes:

@@ -1,4 +1,4 @@
-"""Reading fragments: from this node's disk, else from their holder, else by decoding k others."""
+"""Reading slices: from the cache or the disk, else from their holder, else by decoding k others."""
 
 import asyncio
 from collections import defaultdict
@@ -9,18 +9,19 @@ from cryptography.exceptions import InvalidTag
 from numpy.typing import NDArray
 
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.server.concurrency import CPU_THREAD_COUNT, run_on_cpu, run_on_disk
-from petrel.server.fragments.service import FragmentService
+from petrel.server.concurrency import run_on_cpu, run_on_disk
+from petrel.server.fragments.local import LocalFragments
+from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
+from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.fragment_store import FileName
 from petrel.storage.layout import Stripe
-from petrel.storage.slice_cache import SliceCache
 from petrel.storage.stripe_code import Buffer
 
-BATCH_SIZE = 16
-CONCURRENT_BATCH_COUNT = 4
+READ_BATCH_FRAGMENT_COUNT = 16
+CONCURRENT_BATCH_COUNT = 6
 # After this time a node is suspended, and is only asked if the others do not suffice.
 SLOW_READ_SECONDS = 3.0
 
@@ -52,29 +53,48 @@ class FragmentRead:
         return memoryview(self.get_fragment())[self.stripe.code.header_size :]
 
 
+@dataclass(frozen=True, eq=False)
+class SliceRead:
+    """`plaintext` receives the slice."""
+
+    upload: StoredUpload
+    slice_index: int
+    plaintext: memoryview
+
+    def decrypt_slice(self, ciphertext: Buffer) -> None:
+        self.upload.cipher.decrypt_slice(self.slice_index, ciphertext, self.plaintext)
+
+
 class FragmentReader:
-    def __init__(self, peers: Peers, service: FragmentService) -> None:
-        self.caches: dict[int, SliceCache] = {}
-        """By round number. `SlicePrefetcher` fills and releases them."""
+    def __init__(
+        self, peers: Peers, local: LocalFragments, cache: SliceCache, budget: ResourceBudget
+    ) -> None:
+        self.budget = budget
         self._peers = peers
-        self._service = service
+        self._local = local
+        self._cache = cache
         self._batch_slots = asyncio.Semaphore(CONCURRENT_BATCH_COUNT)
         # Each slice releases the GIL five times, so concurrent readers mostly wait for each other.
-        self._local_read_slots = asyncio.Semaphore(max(1, CPU_THREAD_COUNT // 4))
+        self._local_read_slots = asyncio.Semaphore(max(1, budget.core_count // 4))
+
+    @property
+    def node_index(self) -> int:
+        return self._peers.node_index
 
     async def read_slices(
         self, uploads: list[StoredUpload], slice_index: int, rows: NDArray[np.uint8]
     ) -> None:
         """Decrypt one slice of every upload into `rows` [upload, byte], or raise ApiError."""
-        async with self._local_read_slots:
-            remote = await run_on_disk(self._read_local_slices, uploads, slice_index, rows)
-        batches = [
-            remote[start : start + BATCH_SIZE] for start in range(0, len(remote), BATCH_SIZE)
-        ]
+        uncached = await run_on_disk(self._cache.copy_slices, uploads, slice_index, rows)
+        reads = [SliceRead(uploads[index], slice_index, rows[index].data) for index in uncached]
+        if reads:
+            async with self._local_read_slots:
+                reads = await run_on_disk(self.read_local_slices, reads)
+        starts = range(0, len(reads), READ_BATCH_FRAGMENT_COUNT)
+        batches = [reads[start : start + READ_BATCH_FRAGMENT_COUNT] for start in starts]
         # Every batch must have stopped writing to `rows` before an error lets the caller reuse it.
         outcomes = await asyncio.gather(
-            *(self._read_remote_slices(uploads, batch, slice_index, rows) for batch in batches),
-            return_exceptions=True,
+            *map(self.read_remote_slices, batches), return_exceptions=True
         )
         for outcome in outcomes:
             if outcome is not None:
@@ -83,7 +103,9 @@ class FragmentReader:
     async def read_samples(self, uploads: list[StoredUpload]) -> NDArray[np.uint8]:
         """Return the sampled votes [upload, finding, image] of one round, or raise ApiError."""
         geometry = uploads[0].layout.geometry
-        rows = np.empty((len(uploads), geometry.sample_size), np.uint8)
+        rows = np.empty(
+            (len(uploads), geometry.get_slice_size(geometry.sample_slice_index)), np.uint8
+        )
         await self.read_slices(uploads, geometry.sample_slice_index, rows)
         return rows.reshape(len(rows), geometry.finding_count, -1)
 
@@ -101,61 +123,53 @@ class FragmentReader:
                 *(self._fetch_fragments(*entry, is_urgent) for entry in reads_by_node.items())
             )
 
-    def _read_local_slices(
-        self, uploads: list[StoredUpload], slice_index: int, rows: NDArray[np.uint8]
-    ) -> list[int]:
-        """Return the indices of the uploads whose slice is not on this node."""
+    def read_local_slices(self, reads: list[SliceRead]) -> list[SliceRead]:
+        """Return the reads that this node's disk cannot serve. Blocks."""
         stripes = {}
-        for index, upload in enumerate(uploads):
-            stripe, position = upload.layout.locate_slice(slice_index)
-            if stripe.has_fragment(self._peers.node_index, position):
-                stripes[index] = stripe
-        fragments = self._service.store.read_fragments(
-            [(uploads[index].name, stripe.extent) for index, stripe in stripes.items()]
+        for read in reads:
+            stripe, position = read.upload.layout.locate_slice(read.slice_index)
+            if stripe.has_fragment(self.node_index, position):
+                stripes[read] = stripe
+        fragments = self._local.read_fragments(
+            [(read.upload.name, stripe.extent) for read, stripe in stripes.items()]
         )
-        remote_indices = []
-        for index, upload in enumerate(uploads):
-            if index in stripes and (fragment := next(fragments)) is not None:
-                ciphertext = fragment[stripes[index].code.header_size :]
-                upload.cipher.decrypt_slice(slice_index, ciphertext, rows[index].data)
-            elif not self._read_cached_slice(upload, slice_index, rows[index].data):
-                remote_indices.append(index)
-        return remote_indices
+        missing = []
+        for read in reads:
+            if read in stripes and (fragment := next(fragments)) is not None:
+                read.decrypt_slice(fragment[stripes[read].code.header_size :])
+            elif not self._read_spilled_slice(read):
+                missing.append(read)
+        return missing
 
-    def _read_cached_slice(self, upload: StoredUpload, slice_index: int, row: memoryview) -> bool:
-        """Return whether `row` now has the slice."""
-        cache = self.caches.get(upload.name.round_number)
-        ciphertext = cache.read_slice((upload.name.attempt_id, slice_index)) if cache else None
+    async def read_remote_slices(self, reads: list[SliceRead], is_urgent: bool = True) -> None:
+        """Raises UnavailableError."""
+
+        def decrypt_slices() -> None:
+            for read, fetch in zip(reads, fetches, strict=True):
+                read.decrypt_slice(fetch.get_ciphertext())
+
+        async with self._batch_slots:
+            fetches = await self.fetch_slices([(r.upload, r.slice_index) for r in reads], is_urgent)
+            await run_on_cpu(decrypt_slices)
+
+    async def fetch_slices(
+        self, slices: list[tuple[StoredUpload, int]], is_urgent: bool
+    ) -> list[FragmentRead]:
+        """Return a complete read of each (upload, slice index); raise UnavailableError."""
+        reads = [FragmentRead(u.name, *u.layout.locate_slice(index)) for u, index in slices]
+        await self.complete_reads(reads, is_urgent)
+        return reads
+
+    def _read_spilled_slice(self, read: SliceRead) -> bool:
+        """Return whether `read` now has its slice."""
+        ciphertext = self._cache.read_spilled_slice(read.upload, read.slice_index)
         if ciphertext is None:
             return False
         try:
-            upload.cipher.decrypt_slice(slice_index, ciphertext, row)
+            read.decrypt_slice(ciphertext)
         except InvalidTag:
             return False
         return True
-
-    async def _read_remote_slices(
-        self,
-        uploads: list[StoredUpload],
-        indices: list[int],
-        slice_index: int,
-        rows: NDArray[np.uint8],
-    ) -> None:
-        reads = {
-            index: FragmentRead(
-                uploads[index].name, *uploads[index].layout.locate_slice(slice_index)
-            )
-            for index in indices
-        }
-
-        def decrypt_slices() -> None:
-            for index, read in reads.items():
-                ciphertext = read.get_ciphertext()
-                uploads[index].cipher.decrypt_slice(slice_index, ciphertext, rows[index].data)
-
-        async with self._batch_slots:
-            await self.complete_reads(list(reads.values()))
-            await run_on_cpu(decrypt_slices)
 
     def _select_sources(self, read: FragmentRead) -> list[int]:
         peers = self._peers

@@ -1,6 +1,7 @@
 """Keeping this node's fragments equal to what the metadata requires: repair and deletion."""
 
 import time
+from collections.abc import Set
 
 import structlog
 
@@ -10,10 +11,9 @@ from petrel.metadata import records
 from petrel.metadata.attempts import list_needed_attempts
 from petrel.metadata.rounds import get_newest_round, list_rounds
 from petrel.protocol.errors import ApiError
-from petrel.server.concurrency import run_on_disk
 from petrel.server.epoch import StorageEpoch
-from petrel.server.fragments.reader import BATCH_SIZE, FragmentRead, FragmentReader
-from petrel.server.fragments.service import FragmentService
+from petrel.server.fragments.local import LocalFragments
+from petrel.server.fragments.reader import READ_BATCH_FRAGMENT_COUNT, FragmentRead, FragmentReader
 from petrel.server.round_plans import RoundPlanner, StoredUpload
 from petrel.storage.fragment_store import FileName
 
@@ -29,7 +29,7 @@ class FragmentReconciler:
         store: MetadataStore,
         planner: RoundPlanner,
         epoch: StorageEpoch,
-        service: FragmentService,
+        local: LocalFragments,
         reader: FragmentReader,
     ) -> None:
         self.repair_backlog = 1
@@ -38,37 +38,32 @@ class FragmentReconciler:
         self._store = store
         self._planner = planner
         self._epoch = epoch
-        self._service = service
+        self._local = local
         self._reader = reader
         self._scrubbed_at = time.monotonic()
 
     async def delete_unneeded_files(self) -> None:
-        names = await run_on_disk(self._service.store.list_files)
-        known_names = names | self._service.complete_files
+        names = await self._local.list_files()
         snapshot = self._store.snapshot
-        needed = _select_needed_files(snapshot, known_names)
-        if needed != known_names:
+        needed = _select_needed_files(snapshot, names)
+        if needed != names:
             snapshot = await self._store.read_snapshot()  # Must follow the listing.
-            needed = _select_needed_files(snapshot, known_names)
-        self._service.complete_files -= known_names - needed
-        open_round = get_newest_round(snapshot).number
-        await run_on_disk(self._service.store.delete_files, names - needed, open_round)
+            needed = _select_needed_files(snapshot, names)
+        await self._local.delete_files(names - needed, get_newest_round(snapshot).number)
 
     async def repair_files(self) -> None:
         """Complete this node's file of every saved upload that is not published yet."""
-        complete_before = set(self._service.complete_files)
-        names = await run_on_disk(self._service.store.list_files)
-        for name in complete_before - names:
-            self._service.report_damage(name)
+        await self._local.list_files()
         await self._report_losses()
         await self._epoch.increment_if_due()
         is_scrub_due = time.monotonic() > self._scrubbed_at + SCRUB_INTERVAL_SECONDS
         if is_scrub_due:
             self._scrubbed_at = time.monotonic()
+        complete_files = self._local.get_complete_files()
         uploads = self._list_uploads(
-            self._store.snapshot, set() if is_scrub_due else self._service.complete_files
+            self._store.snapshot, set() if is_scrub_due else complete_files
         )
-        pending_names = {upload.name for upload in uploads} - self._service.complete_files
+        pending_names = {upload.name for upload in uploads} - complete_files
         self.repair_backlog = len(pending_names)
         last_error = None
         for upload in uploads:
@@ -84,12 +79,12 @@ class FragmentReconciler:
 
     async def _report_losses(self) -> None:
         """A new epoch fails every pending commit, so a deleted file must not count as lost."""
-        if names := set(self._service.damaged_files):
+        if names := self._local.get_damaged_files():
             for name in _select_needed_files(await self._store.read_snapshot(), names):
                 self._epoch.report_loss(f"fragments of round {name.round_number}")
-            self._service.damaged_files -= names
+            self._local.clear_damage(names)
 
-    def _list_uploads(self, snapshot: Snapshot, skipped: set[FileName]) -> list[StoredUpload]:
+    def _list_uploads(self, snapshot: Snapshot, skipped: Set[FileName]) -> list[StoredUpload]:
         return [
             self._planner.describe_upload(round_, upload)
             for round_ in list_rounds(snapshot)
@@ -101,10 +96,10 @@ class FragmentReconciler:
 
     async def _repair_file(self, upload: StoredUpload) -> None:
         stripes = {stripe.extent: stripe for stripe in upload.layout.list_stripes(self._node_index)}
-        missing = await self._service.sync_file(upload.name, list(stripes))
+        missing = await self._local.sync_file(upload.name, list(stripes))
         if not missing:
             return
-        for start in range(0, len(missing), BATCH_SIZE):
+        for start in range(0, len(missing), READ_BATCH_FRAGMENT_COUNT):
             reads = [
                 FragmentRead(
                     upload.name,
@@ -112,16 +107,16 @@ class FragmentReconciler:
                     stripes[extent].nodes.index(self._node_index),
                     failed_nodes={self._node_index},
                 )
-                for extent in missing[start : start + BATCH_SIZE]
+                for extent in missing[start : start + READ_BATCH_FRAGMENT_COUNT]
             ]
             await self._reader.complete_reads(reads)
             writes = ((r.name, r.stripe.extent.offset, r.get_fragment()) for r in reads)
-            await run_on_disk(self._service.store.write_fragments, writes)
-        await self._service.sync_file(upload.name, list(stripes))
+            await self._local.write_fragments(writes)
+        await self._local.sync_file(upload.name, list(stripes))
         logger.info("fragments rebuilt", round=upload.name.round_number, count=len(missing))
 
 
-def _select_needed_files(snapshot: Snapshot, names: set[FileName]) -> set[FileName]:
+def _select_needed_files(snapshot: Snapshot, names: Set[FileName]) -> set[FileName]:
     """Delete the other `names` only if `snapshot` is from a linearizable read after listing."""
     numbers = {name.round_number for name in names}
     needed_ids = {number: list_needed_attempts(snapshot, number) for number in numbers}

@@ -33,6 +33,7 @@ from petrel.server.publishing.closed_round import (
 )
 from petrel.server.publishing.round_job import get_tile_count
 from petrel.server.publishing.task_board import distribute_tasks
+from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
 
@@ -51,7 +52,9 @@ class Publisher:
         blobs: ReplicatedBlobs,
         keyring: Keyring,
         signing_key: Ed25519PrivateKey,
+        budget: ResourceBudget,
     ) -> None:
+        self._budget = budget
         self._config = config
         self._peers = peers
         self._store = store
@@ -113,7 +116,7 @@ class Publisher:
                 shards,
                 peers.list_operational_nodes(),
                 self._planner.get_plan(closed.round).placement,
-                get_tile_count(len(closed.uploads) * geometry.max_slice_size) + 1,
+                get_tile_count(self._budget, len(closed.uploads) * geometry.max_slice_size) + 1,
                 lambda node, i: peers.call(
                     node, methods.COMBINE_SHARD, RoundTask(number, i, build_id, peers.node_index)
                 ),

@@ -2,22 +2,21 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 
 import numpy as np
 
 from petrel.protocol.codes import Codes
-from petrel.server.concurrency import CPU_THREAD_COUNT, SingleFlight
+from petrel.server.concurrency import SingleFlight
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.publishing.closed_round import ClosedRound
+from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
 
-TILE_BUDGET_BYTES = 192 * 2**20
 
-
-def get_tile_count(tile_size: int) -> int:
+def get_tile_count(budget: ResourceBudget, tile_size: int) -> int:
     """Return how many shards a node combines at once."""
-    return max(1, min(CPU_THREAD_COUNT, TILE_BUDGET_BYTES // tile_size))
+    return max(1, min(budget.core_count + 1, budget.tile_bytes // tile_size))
 
 
 class RoundJob:
@@ -30,7 +29,10 @@ class RoundJob:
         self._sample: Codes | None = None
         self._sample_read = SingleFlight[None, Codes]()
         self._tile_size = len(self._uploads) * self.geometry.max_slice_size
-        self._tile_slots = asyncio.Semaphore(get_tile_count(self._tile_size))
+        tile_count = get_tile_count(reader.budget, self._tile_size)
+        self._tile_slots = asyncio.Semaphore(tile_count)
+        # The shards of other owners wait for the network, and must leave a slot for local ones.
+        self._takeover_slots = asyncio.Semaphore(max(1, tile_count - 1))
         self._free_buffers: list[Codes] = []
 
     async def get_sample(self) -> Codes:
@@ -43,13 +45,14 @@ class RoundJob:
 
     @asynccontextmanager
     async def read_tile(self, shard_index: int) -> AsyncIterator[Codes]:
-        """Lend the shard's votes [site, finding, image], of every saved upload.
+        """Yield a pooled buffer with the shard's votes [site, finding, image].
 
         A buffer is reused only after success; otherwise a thread may still be writing to it.
         """
         image_count = len(self.geometry.get_image_range(shard_index))
         shape = (len(self._uploads), self.geometry.finding_count, image_count)
-        async with self._tile_slots:
+        is_own = self.placement.get_owner(shard_index) == self._reader.node_index
+        async with nullcontext() if is_own else self._takeover_slots, self._tile_slots:
             is_reused = bool(self._free_buffers)
             buffer = self._free_buffers.pop() if is_reused else np.empty(self._tile_size, np.uint8)
             tile = buffer[: np.prod(shape)].reshape(shape)

@@ -11,8 +11,9 @@ from blake3 import blake3
 
 from petrel.metadata.epochs import Acknowledgements
 from petrel.server.batch_executor import BatchExecutor
-from petrel.server.concurrency import CPU_THREAD_COUNT, run_on_cpu, run_on_loop, spawn_task
+from petrel.server.concurrency import run_on_cpu, run_on_loop, spawn_task
 from petrel.server.peer.peers import Peers
+from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.outbox import Outboxes
@@ -34,15 +35,17 @@ StripeExecutor = BatchExecutor[EncodedStripe | None]
 class PipelineResources:
     """What the pipelines of one node share."""
 
-    def __init__(self, peers: Peers, node_count: int, temporary_directory: Path) -> None:
+    def __init__(
+        self, peers: Peers, node_count: int, budget: ResourceBudget, temporary_directory: Path
+    ) -> None:
         self.peers = peers
         self.temporary_directory = temporary_directory
         self.outboxes = Outboxes(peers)
-        self.thread_executor = StripeExecutor(run_on_cpu, max(1, CPU_THREAD_COUNT - 2))
+        self.thread_executor = StripeExecutor(run_on_cpu, max(1, budget.core_count - 2))
         # TLS and the kernel's network stack fill two cores. A thread then adds only hand-overs of
         # the GIL (journal/performance.md).
         self.memory_executor = (
-            self.thread_executor if CPU_THREAD_COUNT > 2 else StripeExecutor(run_on_loop, 1)
+            self.thread_executor if budget.core_count > 2 else StripeExecutor(run_on_loop, 1)
         )
         """For steps that never wait for the disk."""
         self.free_buffer_bytes = BUFFER_BUDGET_BYTES

@@ -1,4 +1,4 @@
-"""Encrypted slices of one round that this node will aggregate, but does not hold as fragments.
+"""Encrypted slices of one round that this node will aggregate, and has no memory for.
 
 They count towards no promise. The file has no name and is never synced, so it ends with the
 process, and the slices' AES-GCM tags serve as checksums. Methods block, and may run concurrently.
@@ -18,7 +18,7 @@ SliceKey = tuple[str, int]
 """The attempt ID and the slice index."""
 
 
-class SliceCache:
+class SpillFile:
     """The file is closed with the last reference, so no thread can use a closed descriptor."""
 
     def __init__(self, temporary_directory: Path) -> None:
