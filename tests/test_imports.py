@@ -4,6 +4,7 @@ import ast
 import re
 import sys
 import tomllib
+from graphlib import TopologicalSorter
 from importlib.metadata import packages_distributions
 from pathlib import Path
 
@@ -59,3 +60,25 @@ def test_dependencies_are_exactly_the_imported_distributions():
         for module in modules - sys.stdlib_module_names - {"petrel"}
     }
     assert declared == imported | {"tomli-w"}  # msgspec imports it to write TOML.
+
+
+def test_only_the_node_and_its_application_see_all_services():
+    importers = {
+        path.relative_to(SOURCE).as_posix()
+        for path, name in list_imports(SOURCE)
+        if name.startswith("petrel.server.services")
+    }
+    assert importers == {"server/node.py", "server/http/application.py"}
+
+
+def test_server_modules_have_no_import_cycle():
+    modules = {
+        path: ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts)
+        for path in (SOURCE / "server").rglob("*.py")
+        if path.stem != "__init__"
+    }
+    names, sorter = set(modules.values()), TopologicalSorter()
+    for path, name in list_imports(SOURCE):
+        if path in modules:
+            sorter.add(modules[path], *names & {name, name.rpartition(".")[0]})
+    assert set(sorter.static_order()) <= names  # Raises CycleError.

@@ -31,6 +31,8 @@ def test_proxy_password_is_sent_as_the_bytes_of_the_url(monkeypatch, password, i
         endpoint = Endpoint(f"https://{address}", "token", create_tls_context("", None))
         request_lines = pool.submit(refuse_tunnel, listener)
         with pytest.raises(TransportError, match="407"):
-            endpoint.fetch_response("GET", "/healthz", connect_timeout=60, read_timeout=60)
+            endpoint.fetch_response(
+                "GET", "/healthz", connect_timeout_seconds=60, read_timeout_seconds=60
+            )
     encoded = base64.b64encode(f"engineer:{password}".encode())
     assert b"proxy-authorization: Basic " + encoded in request_lines.result()

@@ -9,30 +9,30 @@ from petrel.client.errors import ProblemError
 from petrel.protocol.errors import ErrorCode
 
 KNOWN_SPELLINGS = {
-    "unchanged": lambda members: json.dumps(members, indent=1),
-    "uppercase": lambda members: json.dumps(members | {"signature": members["signature"].upper()}),
-    "spaced": lambda members: json.dumps(members | {"signature": f" {members['signature']} "}),
-    "unsigned_member": lambda members: json.dumps(members | {"teacher_version": 99}),
-    "repeated_member": lambda members: '{"version": 99,' + json.dumps(members)[1:],
-    "escaped_member": lambda members: (
-        '{"version": 99,' + json.dumps(members)[1:].replace('"version"', '"\\u0076ersion"')
+    "unchanged": lambda fields: json.dumps(fields, indent=1),
+    "uppercase": lambda fields: json.dumps(fields | {"signature": fields["signature"].upper()}),
+    "spaced": lambda fields: json.dumps(fields | {"signature": f" {fields['signature']} "}),
+    "unsigned_member": lambda fields: json.dumps(fields | {"teacher_version": 99}),
+    "repeated_member": lambda fields: '{"version": 99,' + json.dumps(fields)[1:],
+    "escaped_member": lambda fields: (
+        '{"version": 99,' + json.dumps(fields)[1:].replace('"version"', '"\\u0076ersion"')
     ),
-    "stored_by_039d992": lambda members: json.dumps(members | {"privacy_settings": {}}),
+    "stored_by_039d992": lambda fields: json.dumps(fields | {"privacy_settings": {}}),
 }
 REFUSED_BODIES = {
-    "future": (lambda members: json.dumps(members | {"version": 10**6}), "invalid_signature"),
-    "huge": (lambda members: json.dumps(members | {"version": 10**40}), "invalid_signature"),
-    "resigned": (lambda members: json.dumps(members | {"signature": "00"}), "invalid_signature"),
-    "not_hex": (lambda members: json.dumps(members | {"signature": "z"}), "invalid_request"),
-    "not_json": (lambda members: "{", "invalid_request"),
-    "nested": (lambda members: '{"a":' + "[" * 100_000, "invalid_request"),
-    "too_large": (lambda members: json.dumps(members) + " " * 2**18, "body_too_large"),
+    "future": (lambda fields: json.dumps(fields | {"version": 10**6}), "invalid_signature"),
+    "huge": (lambda fields: json.dumps(fields | {"version": 10**40}), "invalid_signature"),
+    "resigned": (lambda fields: json.dumps(fields | {"signature": "00"}), "invalid_signature"),
+    "not_hex": (lambda fields: json.dumps(fields | {"signature": "z"}), "invalid_request"),
+    "not_json": (lambda fields: "{", "invalid_request"),
+    "nested": (lambda fields: '{"a":' + "[" * 100_000, "invalid_request"),
+    "too_large": (lambda fields: json.dumps(fields) + " " * 2**18, "body_too_large"),
 }
 
 
 @pytest.fixture(scope="module")
 def site(network):
-    """A client, and the members of a manifest that is no longer the latest."""
+    """A client, and the fields of a manifest that is no longer the latest."""
     version = network.publish_round().version
     network.publish_round()
     with Client(network.add_site()) as client:
@@ -50,16 +50,16 @@ def present_manifest(client, text):
 
 @pytest.mark.parametrize("name", KNOWN_SPELLINGS)
 def test_other_spelling_of_a_published_manifest_is_no_fork(site, name):
-    client, members = site
-    response = present_manifest(client, KNOWN_SPELLINGS[name](members))
-    assert json.loads(response.body) == {"version": members["version"], "is_lost": False}
+    client, fields = site
+    response = present_manifest(client, KNOWN_SPELLINGS[name](fields))
+    assert json.loads(response.body) == {"version": fields["version"], "is_lost": False}
 
 
 @pytest.mark.parametrize("name", REFUSED_BODIES)
 def test_body_that_no_key_signed_is_refused(site, name):
-    (client, members), (create_body, code) = site, REFUSED_BODIES[name]
+    (client, fields), (create_body, code) = site, REFUSED_BODIES[name]
     with pytest.raises(ProblemError) as error:
-        present_manifest(client, create_body(members))
+        present_manifest(client, create_body(fields))
     assert error.value.code is ErrorCode(code)
 
 

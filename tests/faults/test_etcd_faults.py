@@ -86,4 +86,4 @@ def test_space_alarm_is_reported_and_cleared(cluster, tmp_path, should_restart):
     cluster.wait_until_ready(timeout=60)
     with Client(credentials, state_directory=tmp_path / "state") as client:
         assert client.upload_predictions(create_predictions(0)).round == 1
-    assert any("etcd_space_alarm" in cluster.get_log_path(index).read_text() for index in range(3))
+    assert any("etcd space alarm" in cluster.get_log_path(index).read_text() for index in range(3))

@@ -270,7 +270,7 @@ async def test_receipts_are_lost_if_a_recovery_ignores_silent_nodes(tmp_path, mo
     async with MemberCluster(tmp_path, 3) as cluster:
         await cluster.leave_receipts_on_first_of_three_nodes()
         for module in (start_rules, recovery):
-            monkeypatch.setattr(module, "get_silent_nodes", lambda *arguments: [])
+            monkeypatch.setattr(module, "list_unreachable_nodes", lambda *arguments: [])
         cluster.start(1, 2)
         with pytest.raises(AssertionError, match="lost on node"):
             await cluster.check_receipts()

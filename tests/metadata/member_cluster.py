@@ -95,7 +95,7 @@ class MemberCluster:
                 self.get_etcd_path(index).parent,
                 self.get_token_path(index),
                 None,
-                lambda target, message, source=index: self._ask_peer(source, target, message),
+                lambda target, message, source=index: self._call_peer(source, target, message),
             )
             self._tasks[index] = asyncio.create_task(self.supervisors[index].run())
 
@@ -208,7 +208,7 @@ class MemberCluster:
         members = await self.list_members(index)
         return {member.node_index: member.member_id for member in members if not member.is_learner}
 
-    async def _ask_peer(self, source, target, message):
+    async def _call_peer(self, source, target, message):
         if target not in self.supervisors:
             raise UnavailableError(f"node {target} is down")
         try:

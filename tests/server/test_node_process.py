@@ -57,14 +57,14 @@ def add_stalled_upload(context):
     context.gateway.sessions["stalled"] = types.SimpleNamespace(is_busy=True)
     return list_loops(context)
 
-def report_release():
+def report_trim():
     print(gc.get_stats()[2]["collections"] > initial_collection_count, flush=True)
     os.kill(os.getpid(), signal.SIGTERM)
     node.release_free_memory = lambda: None
 
 gc.disable()
 initial_collection_count = gc.get_stats()[2]["collections"]
-node._list_loops, node.release_free_memory = add_stalled_upload, report_release
+node._list_loops, node.release_free_memory = add_stalled_upload, report_trim
 node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 """
 

@@ -38,12 +38,15 @@ class ChunkSender:
         """Keep a request that was given up from sharing the link with its replacement."""
         self._is_stopped = True
 
-    def check_progress(self, timeout: float) -> None:
+    def check_progress(self, timeout_seconds: float) -> None:
         """Ask the node. Raises ChunkStalledError, or TransportError if the node is silent too."""
         offset, is_busy = None, False
         try:
             progress = self._endpoint.fetch_response(
-                "GET", self._upload_path, connect_timeout=timeout, read_timeout=timeout
+                "GET",
+                self._upload_path,
+                connect_timeout_seconds=timeout_seconds,
+                read_timeout_seconds=timeout_seconds,
             ).decode(UploadProgress)
             offset, is_busy = progress.offset, progress.is_busy
         except ProblemError as error:

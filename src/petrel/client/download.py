@@ -27,8 +27,8 @@ def download_file(
             "GET",
             path,
             headers={"Range": f"bytes={len(content)}-"} if content else {},
-            connect_timeout=transport.stall_seconds,
-            read_timeout=transport.stall_seconds,
+            connect_timeout_seconds=transport.stall_seconds,
+            read_timeout_seconds=transport.stall_seconds,
         ) as response:
             if response.status != 206:
                 content.clear()

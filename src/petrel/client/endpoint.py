@@ -116,8 +116,8 @@ class Endpoint:
         *,
         headers: Mapping[str, str] | None = None,
         body: Body = None,
-        connect_timeout: float,
-        read_timeout: float,
+        connect_timeout_seconds: float,
+        read_timeout_seconds: float,
     ) -> Iterator[urllib3.BaseHTTPResponse]:
         """Send one request and yield its unread 2xx response.
 
@@ -133,7 +133,7 @@ class Endpoint:
                 self.url + path,
                 headers={"Authorization": f"Bearer {self._token}", **(headers or {})},
                 body=body,
-                timeout=urllib3.Timeout(connect=connect_timeout, read=read_timeout),
+                timeout=urllib3.Timeout(connect=connect_timeout_seconds, read=read_timeout_seconds),
                 retries=False,
                 redirect=False,
                 preload_content=False,
@@ -154,8 +154,8 @@ class Endpoint:
         *,
         headers: Mapping[str, str] | None = None,
         body: Body = None,
-        connect_timeout: float,
-        read_timeout: float,
+        connect_timeout_seconds: float,
+        read_timeout_seconds: float,
     ) -> Response:
         """Like `open_response`, but read the whole body."""
         with self.open_response(
@@ -163,8 +163,8 @@ class Endpoint:
             path,
             headers=headers,
             body=body,
-            connect_timeout=connect_timeout,
-            read_timeout=read_timeout,
+            connect_timeout_seconds=connect_timeout_seconds,
+            read_timeout_seconds=read_timeout_seconds,
         ) as response:
             return Response(response.status, response.headers, response.read())
 

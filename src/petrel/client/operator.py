@@ -99,7 +99,9 @@ class OperatorClient:
                 names, tokens, rosters or [None] * len(names), strict=True
             )
         ]
-        requests = [messages.SiteEnrolment(batch, first_round) for batch in _split(new_sites)]
+        requests = [
+            messages.SiteEnrolment(batch, first_round) for batch in _split_batches(new_sites)
+        ]
         return [
             replace(self.create_credentials(site.name, token), preferred_endpoint_index=site.index)
             for site, token in zip(self._change_sites("sites", requests), tokens, strict=True)
@@ -109,7 +111,7 @@ class OperatorClient:
         return self._get("sites", list[SiteDetails])
 
     def revoke_sites(self, names: Sequence[str]) -> list[SiteDetails]:
-        requests = [messages.SiteRevocation(batch) for batch in _split(names)]
+        requests = [messages.SiteRevocation(batch) for batch in _split_batches(names)]
         return self._change_sites("sites/revoke", requests)
 
     def rotate_site_token(self, name: str, token: str | None = None) -> Credentials:
@@ -123,7 +125,7 @@ class OperatorClient:
         self, names: Sequence[str], findings: list[str] | None
     ) -> list[SiteDetails]:
         """Replace the sites' rosters; None approves every finding."""
-        requests = [messages.RosterChange(batch, findings) for batch in _split(names)]
+        requests = [messages.RosterChange(batch, findings) for batch in _split_batches(names)]
         return self._change_sites("sites/approve", requests)
 
     def schedule_sites(
@@ -136,7 +138,7 @@ class OperatorClient:
     ) -> list[SiteDetails]:
         requests = [
             messages.SiteSchedule(batch, first_round, last_round, cancel_departure)
-            for batch in _split(names)
+            for batch in _split_batches(names)
         ]
         return self._change_sites("sites/schedule", requests)
 
@@ -239,6 +241,6 @@ class OperatorClient:
                 challenge = error.headers[CHALLENGE_HEADER]
 
 
-def _split(items: Sequence[T]) -> list[list[T]]:
+def _split_batches(items: Sequence[T]) -> list[list[T]]:
     starts = range(0, len(items), MAX_SITES_PER_REQUEST)
     return [list(items[start : start + MAX_SITES_PER_REQUEST]) for start in starts]

@@ -78,7 +78,10 @@ def _build_endpoint_check(endpoint: Endpoint) -> Callable[[], list[CheckResult]]
 
     def request_path(path: str, detail: str) -> str:
         endpoint.fetch_response(
-            "GET", path, connect_timeout=TIMEOUT_SECONDS, read_timeout=TIMEOUT_SECONDS
+            "GET",
+            path,
+            connect_timeout_seconds=TIMEOUT_SECONDS,
+            read_timeout_seconds=TIMEOUT_SECONDS,
         )
         return detail
 

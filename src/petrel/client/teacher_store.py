@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class HeldCodes:
+class CachedCodes:
     """Unverified codes of one version: whatever is derived from them is verified."""
 
     version: int
@@ -32,29 +32,33 @@ class TeacherStore:
     def __init__(self, transport: Transport, state: StateDirectory) -> None:
         self._transport = transport
         self._state = state
-        self._held: HeldCodes | None = None
+        self._cached_codes: CachedCodes | None = None
 
     def load_cache(self, cluster_id: str) -> None:
         """Read the cached version into memory, unless the newest one seen is already there."""
         newest = self._state.read_newest_manifest(cluster_id)
-        if self._held is not None and newest is not None and self._held.version >= newest.version:
+        if (
+            self._cached_codes is not None
+            and newest is not None
+            and self._cached_codes.version >= newest.version
+        ):
             return
         if (cached := self._state.read_teacher_codes(cluster_id)) is not None:
-            self._held = HeldCodes(cached[0], np.frombuffer(cached[1], np.uint8))
+            self._cached_codes = CachedCodes(cached[0], np.frombuffer(cached[1], np.uint8))
 
     def read_cached_codes(self, manifest: Manifest) -> Codes | None:
         """Return the verified codes of `manifest` if they need no download."""
         self.load_cache(manifest.cluster_id)
         try:
-            return verify_codes(manifest, self._held.codes) if self._held else None
+            return verify_codes(manifest, self._cached_codes.codes) if self._cached_codes else None
         except VerificationError:
             return None
 
     def fetch_codes(self, manifest: Manifest, on_progress: ProgressCallback) -> Codes:
         """Return the verified codes of `manifest`, and cache them."""
-        if self._held is None or self._held.version < manifest.version - 1:
+        if self._cached_codes is None or self._cached_codes.version < manifest.version - 1:
             self.load_cache(manifest.cluster_id)
-        held, codes = self._held, None
+        held, codes = self._cached_codes, None
         if held is not None and 0 <= manifest.version - held.version <= MAX_DELTA_COUNT:
             deltas = (
                 self._download(manifest, version, "delta", on_progress)
@@ -68,7 +72,7 @@ class TeacherStore:
             codes = self._download_codes(manifest, on_progress)
         elif held is not None and held.version == manifest.version:
             return codes
-        self._held = HeldCodes(manifest.version, codes)
+        self._cached_codes = CachedCodes(manifest.version, codes)
         self._state.write_teacher_codes(manifest, codes.data)
         return codes
 

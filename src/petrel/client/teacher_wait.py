@@ -62,16 +62,17 @@ class ManifestWaiter:
         self._failure_counts: Counter[Endpoint] = Counter()
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
 
-    def wait_for_manifest(self, timeout: float) -> ServedManifest:
+    def wait_for_manifest(self, timeout_seconds: float) -> ServedManifest:
         """Return the manifest, and make the transport prefer a node that reported it."""
-        deadline = time.monotonic() + timeout
+        deadline = time.monotonic() + timeout_seconds
         first_answer_deadline = max(deadline, time.monotonic() + MIN_ANSWER_SECONDS)
         while True:
             limit = first_answer_deadline if self._after_version is None else deadline
             if time.monotonic() >= limit:
                 causes = "".join(f"; {error}" for error in self._errors.values())
                 raise TeacherTimeoutError(
-                    f"no teacher of round {self._min_round} arrived within {timeout:g} s{causes}"
+                    f"no teacher of round {self._min_round} arrived within "
+                    f"{timeout_seconds:g} s{causes}"
                 )
             next_start_at = self._start_polls(deadline)
             wait_seconds = max(0, min(limit, next_start_at) - time.monotonic())
@@ -139,11 +140,16 @@ class ManifestWaiter:
         self, endpoint: Endpoint, after_version: int | None, poll_seconds: int
     ) -> ServedManifest | None:
         """Runs in a background thread."""
-        timeout = self._transport.stall_seconds * 2 ** min(1 + self._failure_counts[endpoint], 3)
+        timeout_seconds = self._transport.stall_seconds * 2 ** min(
+            1 + self._failure_counts[endpoint], 3
+        )
 
         def send_get(path: str, wait_seconds: int = 0) -> Response:
             return endpoint.fetch_response(
-                "GET", path, connect_timeout=timeout, read_timeout=wait_seconds + timeout
+                "GET",
+                path,
+                connect_timeout_seconds=timeout_seconds,
+                read_timeout_seconds=wait_seconds + timeout_seconds,
             )
 
         try:

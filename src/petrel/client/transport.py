@@ -126,8 +126,8 @@ class Transport:
             path,
             headers=headers,
             body=body,
-            connect_timeout=RESPONSE_TIMEOUT_SECONDS,
-            read_timeout=RESPONSE_TIMEOUT_SECONDS,
+            connect_timeout_seconds=RESPONSE_TIMEOUT_SECONDS,
+            read_timeout_seconds=RESPONSE_TIMEOUT_SECONDS,
         )
         send_probe = check_progress or partial(_probe_liveness, endpoint)
         pending: list[Future[Any]] = [run_in_background(send)]
@@ -215,8 +215,13 @@ class Transport:
         self.endpoints = sorted(self.endpoints, key=lambda other: other is endpoint)
 
 
-def _probe_liveness(endpoint: Endpoint, timeout: float) -> Response:
-    return endpoint.fetch_response("GET", "/healthz", connect_timeout=timeout, read_timeout=timeout)
+def _probe_liveness(endpoint: Endpoint, timeout_seconds: float) -> Response:
+    return endpoint.fetch_response(
+        "GET",
+        "/healthz",
+        connect_timeout_seconds=timeout_seconds,
+        read_timeout_seconds=timeout_seconds,
+    )
 
 
 def _is_permanent(error: ProblemError | TransportError) -> bool:

@@ -48,7 +48,7 @@ class QuotaKeeper:
         finally:
             duration_seconds = time.monotonic() - started_at
             self._next_defragmentation_at = started_at + duration_seconds / MAX_BLOCKED_FRACTION
-        logger.warning("etcd_defragmented", previous_size_bytes=size_bytes)
+        logger.warning("etcd defragmented", previous_size_bytes=size_bytes)
 
     async def _read_status(self) -> int:
         """Update the alarm, and return the size of the database file."""
@@ -57,7 +57,7 @@ class QuotaKeeper:
         has_alarm = any("NOSPACE" in error for error in status.get("errors", []))
         if has_alarm and not self.alarm_reason:
             self.alarm_count += 1
-            logger.error("etcd_space_alarm", size_bytes=size_bytes)
+            logger.error("etcd space alarm", size_bytes=size_bytes)
         self.alarm_reason = None
         if has_alarm:
             self.alarm_reason = (
@@ -73,5 +73,5 @@ class QuotaKeeper:
         for alarm in response.get("alarms", []):
             if alarm["alarm"] == "NOSPACE":
                 await self._client.call("maintenance/alarm", {"action": "DEACTIVATE", **alarm})
-        logger.info("etcd_space_alarm_cleared")
+        logger.info("etcd space alarm cleared")
         await self._read_status()

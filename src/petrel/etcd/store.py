@@ -174,7 +174,7 @@ class MetadataStore:
                         self._expect_revision(self._expected_revision)
             finally:
                 self._watch_timeout = None
-        logger.warning("etcd_watch_gap", revision=self.snapshot.revision)
+        logger.warning("etcd watch gap", revision=self.snapshot.revision)
 
     def _expect_revision(self, revision: int) -> None:
         """Start the watch's timeout if the mirror lacks `revision`, which etcd has."""

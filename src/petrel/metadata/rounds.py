@@ -142,7 +142,7 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Obs
     if updated != round_:
         transaction.put(records.ROUNDS, round_.number, updated)
     elif round_.has_window_begun(now) and _is_close_due(snapshot, round_, rule, observation):
-        _close(transaction, round_, rule, now)
+        _write_closure(transaction, round_, rule, now)
 
 
 def record_screening(transaction: Transaction, screening: Screening, now: datetime) -> None:
@@ -180,7 +180,7 @@ def close_round(
             ErrorCode.TOO_FEW_UPLOADS,
             f"round {number} has {upload_count} uploads; round.min_uploads is {min_uploads}",
         )
-    _close(transaction, round_, rule, now)
+    _write_closure(transaction, round_, rule, now)
     record_action(transaction, now, actor, "round.close", round=number)
 
 
@@ -240,7 +240,7 @@ def _open_next_round(
     open_round(transaction, number, get_settings(transaction.snapshot), rule, now)
 
 
-def _close(transaction: Transaction, round_: Round, rule: RoundRule, now: datetime) -> None:
+def _write_closure(transaction: Transaction, round_: Round, rule: RoundRule, now: datetime) -> None:
     # Uploads are not a condition: they only accumulate, and each commit requires an open round.
     transaction.get_all(records.SITES)
     rosters = get_rosters(transaction.snapshot, round_.number, rule)

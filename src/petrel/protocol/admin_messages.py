@@ -51,7 +51,7 @@ def check_new_name(name: str) -> None:
 
 
 class Request(Struct, frozen=True, forbid_unknown_fields=True):
-    """A misspelt member is an error, so that it cannot silently select a default."""
+    """A misspelt field is an error, so that it cannot silently select a default."""
 
 
 class NewSite(Request, frozen=True):
@@ -174,7 +174,7 @@ class RoundInputsReport(Struct, frozen=True):
 
 
 class RoundReport(Struct, frozen=True):
-    """The members from `enrolled_count` on are null once the round is archived.
+    """The fields from `enrolled_count` on are null once the round is archived.
 
     `awaits_screening`: the open round has `min_uploads` receipts, but fewer have passed screening.
     """
@@ -197,7 +197,7 @@ class RoundReport(Struct, frozen=True):
 class FindingReport(Struct, frozen=True):
     """`coverage` is the published share of the finding's cells in the latest version.
 
-    Before the first version it is null, and the other members describe the newest round.
+    Before the first version it is null, and the other fields describe the newest round.
     """
 
     finding: str
@@ -210,7 +210,7 @@ class FindingReport(Struct, frozen=True):
 
 
 class NodeReport(Struct, frozen=True):
-    """The members from `latest_version` on are null if the node did not answer.
+    """The fields from `latest_version` on are null if the node did not answer.
 
     `is_diverged`: the node holds commits that the cluster lacks, and waits for an operator.
     """
@@ -257,7 +257,7 @@ class ForkReport(Struct, frozen=True):
 
 
 class ForkAcknowledgement(Request, frozen=True):
-    """`seen_version` is that of the fork's manifest. The other members replace estimates."""
+    """`seen_version` is that of the fork's manifest. The other fields replace estimates."""
 
     seen_version: Ordinal
     last_lost_version: Ordinal | None = None

@@ -1,7 +1,7 @@
 """Ed25519 signatures of receipts, manifests and the current round.
 
 The signed message is the document's type name, a newline, and its JSON with sorted keys, no
-whitespace, ASCII escapes and no unsigned members. Keys and signatures are hexadecimal.
+whitespace, ASCII escapes and no unsigned fields. Keys and signatures are hexadecimal.
 """
 
 import json
@@ -18,12 +18,12 @@ from petrel.protocol.messages import Manifest, Receipt, RoundInfo
 
 Signed = TypeVar("Signed", Receipt, Manifest, RoundInfo)
 
-UNSIGNED_MEMBERS = frozenset({"signature", "round_state", "teacher_version"})
+UNSIGNED_FIELDS = frozenset({"signature", "round_state", "teacher_version"})
 
 
-def _build_message(document_type: type[Signed], members: dict[str, Any]) -> bytes:
-    signed_members = {name: members[name] for name in members.keys() - UNSIGNED_MEMBERS}
-    canonical_json = json.dumps(signed_members, sort_keys=True, separators=(",", ":"))
+def _build_message(document_type: type[Signed], fields: dict[str, Any]) -> bytes:
+    signed_fields = {name: fields[name] for name in fields.keys() - UNSIGNED_FIELDS}
+    canonical_json = json.dumps(signed_fields, sort_keys=True, separators=(",", ":"))
     return f"{document_type.__name__}\n{canonical_json}".encode()
 
 

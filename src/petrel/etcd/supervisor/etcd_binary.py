@@ -43,7 +43,7 @@ def find_etcd_binary(configured_binary: str | None) -> Path:
                 f"{problem}. Set etcd_binary in node.toml to such a release. With neither that "
                 f"nor etcd on PATH, the node installs {CONDA_ETCD_VERSION}"
             )
-        logger.warning("etcd_on_path_ignored", reason=problem)
+        logger.warning("etcd on path ignored", reason=problem)
     elif configured_binary:
         raise EtcdBinaryError(f"etcd_binary {configured_binary!r} is not an executable file")
     cache_directory = platformdirs.user_cache_path("petrel", ensure_exists=True)
@@ -72,7 +72,7 @@ def _read_version(path: str) -> etcd_versions.Version:
 
 
 def _install_atomically(prefix: Path) -> None:
-    logger.info("installing_etcd", version=CONDA_ETCD_VERSION, prefix=str(prefix))
+    logger.info("installing etcd", version=CONDA_ETCD_VERSION, prefix=str(prefix))
     staging_prefix = prefix.with_name(f"{prefix.name}.partial")
     for directory in (staging_prefix, prefix):
         shutil.rmtree(directory, ignore_errors=True)

@@ -144,7 +144,7 @@ class EtcdProcess:
         await asyncio.shield(self._reader)
 
     async def terminate(self) -> None:
-        """Stop etcd, and give a leader a moment to hand over its leadership."""
+        """Stop etcd. A leader has TERMINATION_TIMEOUT_SECONDS to transfer its leadership."""
         self._is_stopping = True
         try:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
@@ -169,7 +169,7 @@ class EtcdProcess:
             self._output_lines.append(text)
             line_count += 1
             if line_count <= MAX_LOGGED_LINE_COUNT:
-                logger.warning("etcd_output", line=text)
+                logger.warning("etcd output", line=text)
         await self._process.wait()
 
 

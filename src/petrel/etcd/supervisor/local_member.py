@@ -26,7 +26,7 @@ class LocalMember:
         self.process: EtcdProcess | None = None
         self.gate = StartGate()
         # Why the data is unusable. It is deleted only after the other members commit a barrier.
-        self.damage: str | None = None
+        self.corruption_reason: str | None = None
         # The data may be intact, and so still counts in a recovery, but a barrier replaces it.
         self.needs_replacement = False
         # Why the log holds commits that the cluster lacks. It is then never started or deleted.
@@ -46,7 +46,11 @@ class LocalMember:
         return self.process is not None and not self.process.has_exited
 
     def has_usable_log(self) -> bool:
-        return self.damage is None and self.divergence is None and self.directory.has_voter_log()
+        return (
+            self.corruption_reason is None
+            and self.divergence is None
+            and self.directory.has_voter_log()
+        )
 
     def get_timeline(self) -> tuple[int, str]:
         """Return the number and the recovery ID of the newest known timeline."""
@@ -54,8 +58,8 @@ class LocalMember:
         return number, self.history[number].recovery_id if number else ""
 
     def record_damage(self, cause: str) -> None:
-        logger.warning("etcd_data_unusable", cause=cause)
-        self.damage = cause
+        logger.warning("etcd data unusable", cause=cause)
+        self.corruption_reason = cause
 
     def end_outage(self) -> None:
         self.recovery_count = 0
@@ -94,7 +98,7 @@ class LocalMember:
             if not self._is_barrier_valid(generation):
                 return False
             await asyncio.to_thread(self.directory.discard_member)
-            self.damage, self.needs_replacement = None, False
+            self.corruption_reason, self.needs_replacement = None, False
             return True
 
     async def start_learner(
@@ -150,7 +154,7 @@ class LocalMember:
             else:
                 await asyncio.to_thread(self.directory.discard_member)
                 await asyncio.to_thread(self.directory.write_marker, VoterMarker(None))
-                self.damage = None
+                self.corruption_reason = None
                 await self._start_process(is_new_cluster=True)
             return True
 
@@ -170,7 +174,7 @@ class LocalMember:
         if reason := timelines.find_divergence(
             node_index, log, self.history, history, cluster_term
         ):
-            logger.error("etcd_history_diverged", reason=reason)
+            logger.error("etcd history diverged", reason=reason)
             self.divergence = reason
             await asyncio.to_thread(self.directory.write_divergence, reason)
 
@@ -201,4 +205,4 @@ class LocalMember:
             self._binary, arguments, self._lock_descriptor, len(self._options.nodes)
         )
         self.gate = self.gate.record_start()
-        logger.info("etcd_started", process_id=self.process.process_id)
+        logger.info("etcd started", process_id=self.process.process_id)

@@ -17,10 +17,10 @@ Reply = TypeVar("Reply")
 
 
 class StatusRequest(msgspec.Struct, tag=True):
-    """Returns NodeStatus. No rule for starting a member depends on it."""
+    """Returns SupervisorStatus. No rule for starting a member depends on it."""
 
 
-class NodeStatus(msgspec.Struct):
+class SupervisorStatus(msgspec.Struct):
     """`timeline` is the number and the recovery ID of the newest timeline that the node knows."""
 
     has_log: bool
@@ -103,7 +103,7 @@ Request = (
 )
 
 
-class Peers:
+class SupervisorPeers:
     """Sends requests to any node, this one included."""
 
     def __init__(
@@ -115,7 +115,9 @@ class Peers:
         self.other_indices = sorted(voters - {node_index})
         self._send = send
 
-    async def ask(self, node_index: int, request: Request, reply_type: type[Reply]) -> Reply | None:
+    async def send_request(
+        self, node_index: int, request: Request, reply_type: type[Reply]
+    ) -> Reply | None:
         """Return None if the node declines or does not answer."""
         try:
             reply = await self._send(node_index, msgspec.json.encode(request))
@@ -128,11 +130,11 @@ class Peers:
     ) -> "aclosing[AsyncGenerator[tuple[int, Reply]]]":
         """Iterate over (node index, reply) in order of arrival, inside `async with`."""
 
-        async def ask_node(node_index: int) -> tuple[int, Reply | None]:
-            return node_index, await self.ask(node_index, request, reply_type)
+        async def request_reply(node_index: int) -> tuple[int, Reply | None]:
+            return node_index, await self.send_request(node_index, request, reply_type)
 
         async def generate_replies() -> AsyncGenerator[tuple[int, Reply]]:
-            tasks = [asyncio.create_task(ask_node(index)) for index in node_indices]
+            tasks = [asyncio.create_task(request_reply(index)) for index in node_indices]
             try:
                 for task in asyncio.as_completed(tasks):
                     node_index, reply = await task

@@ -15,9 +15,9 @@ from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import (
     HashRequest,
     KeyHash,
-    NodeStatus,
-    Peers,
     StatusRequest,
+    SupervisorPeers,
+    SupervisorStatus,
 )
 from petrel.etcd.supervisor.resource_errors import (
     is_resource_error,
@@ -58,7 +58,7 @@ class MemberMonitor:
         member: LocalMember,
         process: EtcdProcess,
         admin: EtcdAdmin,
-        peers: Peers,
+        peers: SupervisorPeers,
     ) -> None:
         self.process = process
         self.has_leader = False
@@ -152,7 +152,7 @@ class MemberMonitor:
                 if isinstance(error, OSError):
                     self.status = f"The etcd member cannot record its start: {error}."
             await asyncio.sleep(0 if self.is_verified else delay_seconds)
-        logger.info("etcd_serving")
+        logger.info("etcd serving")
         self.has_leader = True
         self.status = "The etcd member is serving."
         await self._repeat_comparisons()
@@ -169,7 +169,7 @@ class MemberMonitor:
                 is_match = is_match or await self._compare_hashes(other_indices, 1)
                 inconclusive_count = inconclusive_count + 1 if is_match is False else 0
             if inconclusive_count >= MAX_INCONCLUSIVE_COUNT:
-                logger.warning("etcd_data_unconfirmed")
+                logger.warning("etcd data unconfirmed")
                 await self.process.kill()
 
     async def _catch_up(self) -> None:
@@ -215,12 +215,12 @@ class MemberMonitor:
             if not (self.is_serving and self.has_leader):
                 peers = self._peers
                 statuses = await peers.collect_replies(
-                    peers.other_indices, StatusRequest(), NodeStatus
+                    peers.other_indices, StatusRequest(), SupervisorStatus
                 )
             follower_count = sum(status.has_leader for status in statuses.values())
             is_stalled = follower_count >= get_quorum_size(self._peers.node_count)
             self._stall_count = self._stall_count + 1 if is_stalled else 0
-        logger.warning("etcd_stalled")
+        logger.warning("etcd stalled")
         self._member.needs_replacement |= not self.is_verified
         await self.process.kill()
 

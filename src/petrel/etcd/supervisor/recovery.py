@@ -12,16 +12,16 @@ from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import (
     ConfirmRecovery,
     JoinRecovery,
-    NodeStatus,
-    Peers,
     RecoveryReport,
     StartMember,
+    SupervisorPeers,
+    SupervisorStatus,
 )
 from petrel.etcd.supervisor.start_rules import (
     LogState,
     RecoveryPlan,
     get_quorum_size,
-    get_silent_nodes,
+    list_unreachable_nodes,
     plan_recovery,
     rank_logs,
 )
@@ -40,26 +40,26 @@ FIRST_MEMBER_POLL_COUNT = 100
 logger = structlog.get_logger()
 
 
-def describe_obstacle(
-    voters: Set[int], statuses: dict[int, NodeStatus], lost_nodes: set[int]
+def get_blocking_reason(
+    voters: Set[int], statuses: dict[int, SupervisorStatus], lost_nodes: set[int]
 ) -> str | None:
-    """Return why a recovery would fail, so that it stops no member in vain."""
-    silent_nodes = get_silent_nodes(voters, statuses.keys(), lost_nodes)
+    """Return why a recovery would fail, so that no member is stopped for it."""
+    unreachable_nodes = list_unreachable_nodes(voters, statuses.keys(), lost_nodes)
     if all(status.can_bootstrap for status in statuses.values()):
-        if missing_nodes := get_silent_nodes(voters, statuses.keys(), set()):
+        if missing_nodes := list_unreachable_nodes(voters, statuses.keys(), set()):
             return f"The first start needs all nodes, and nodes {missing_nodes} do not answer."
         return None
     log_count = sum(status.has_log for status in statuses.values())
     quorum_size = get_quorum_size(len(voters))
-    if log_count >= quorum_size and not silent_nodes:
+    if log_count >= quorum_size and not unreachable_nodes:
         return None
     if log_count >= quorum_size:
         return (
-            f"There is no quorum, and nodes {silent_nodes} do not answer and may hold the newest "
-            "data: start them or, if their disks are gone, run `petrel node declare-lost`."
+            f"There is no quorum, and nodes {unreachable_nodes} do not answer and may hold the "
+            "newest data: start them or, if their disks are gone, run `petrel node declare-lost`."
         )
     empty_nodes = sorted(index for index, status in statuses.items() if not status.has_log)
-    causes = {"do not answer": silent_nodes, "have no usable data": empty_nodes}
+    causes = {"do not answer": unreachable_nodes, "have no usable data": empty_nodes}
     details = " and ".join(f"nodes {nodes} {cause}" for cause, nodes in causes.items() if nodes)
     return (
         f"There is no quorum: {log_count} of the required {quorum_size} nodes have etcd data; "
@@ -74,7 +74,7 @@ class RecoveryCoordinator:
         self,
         nodes: list[NodeAddress],
         member: LocalMember,
-        peers: Peers,
+        peers: SupervisorPeers,
         get_admin: Callable[[int], EtcdAdmin],
     ) -> None:
         self._nodes = nodes
@@ -86,13 +86,13 @@ class RecoveryCoordinator:
     def reset_timer(self) -> None:
         self._possible_since = None
 
-    async def recover_if_due(self, statuses: dict[int, NodeStatus]) -> str:
+    async def recover_if_due(self, statuses: dict[int, SupervisorStatus]) -> str:
         """Return a status sentence. `statuses` includes this node and shows no leader."""
         voters = self._peers.voters
         lost_nodes = set[int]().union(*(status.lost_nodes for status in statuses.values()))
-        if obstacle := describe_obstacle(voters, statuses, lost_nodes):
+        if blocking_reason := get_blocking_reason(voters, statuses, lost_nodes):
             self.reset_timer()
-            return obstacle
+            return blocking_reason
         now = time.monotonic()
         if self._possible_since is None:
             self._possible_since = now
@@ -131,16 +131,18 @@ class RecoveryCoordinator:
         if plan is None:
             return
         if number := get_timeline_number(plan.term):
-            silent_nodes = tuple(get_silent_nodes(peers.voters, reports.keys(), set()))
-            timeline = Timeline(recovery_id, base.last_term, base.last_index, silent_nodes)
+            unreachable_nodes = tuple(list_unreachable_nodes(peers.voters, reports.keys(), set()))
+            timeline = Timeline(recovery_id, base.last_term, base.last_index, unreachable_nodes)
             history = history | {number: timeline}
         confirmations = await peers.collect_replies(reports, confirmation, bool)
         if sum(confirmations.values()) < len(reports):
             return
-        logger.info("etcd_recovery", logs=list(logs.items()), starting_nodes=plan.node_indices)
+        logger.info("etcd recovery", logs=list(logs.items()), starting_nodes=plan.node_indices)
 
         async def start_member(index: int) -> None:
-            await peers.ask(index, StartMember(recovery_id, logs[index], plan.term, history), bool)
+            await peers.send_request(
+                index, StartMember(recovery_id, logs[index], plan.term, history), bool
+            )
 
         pending_indices = sorted(plan.node_indices, key=lambda i: self._nodes[i].etcd_peer_url)
         if is_first_start:

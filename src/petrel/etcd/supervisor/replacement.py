@@ -11,7 +11,7 @@ from petrel.etcd.errors import EtcdFailure
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
 from petrel.etcd.supervisor.local_member import LocalMember
-from petrel.etcd.supervisor.messages import NodeStatus, Peers, StatusRequest
+from petrel.etcd.supervisor.messages import StatusRequest, SupervisorPeers, SupervisorStatus
 from petrel.etcd.supervisor.replacement_rules import Action, plan_replacement_step
 
 POLL_INTERVAL_SECONDS = 0.1
@@ -22,9 +22,9 @@ logger = structlog.get_logger()
 
 
 class Replacement:
-    """One attempt. Whatever it leaves behind, the next attempt of any node cleans up."""
+    """One attempt. The next attempt of any node removes a stale learner and record."""
 
-    def __init__(self, member: LocalMember, peers: Peers, generation: int) -> None:
+    def __init__(self, member: LocalMember, peers: SupervisorPeers, generation: int) -> None:
         """`generation` is that of the barrier after which the data was discarded."""
         self._member = member
         self._peers = peers
@@ -47,7 +47,7 @@ class Replacement:
                         break
                 except EtcdError as error:
                     if error.failure is not EtcdFailure.LEARNER_BEHIND:
-                        logger.info("etcd_replacement_retry", cause=error.detail)
+                        logger.info("etcd replacement retry", cause=error.detail)
                         admin = None
                     await asyncio.sleep(POLL_INTERVAL_SECONDS)
         finally:
@@ -66,13 +66,15 @@ class Replacement:
         members = await admin.list_members()
         owner = None
         if record.owner_index is not None and record.owner_index != node_index:
-            owner = await self._peers.ask(record.owner_index, StatusRequest(), NodeStatus)
+            owner = await self._peers.send_request(
+                record.owner_index, StatusRequest(), SupervisorStatus
+            )
         is_owner_active = owner is not None and owner.is_replacing
         step = plan_replacement_step(
             self._peers.node_count, node_index, self._member_id, record, members, is_owner_active
         )
         if step.action not in (Action.WAIT, Action.PROMOTE):
-            logger.info("etcd_replacement", action=step.action.name, member_id=step.member_id)
+            logger.info("etcd replacement", action=step.action.name, member_id=step.member_id)
         match step.action, step.member_id, step.record:
             case Action.WAIT, _, _:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)

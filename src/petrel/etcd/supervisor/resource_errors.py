@@ -34,5 +34,5 @@ async def retry_after_resource_errors(run: Callable[[], Awaitable[None]]) -> Non
         except Exception as error:
             if not is_resource_error(error):
                 raise
-            logger.warning("etcd_supervision_delayed", cause=repr(error))
+            logger.warning("etcd supervision delayed", cause=repr(error))
         await asyncio.sleep(RETRY_DELAY_SECONDS)

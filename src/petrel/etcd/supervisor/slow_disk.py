@@ -17,7 +17,7 @@ import structlog
 
 from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
-from petrel.etcd.supervisor.messages import NodeStatus, Peers, StatusRequest
+from petrel.etcd.supervisor.messages import StatusRequest, SupervisorPeers, SupervisorStatus
 from petrel.etcd.supervisor.start_rules import get_quorum_size
 
 PROBE_INTERVAL_SECONDS = 0.5
@@ -44,7 +44,7 @@ def find_faster_node(
 
 
 class SlowDiskDetector:
-    def __init__(self, probe_path: Path, peers: Peers) -> None:
+    def __init__(self, probe_path: Path, peers: SupervisorPeers) -> None:
         self.is_slow = False
         self._probe_path = probe_path
         self._peers = peers
@@ -64,12 +64,12 @@ class SlowDiskDetector:
             own_seconds, statuses = self.get_sync_seconds(), {}
             if own_seconds > MIN_SLOW_SYNC_SECONDS:
                 statuses = await peers.collect_replies(
-                    peers.other_indices, StatusRequest(), NodeStatus
+                    peers.other_indices, StatusRequest(), SupervisorStatus
                 )
             peer_seconds = {i: s.sync_seconds for i, s in statuses.items() if s.is_serving}
             faster_index = find_faster_node(peers.node_count, own_seconds, peer_seconds)
             if faster_index is not None and not self.is_slow:
-                logger.warning("slow_disk", sync_seconds=round(own_seconds, 3))
+                logger.warning("slow disk", sync_seconds=round(own_seconds, 3))
             self.is_slow = faster_index is not None
             if faster_index is not None:
                 with contextlib.suppress(EtcdError):

@@ -65,7 +65,9 @@ def get_quorum_size(node_count: int) -> int:
     return node_count // 2 + 1
 
 
-def get_silent_nodes(voters: Set[int], reporters: Set[int], lost_nodes: Set[int]) -> list[int]:
+def list_unreachable_nodes(
+    voters: Set[int], reporters: Set[int], lost_nodes: Set[int]
+) -> list[int]:
     return sorted(voters - reporters - lost_nodes)
 
 
@@ -99,7 +101,7 @@ def plan_recovery(
     quorum is needed for an election, so the leader's log is at least as high as that one.
     """
     ranking, quorum_size = rank_logs(logs), get_quorum_size(len(voters))
-    if get_silent_nodes(voters, logs.keys(), lost_nodes) or len(ranking) < quorum_size:
+    if list_unreachable_nodes(voters, logs.keys(), lost_nodes) or len(ranking) < quorum_size:
         return None
     highest_term = max(log.current_term for log in logs.values() if log)
     return RecoveryPlan(

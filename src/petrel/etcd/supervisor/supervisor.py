@@ -17,7 +17,7 @@ from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
 from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.member_directory import MemberDirectory
-from petrel.etcd.supervisor.messages import NodeStatus, StatusRequest
+from petrel.etcd.supervisor.messages import StatusRequest, SupervisorStatus
 from petrel.etcd.supervisor.monitor import MemberMonitor
 from petrel.etcd.supervisor.recovery import RecoveryCoordinator
 from petrel.etcd.supervisor.replacement import Replacement
@@ -43,7 +43,7 @@ logger = structlog.get_logger()
 class MemberSupervisor:
     """Runs the local etcd member, and starts it only when that cannot erase a commit.
 
-    `ask_peer(node_index, message)` must return the result of that node's `handle_message`, or
+    `call_peer(node_index, message)` must return the result of that node's `handle_message`, or
     raise ApiError within a few seconds.
     """
 
@@ -57,16 +57,18 @@ class MemberSupervisor:
         data_directory: Path,
         bootstrap_token_path: Path,
         etcd_binary: str | None,
-        ask_peer: Callable[[int, bytes], Awaitable[bytes]],
+        call_peer: Callable[[int, bytes], Awaitable[bytes]],
     ) -> None:
         async def send_message(index: int, message: bytes) -> bytes:
             is_local = index == node_index
-            return await (self.handle_message(message) if is_local else ask_peer(index, message))
+            return await (self.handle_message(message) if is_local else call_peer(index, message))
 
         self._options = EtcdOptions(cluster_id, node_index, nodes, bind_host, certificates)
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
         self._etcd_binary = etcd_binary
-        self._peers = messages.Peers(node_index, frozenset(range(len(nodes))), send_message)
+        self._peers = messages.SupervisorPeers(
+            node_index, frozenset(range(len(nodes))), send_message
+        )
         self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self._admins: dict[int, EtcdAdmin] = {}
@@ -123,7 +125,7 @@ class MemberSupervisor:
             raise UnavailableError(self._status)
         if self.has_leader:
             raise ConflictError("etcd has a quorum, so no recovery is waiting")
-        logger.warning("nodes_declared_lost", node_indices=node_indices)
+        logger.warning("nodes declared lost", node_indices=node_indices)
         self._member.lost_nodes |= set(node_indices)
 
     async def handle_message(self, message: bytes) -> bytes:
@@ -202,18 +204,22 @@ class MemberSupervisor:
             member.end_outage()
             await self._start_with_quorum(member, peer_index, generation)
             return
-        sentence = await recovery.recover_if_due(statuses)
-        self._set_status(f"{sentence[:-1]} (here, {member.damage})." if member.damage else sentence)
+        status_message = await recovery.recover_if_due(statuses)
+        self._set_status(
+            f"{status_message[:-1]} (here, {member.corruption_reason})."
+            if member.corruption_reason
+            else status_message
+        )
         self._expire_damage(member)
 
     def _expire_damage(self, member: LocalMember) -> None:
-        """Without a quorum there is no replacement, so give the data another try at intervals."""
-        if member.damage is None:
+        """Without a quorum there is no replacement, so periodically clear `corruption_reason`."""
+        if member.corruption_reason is None:
             self._damage_retry_time = None
         elif self._damage_retry_time is None:
             self._damage_retry_time = time.monotonic() + DAMAGE_RETRY_SECONDS
         elif time.monotonic() > self._damage_retry_time:
-            member.damage = self._damage_retry_time = None
+            member.corruption_reason = self._damage_retry_time = None
 
     async def _start_with_quorum(
         self, member: LocalMember, peer_index: int, generation: int
@@ -250,15 +256,17 @@ class MemberSupervisor:
         return None if peer_index is None else self._get_admin(peer_index)
 
     async def _select_peer(
-        self, is_suitable: Callable[[NodeStatus], bool]
-    ) -> tuple[dict[int, NodeStatus], int | None]:
+        self, is_suitable: Callable[[SupervisorStatus], bool]
+    ) -> tuple[dict[int, SupervisorStatus], int | None]:
         """Return the statuses and a suitable node; without one, the status of all that answer.
 
         Successive calls take turns, since a node that answers first may still have a slow member.
         """
         statuses = {}
         node_indices = self._peers.voters
-        async with self._peers.stream_replies(node_indices, StatusRequest(), NodeStatus) as replies:
+        async with self._peers.stream_replies(
+            node_indices, StatusRequest(), SupervisorStatus
+        ) as replies:
             async for index, status in replies:
                 statuses[index] = status
                 if is_suitable(status) and index not in self._used_peer_indices:
@@ -294,8 +302,8 @@ class MemberSupervisor:
             self._set_status(f"The etcd member cannot take part in a recovery: {error}.")
             return None
 
-    def _get_node_status(self, member: LocalMember) -> NodeStatus:
-        return NodeStatus(
+    def _get_node_status(self, member: LocalMember) -> SupervisorStatus:
+        return SupervisorStatus(
             has_log=member.has_usable_log(),
             can_bootstrap=self._directory.can_bootstrap(),
             is_running=member.is_running,
@@ -319,5 +327,5 @@ class MemberSupervisor:
 
     def _set_status(self, status: str) -> None:
         if status != self._status:
-            logger.info("etcd_status", status=status)
+            logger.info("etcd status", status=status)
         self._status = status

@@ -10,7 +10,7 @@ import time
 
 import structlog
 
-from petrel.etcd.supervisor.messages import NodeStatus, Peers, StatusRequest
+from petrel.etcd.supervisor.messages import StatusRequest, SupervisorPeers, SupervisorStatus
 from petrel.placement.membership import get_fault_tolerance
 
 # Longer than an election, and shorter than any outage in which an operator declares a node lost.
@@ -24,7 +24,7 @@ logger = structlog.get_logger()
 class TimelineGuard:
     """`timeline` is the one in which the member started."""
 
-    def __init__(self, timeline: tuple[int, str], peers: Peers) -> None:
+    def __init__(self, timeline: tuple[int, str], peers: SupervisorPeers) -> None:
         self._timeline = timeline
         self._peers = peers
         self._has_leader = False
@@ -58,10 +58,12 @@ class TimelineGuard:
         """Return whether a node serves a newer timeline. Any f others include one that knows it."""
         had_leader = self._has_leader
         missing_count = get_fault_tolerance(self._peers.node_count)
-        async with self._peers.stream_replies(node_indices, StatusRequest(), NodeStatus) as replies:
+        async with self._peers.stream_replies(
+            node_indices, StatusRequest(), SupervisorStatus
+        ) as replies:
             async for node_index, status in replies:
                 if status.is_serving and status.timeline > self._timeline:
-                    logger.warning("etcd_timeline_outdated", newer_node_index=node_index)
+                    logger.warning("etcd timeline outdated", newer_node_index=node_index)
                     return True
                 missing_count -= status.timeline == self._timeline
                 if missing_count <= 0:

@@ -40,9 +40,9 @@ class Scheduler:
         estimate, rule = self._monitor.estimate_observation(), self._planner.rule
         if estimate is None:
             return
-        trial = Transaction(self._store.snapshot)
-        rounds.advance_schedule(trial, rule, estimate)
-        if trial.has_writes:
+        dry_run = Transaction(self._store.snapshot)
+        rounds.advance_schedule(dry_run, rule, estimate)
+        if dry_run.has_writes:
             observation = await self._monitor.observe_cluster()
             await self._store.run_transaction(rounds.advance_schedule, rule, observation)
 
