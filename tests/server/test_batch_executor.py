@@ -2,7 +2,7 @@ import asyncio
 from functools import partial
 
 from petrel.server.batch_executor import MAX_BATCH_STEP_COUNT, BatchExecutor
-from petrel.server.concurrency import run_on_cpu, run_on_loop
+from petrel.server.concurrency import run_on_cpu
 
 
 def test_waiting_steps_share_a_batch_and_keep_their_results():
@@ -26,7 +26,7 @@ def test_a_failed_or_cancelled_step_does_not_affect_its_batch():
     calls = []
 
     async def submit_steps():
-        executor = BatchExecutor(run_on_loop, 1)
+        executor = BatchExecutor(run_on_cpu, 1)
         failing = executor.submit_step(lambda: 1 / 0)
         executor.submit_step(partial(calls.append, "cancelled")).cancel()
         await executor.submit_step(partial(calls.append, "same batch"))

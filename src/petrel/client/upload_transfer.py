@@ -60,6 +60,7 @@ class UploadTransfer:
         self._save_record = save_record
         self._on_progress = on_progress
         self._offset = 0
+        self._may_have_adopted = False
         self._max_chunk_size = MAX_CHUNK_BYTES
 
     def update_record(self, **changes: object) -> None:
@@ -79,13 +80,17 @@ class UploadTransfer:
 
     def _send_remainder(self, endpoint: Endpoint) -> bytes:
         response = self._query_progress(endpoint)
+        chunk_size = INITIAL_CHUNK_BYTES
         if response is None:
+            self._may_have_adopted = self.record.upload_id is not None
+            if self._may_have_adopted:
+                # After the body's header, the node skips what the previous upload has stored.
+                chunk_size = MIN_CHUNK_BYTES
             response = self._create_upload(endpoint)
             if response.status == 200:
                 return response.body
-        chunk_size = INITIAL_CHUNK_BYTES
+        progress = response.decode(UploadProgress)
         while True:
-            progress = response.decode(UploadProgress)
             self.update_record(upload_id=progress.upload_id)
             self._offset = progress.offset
             self._on_progress(progress.offset, len(self._body))
@@ -97,8 +102,10 @@ class UploadTransfer:
             if response.status != 202:
                 self._on_progress(len(self._body), len(self._body))
                 return response.body
-            if time.monotonic() - started_at < FAST_CHUNK_SECONDS:
-                chunk_size *= 4
+            previous, progress = progress, response.decode(UploadProgress)
+            wait_seconds = progress.wait_seconds - previous.wait_seconds
+            is_fast = time.monotonic() - started_at - wait_seconds < FAST_CHUNK_SECONDS
+            chunk_size = max(INITIAL_CHUNK_BYTES, 4 * chunk_size if is_fast else chunk_size)
 
     def _get_upload_path(self) -> str:
         return f"/v1/rounds/{self.record.round}/uploads/{self.record.upload_id}"
@@ -123,6 +130,8 @@ class UploadTransfer:
             "Content-Type": CODES_MEDIA_TYPE,
             "Repr-Digest": f"sha-256=:{digest}:",
         }
+        if self.record.upload_id is not None:
+            headers[messages.PREVIOUS_UPLOAD_HEADER] = self.record.upload_id
         path = f"/v1/rounds/{self.record.round}/uploads"
         return self._send_once(endpoint, "POST", path, headers=headers, may_duplicate=True)
 
@@ -149,6 +158,10 @@ class UploadTransfer:
         except ProblemError as error:
             if error.code not in (ErrorCode.OUTCOME_UNKNOWN, ErrorCode.INTERNAL_ERROR):
                 self.update_record(unresolved_round=unresolved_round)
+            if error.code is ErrorCode.DIGEST_MISMATCH and self._may_have_adopted:
+                # The previous upload may have stored damaged bytes.
+                self.update_record(upload_id=None)
+                raise TransportError(f"{endpoint.url}: {error}") from error
             if error.code in (
                 ErrorCode.OFFSET_MISMATCH,
                 ErrorCode.UPLOAD_NOT_FOUND,

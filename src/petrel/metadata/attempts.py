@@ -58,6 +58,21 @@ def register_attempt(
     return admission
 
 
+def find_predecessor(
+    snapshot: Snapshot, request: UploadRequest, attempt: Attempt, previous_id: str | None
+) -> Attempt | None:
+    """Return the site's live attempt `previous_id`, if it declared the body of `attempt`."""
+    table = records.ATTEMPTS.select_round(request.round_number)
+    for live in snapshot.get(table, request.site_name) or []:
+        if (
+            live.id == previous_id
+            and attempt.body_digest
+            and live.body_digest == attempt.body_digest
+        ):
+            return live if live.holders else None
+    return None
+
+
 def abort_attempt(
     transaction: Transaction, round_number: int, site_name: str, attempt_id: str
 ) -> None:

@@ -170,6 +170,9 @@ class Attempt(Struct, frozen=True):
 
     id: str
     gateway_index: int
+    holders: tuple[int, ...] = ()
+    body_digest: str | None = None
+    """A keyed digest of what the request declared; an attempt with an equal one may adopt."""
 
 
 class SavedUpload(Struct, frozen=True):

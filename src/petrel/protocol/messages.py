@@ -11,6 +11,7 @@ import msgspec
 
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
 PROXY_SET_HEADER = "Petrel-Proxy-Set"
+PREVIOUS_UPLOAD_HEADER = "Petrel-Previous-Upload"
 ROUND_STATE_HEADER = "Petrel-Round-State"
 UPLOAD_LENGTH_HEADER = "Upload-Length"
 UPLOAD_OFFSET_HEADER = "Upload-Offset"
@@ -69,12 +70,14 @@ class UploadProgress(msgspec.Struct, frozen=True):
     """A resumable upload. The next request must start at `offset`.
 
     `is_busy` answers a query: the node is still storing bytes that it has received.
+    `wait_seconds` is the total time for which the cluster, and not the link, delayed the upload.
     """
 
     upload_id: str
     offset: int
     length: int
     is_busy: bool = False
+    wait_seconds: float = 0.0
 
 
 class PrivacyParameters(msgspec.Struct, frozen=True, omit_defaults=True):

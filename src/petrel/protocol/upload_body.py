@@ -33,6 +33,15 @@ class BodyHeader:
     def row_size(self) -> int:
         return self.dtype.itemsize * len(self.finding_indices)
 
+    @property
+    def is_lossless(self) -> bool:
+        return self.dtype.kind != "f"
+
+    def restore_rows(self, codes: memoryview) -> bytes:
+        """Invert `decode_rows`; requires `is_lossless`."""
+        by_finding = np.frombuffer(codes, np.uint8).reshape(self.finding_count, -1)
+        return by_finding[self.finding_indices].T.tobytes()
+
     def decode_rows(self, data: bytes | memoryview, first_row_index: int, row_count: int) -> Codes:
         """Return codes [finding, image]; raise ApiError for an invalid value."""
         rows = np.frombuffer(data, self.dtype).reshape(row_count, len(self.finding_indices))

@@ -36,12 +36,6 @@ def run_on_cpu(function: Callable[[*Arguments], Result], *args: *Arguments) -> A
     return asyncio.get_running_loop().run_in_executor(_cpu_pool, function, *args)
 
 
-async def run_on_loop(function: Callable[[], Result]) -> Result:
-    """Block the event loop with a short computation, once it has served its other work."""
-    await asyncio.sleep(0)
-    return function()
-
-
 def run_on_disk(function: Callable[[*Arguments], Result], *args: *Arguments) -> Awaitable[Result]:
     return asyncio.get_running_loop().run_in_executor(_disk_pool, function, *args)
 

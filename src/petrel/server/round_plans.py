@@ -1,5 +1,6 @@
 """What follows from a round's record and the cluster secret: shards, sample, layouts and keys."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -8,7 +9,7 @@ from cachetools import LRUCache
 from numpy.typing import NDArray
 
 from petrel import aggregation
-from petrel.metadata.records import Round, SavedUpload
+from petrel.metadata.records import Attempt, Round, SavedUpload
 from petrel.metadata.rounds import RoundRule
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import Membership
@@ -54,8 +55,18 @@ class RoundPlanner:
     def get_plan(self, round_: Round) -> RoundPlan:
         return self._get_cached_plan(round_.number, round_.settings.aggregation, round_.membership)
 
-    def describe_attempt(
-        self, round_: Round, site_index: int, attempt_id: str, holders: list[int], data_count: int
+    def describe_attempt(self, round_: Round, site_index: int, attempt: Attempt) -> StoredUpload:
+        placement, redundancy = self.get_plan(round_).placement, round_.settings.storage.redundancy
+        data_count = placement.choose_data_count(redundancy, len(attempt.holders))
+        return self._describe_file(round_, site_index, attempt.id, attempt.holders, data_count)
+
+    def _describe_file(
+        self,
+        round_: Round,
+        site_index: int,
+        attempt_id: str,
+        holders: Sequence[int],
+        data_count: int,
     ) -> StoredUpload:
         plan = self.get_plan(round_)
         return StoredUpload(
@@ -66,7 +77,7 @@ class RoundPlanner:
 
     def describe_upload(self, round_: Round, upload: SavedUpload) -> StoredUpload:
         if (stored := self._uploads.get(upload.attempt_id)) is None:
-            stored = self._uploads[upload.attempt_id] = self.describe_attempt(
+            stored = self._uploads[upload.attempt_id] = self._describe_file(
                 round_,
                 upload.site_index,
                 upload.attempt_id,

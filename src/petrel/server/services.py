@@ -94,9 +94,16 @@ class Services:
         self.fragment_reconciler = FragmentReconciler(
             index, store, planner, epoch, fragments, reader
         )
-        self.resources = PipelineResources(peers, len(config.nodes), budget, data.temporary_path)
+        self.resources = PipelineResources(peers, budget, data.temporary_path)
         self.gateway = Gateway(
-            config.proxy_set, store, self.receipts, planner, self.resources, keyring, signing_key
+            config.proxy_set,
+            store,
+            self.receipts,
+            planner,
+            self.resources,
+            reader,
+            keyring,
+            signing_key,
         )
         self.preparer = ShardPreparer(
             peers, store, planner, reader, cache, lambda: bool(self.gateway.sessions)

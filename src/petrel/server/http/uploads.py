@@ -32,6 +32,7 @@ from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.resumption import Resumption
 from petrel.server.upload.session import BodyDescription, UploadSession
+from petrel.server.upload.states import VerifyingRetry
 from petrel.storage.encryption import Keyring
 
 RoundNumber = Annotated[int, Meta(ge=1), "The round number, from 1."]
@@ -43,6 +44,11 @@ KeyHeader = Annotated[IdempotencyKey, Header(messages.IDEMPOTENCY_KEY_HEADER)]
 ProxySetHeader = Annotated[str, Header(messages.PROXY_SET_HEADER), "The proxy set's `id`."]
 LengthHeader = Annotated[
     int, Meta(ge=1), Header(messages.UPLOAD_LENGTH_HEADER), "Bytes in the whole body."
+]
+PreviousUploadHeader = Annotated[
+    str | None,
+    Header(messages.PREVIOUS_UPLOAD_HEADER),
+    "An ended upload of this body. A PATCH may then answer with an `offset` past its own bytes.",
 ]
 OffsetHeader = Annotated[
     int, Meta(ge=0), Header(messages.UPLOAD_OFFSET_HEADER), "The first byte's offset."
@@ -101,7 +107,7 @@ class UploadHandlers:
             request, caller, round, key, proxy_set_id, request.content_length
         )
         try:
-            accept_body(request, is_stored=session.pipeline is not None)
+            accept_body(request, is_stored=session.is_storing)
             while chunk := await self._read_chunk(request):
                 await self.gateway.append_chunk(session, session.offset, chunk, is_last=False)
             commit = self.gateway.append_chunk(session, session.offset, b"", is_last=True)
@@ -125,13 +131,16 @@ class UploadHandlers:
         key: KeyHeader,
         proxy_set_id: ProxySetHeader,
         length: LengthHeader,
+        previous_id: PreviousUploadHeader = None,
     ) -> web.Response:
         """Start a resumable upload. `Content-Type` names the format of the whole body."""
-        session = await self._start_upload(request, caller, round, key, proxy_set_id, length)
-        if session.saved_round is None:
+        session = await self._start_upload(
+            request, caller, round, key, proxy_set_id, length, previous_id
+        )
+        if not isinstance(state := session.state, VerifyingRetry):
             return create_json_response(session.get_progress(), 201)
         session.end()
-        receipt = await self.receipts.get_receipt(caller.name, session.saved_round)
+        receipt = await self.receipts.get_receipt(caller.name, state.saved_round)
         return create_json_response(msgspec.Raw(receipt.encode_for_retry()))
 
     @route("GET", UPLOAD_PATH, SITES)
@@ -207,6 +216,7 @@ class UploadHandlers:
         key: str,
         proxy_set_id: str,
         length: int | None,
+        previous_id: str | None = None,
     ) -> UploadSession:
         check_idempotency_key(messages.IDEMPOTENCY_KEY_HEADER, key)
         if proxy_set_id != self.proxy_set_id:
@@ -225,9 +235,9 @@ class UploadHandlers:
         is_codes = body.media_type == CODES_MEDIA_TYPE
         body_length = length or (0 if is_codes else self.gateway.max_body_size)
         self.attempt_budget.check_attempt(caller.name, body_length, None)
-        session = await self.gateway.start_upload(upload, body)
+        session = await self.gateway.start_upload(upload, body, previous_id)
         try:
-            if session.pipeline is not None:
+            if session.is_storing:
                 self.attempt_budget.check_attempt(caller.name, body_length, session.attempt_id)
         except ApiError:
             session.end()

@@ -118,7 +118,7 @@ class ScheduleMonitor:
         sessions = [
             session
             for session in self._sessions.values()
-            if session.error is None
+            if not session.has_ended
             and (session.is_busy or now - session.active_at < MAX_SENDER_PAUSE_SECONDS)
         ]
         delay_seconds = max((session.get_wait_seconds(now) for session in sessions), default=0.0)

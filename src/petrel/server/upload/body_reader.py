@@ -21,7 +21,7 @@ class BodyReader:
         self._length = length
         self._header: BodyHeader | None = None
         self._chunks: deque[memoryview] = deque()
-        self._buffered_size = 0
+        self.buffered_size = 0
         self._received_size = 0
 
     def add_chunk(self, chunk: bytes) -> None:
@@ -29,7 +29,7 @@ class BodyReader:
             self._chunks[-1] = memoryview(bytes(self._chunks[-1]) + chunk)
         else:
             self._chunks.append(memoryview(chunk))
-        self._buffered_size += len(chunk)
+        self.buffered_size += len(chunk)
         self._received_size += len(chunk)
         if self._header is not None or self._received_size >= MAX_HEADER_BYTES:
             self._check_size()
@@ -44,7 +44,7 @@ class BodyReader:
             return False
         start = self._geometry.get_image_range(self.next_shard_index).start
         stop = self._geometry.get_image_range(self.next_shard_index + shard_count - 1).stop
-        return self._buffered_size >= (stop - start) * self._header.row_size
+        return self.buffered_size >= (stop - start) * self._header.row_size
 
     def read_shard(self) -> Codes:
         """Return the next shard's codes [finding, image]; requires `has_shards(1)`."""
@@ -53,6 +53,18 @@ class BodyReader:
         data = self._take_bytes(len(images) * self._header.row_size)
         self.next_shard_index += 1
         return self._header.decode_rows(data, images.start, len(images))
+
+    @property
+    def can_restore(self) -> bool:
+        """Whether the header has arrived, and the slices keep every byte that follows it."""
+        return self._header is not None and self._header.is_lossless
+
+    def restore_shard(self, shard_index: int, stored_slice: memoryview) -> tuple[int, bytes]:
+        """Invert `read_shard`: return the shard's offset in the body, and its bytes there."""
+        assert self._header is not None
+        first_row_index = self._geometry.get_image_range(shard_index).start
+        offset = self._header.size + first_row_index * self._header.row_size
+        return offset, self._header.restore_rows(stored_slice)
 
     def _check_size(self) -> None:
         if self._header is None:
@@ -74,7 +86,7 @@ class BodyReader:
 
     def _take_bytes(self, size: int) -> bytes:
         parts = []
-        self._buffered_size -= size
+        self.buffered_size -= size
         while size:
             chunk = self._chunks.popleft()
             if len(chunk) > size:

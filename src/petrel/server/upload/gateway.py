@@ -3,6 +3,7 @@
 import secrets
 import time
 from collections.abc import Awaitable
+from dataclasses import replace
 from datetime import UTC, datetime
 from typing import TypeVar
 
@@ -23,11 +24,14 @@ from petrel.protocol.signatures import sign_document
 from petrel.protocol.upload_body import get_max_body_size
 from petrel.server.blobs.receipts import Receipts, encrypt_receipt
 from petrel.server.config import ProxySetConfig
+from petrel.server.fragments.reader import FragmentReader
 from petrel.server.peer.methods import UploadOutcome
 from petrel.server.round_plans import RoundPlanner
+from petrel.server.upload.adoption import restore_body
 from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
 from petrel.server.upload.session import BodyDescription, UploadSession
+from petrel.server.upload.states import Aborted, Storing, VerifyingRetry
 from petrel.storage.encryption import Keyring
 
 Outcome = TypeVar("Outcome")
@@ -43,6 +47,7 @@ class Gateway:
         receipts: Receipts,
         planner: RoundPlanner,
         resources: PipelineResources,
+        fragments: FragmentReader,
         keyring: Keyring,
         signing_key: Ed25519PrivateKey,
     ) -> None:
@@ -54,39 +59,57 @@ class Gateway:
         self._receipts = receipts
         self._planner = planner
         self._resources = resources
+        self._fragments = fragments
         self._peers = resources.peers
         self._keyring = keyring
         self._signing_key = signing_key
 
-    async def start_upload(self, request: UploadRequest, body: BodyDescription) -> UploadSession:
-        """Register an attempt, unless the idempotency key has a receipt. Raises ApiError."""
+    async def start_upload(
+        self, request: UploadRequest, body: BodyDescription, previous_id: str | None = None
+    ) -> UploadSession:
+        """Register an attempt, unless the idempotency key has a receipt. Raises ApiError.
+
+        It may adopt the stripes of the attempt `previous_id`, if that declared the same body.
+        """
         if body.length is not None and body.length > self.max_body_size:
             raise ApiError(
                 ErrorCode.BODY_TOO_LARGE,
                 f"the body has {body.length} bytes; a float16 or float32 array of this proxy set "
                 f"has at most {self.max_body_size}",
             )
-        session = UploadSession(secrets.token_hex(16), request, body)
+        session = UploadSession(secrets.token_hex(16), request, body, self.max_body_size)
         self.sessions[session.attempt_id] = session
-        attempt = Attempt(session.attempt_id, self._peers.node_index)
+        holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
+        body_digest = self._compute_body_digest(request, body)
+        attempt = Attempt(session.attempt_id, self._peers.node_index, holders, body_digest)
         async with session.continue_at(0):
             admission = await self._decide_unless_saved(
                 request,
                 self._store.run_transaction(attempts.register_attempt, request, attempt),
             )
             if isinstance(admission, AlreadySaved):
-                session.saved_round = admission.round_number
+                session.change_state(VerifyingRetry(admission.round_number))
             else:
-                self._create_pipeline(session, *admission)
+                self._start_storing(session, attempt, previous_id, *admission)
         return session
 
     async def append_chunk(
-        self, session: UploadSession, offset: int, chunk: bytes, is_last: bool
+        self,
+        session: UploadSession,
+        offset: int,
+        chunk: bytes,
+        is_last: bool,
+        may_advance: bool = False,
     ) -> UploadOutcome:
-        """Take the bytes at `offset`; after the last ones, return the receipt. Raises ApiError."""
+        """Take the bytes at `offset`; after the last ones, return the receipt. Raises ApiError.
+
+        With `may_advance`, adopted stripes may move the offset past the chunk.
+        """
         async with session.continue_at(offset):
-            await session.add_chunk(chunk, self.max_body_size)
+            await session.add_chunk(chunk)
             if not is_last:
+                if may_advance:
+                    await self._adopt_stripes(session)
                 return UploadOutcome(session.get_progress())
             receipt, is_retry = await self._save_upload(session)
             session.end()
@@ -113,7 +136,8 @@ class Gateway:
             if session.active_at < idle_since:
                 session.end()
             elif session.attempt_id not in site_by_attempt:
-                session.stop_storing()
+                if session.is_storing:
+                    session.change_state(Aborted())
                 try:
                     attempts.check_request(snapshot, session.request)
                 except ApiError as error:
@@ -121,7 +145,7 @@ class Gateway:
                     is_saved = await self._receipts.find_saved_round(name, key) is not None
                     if not is_saved and not session.is_busy:
                         session.end(error)
-            if session.pipeline is None:
+            if not session.is_storing:
                 self.sessions.pop(session.attempt_id, None)
         for attempt_id in site_by_attempt.keys() - self.sessions.keys():
             await self._store.run_transaction(
@@ -153,43 +177,77 @@ class Gateway:
 
         return await self._decide_unless_saved(request, resolve_in_etcd())
 
-    def _create_pipeline(self, session: UploadSession, round_: Round, site: Site) -> None:
-        holders = self._select_holders(round_.membership)
+    def _start_storing(
+        self,
+        session: UploadSession,
+        attempt: Attempt,
+        previous_id: str | None,
+        round_: Round,
+        site: Site,
+    ) -> None:
+        self._check_holders(attempt.holders, round_.membership)
         plan = self._planner.get_plan(round_)
-        redundancy = round_.settings.storage.redundancy
-        data_count = plan.placement.choose_data_count(redundancy, len(holders))
-        session.site_index = site.index
-        session.pipeline = Pipeline(
+        pipeline = Pipeline(
             self._resources,
             plan,
-            self._planner.describe_attempt(
-                round_, site.index, session.attempt_id, holders, data_count
-            ),
+            self._planner.describe_attempt(round_, site.index, attempt),
             BodyReader(plan.geometry, session.body.media_type, session.body.length),
             create_vote_hasher(self._keyring.cluster_secret),
         )
-
-    def _select_holders(self, membership: Membership) -> list[int]:
-        peers = self._peers
-        writable = [node for node in peers.list_writable_nodes() if node in membership.node_ids]
-        for holders in ([index for index in writable if not peers.is_suspended(index)], writable):
-            if len(holders) >= membership.copy_count:
-                return holders
-        is_full = len(peers.list_operational_nodes()) >= membership.copy_count
-        error_type = StorageFullError if is_full else NotDurableError
-        raise error_type(
-            f"{len(writable)} nodes can store data, and an upload needs {membership.copy_count}",
+        previous = attempts.find_predecessor(
+            self._store.snapshot, session.request, attempt, previous_id
         )
+        predecessor = (
+            self._planner.describe_attempt(round_, site.index, previous) if previous else None
+        )
+        session.change_state(Storing(site.index, pipeline, predecessor))
+
+    def _compute_body_digest(self, request: UploadRequest, body: BodyDescription) -> str | None:
+        """Without a declared SHA-256, nothing would verify adopted bytes."""
+        if body.sha256 is None:
+            return None
+        declaration = f"{request.key_digest}/{body.sha256}/{body.length}/{body.media_type}"
+        return self._keyring.compute_digest("body", declaration)[:16].hex()
+
+    async def _adopt_stripes(self, session: UploadSession) -> None:
+        state = session.state
+        if isinstance(state, Storing) and state.predecessor and state.pipeline.reader.can_restore:
+            session.change_state(replace(state, predecessor=None))
+            offset, reader = session.offset, state.pipeline.reader
+            async for chunk in restore_body(self._fragments, state.predecessor, reader, offset):
+                await session.add_chunk(chunk)
+            logger.info(
+                "stripes adopted", site=session.request.site_name, size=session.offset - offset
+            )
+
+    def _select_holders(self, membership: Membership) -> tuple[int, ...]:
+        """Return the writable members, without the suspended ones if the others suffice."""
+        writable = [
+            node for node in self._peers.list_writable_nodes() if node in membership.node_ids
+        ]
+        preferred = [node for node in writable if not self._peers.is_suspended(node)]
+        return tuple(preferred if len(preferred) >= membership.copy_count else writable)
+
+    def _check_holders(self, holders: tuple[int, ...], membership: Membership) -> None:
+        if not set(holders).issubset(membership.node_ids):
+            raise NotDurableError(f"nodes {holders} are not all in membership {membership.version}")
+        if len(holders) < membership.copy_count:
+            is_full = len(self._peers.list_operational_nodes()) >= membership.copy_count
+            error_type = StorageFullError if is_full else NotDurableError
+            raise error_type(
+                f"{len(holders)} nodes can store data, and an upload needs {membership.copy_count}"
+            )
 
     async def _save_upload(self, session: UploadSession) -> tuple[bytes, bool]:
         """Return the receipt, and whether an earlier attempt created it."""
         request, sha256 = session.request, session.verify_digest()
-        if session.pipeline is not None:
-            outcome = await self._commit_upload(session, session.pipeline, sha256)
-        elif session.saved_round is not None:
-            outcome = AlreadySaved(session.saved_round)
-        else:
-            outcome = await self._resolve_aborted_attempt(request)
+        match session.state:
+            case Storing() as storing:
+                outcome = await self._commit_upload(session, storing, sha256)
+            case VerifyingRetry(saved_round):
+                outcome = AlreadySaved(saved_round)
+            case _:
+                outcome = await self._resolve_aborted_attempt(request)
         if isinstance(outcome, bytes):
             logger.info("upload saved", site=request.site_name, round=request.round_number)
             return outcome, False
@@ -202,11 +260,11 @@ class Gateway:
         return receipt.encode_for_retry(), True
 
     async def _commit_upload(
-        self, session: UploadSession, pipeline: Pipeline, sha256: str
+        self, session: UploadSession, storing: Storing, sha256: str
     ) -> bytes | AlreadySaved:
-        request, layout = session.request, pipeline.layout
+        request, layout = session.request, storing.pipeline.layout
         try:
-            vote_digest, acknowledgements = await pipeline.finish_body()
+            vote_digest, acknowledgements = await storing.pipeline.finish_body(session.priority)
         except NotDurableError:
             snapshot = await self._store.read_snapshot()
             if session.attempt_id in attempts.list_needed_attempts(snapshot, request.round_number):
@@ -225,7 +283,7 @@ class Gateway:
             encrypt_receipt(self._keyring, document),
             request.key_digest,
             unsigned.saved_at,
-            session.site_index,
+            storing.site_index,
             session.attempt_id,
             list(layout.holders),
             layout.data_count,

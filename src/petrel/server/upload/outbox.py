@@ -16,8 +16,7 @@ CONCURRENT_BATCH_COUNT = 2
 
 class _Write(NamedTuple):
     name: FileName
-    extent: Extent
-    fragment: bytes
+    fragments: list[tuple[Extent, bytes]]
 
 
 class Outbox:
@@ -28,13 +27,15 @@ class Outbox:
             self._send_batch, _get_batch_size, CONCURRENT_BATCH_COUNT
         )
 
-    def submit_write(self, name: FileName, extent: Extent, fragment: bytes) -> asyncio.Future[None]:
+    def submit_write(
+        self, name: FileName, fragments: list[tuple[Extent, bytes]]
+    ) -> asyncio.Future[None]:
         """Return a future that fails with ApiError. Cancelling it drops a write not yet sent."""
-        return self._queue.submit_item(_Write(name, extent, fragment))
+        return self._queue.submit_item(_Write(name, fragments))
 
     async def _send_batch(self, batch: list[_Write]) -> list[Exception | None]:
-        request = [(write.name, write.extent) for write in batch]
-        payload = [write.fragment for write in batch]
+        request = [(write.name, extent) for write in batch for extent, _ in write.fragments]
+        payload = [fragment for write in batch for _, fragment in write.fragments]
         try:
             await self._peers.call(self._node_index, methods.WRITE_FRAGMENTS, request, payload)
         except ApiError as error:
@@ -49,7 +50,7 @@ def _get_batch_size(writes: Iterable[_Write]) -> int:
         if size_bytes >= MAX_BATCH_BYTES:
             break
         write_count += 1
-        size_bytes += write.extent.size
+        size_bytes += sum(extent.size for extent, _ in write.fragments)
     return write_count
 
 

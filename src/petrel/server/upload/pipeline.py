@@ -1,56 +1,56 @@
-"""One attempt's data path, body -> codes -> stripes -> holders, within the node's memory budget."""
+"""One attempt's data path, body -> slices -> stripes -> holders, within the node's budgets."""
 
 import asyncio
-import io
-import tempfile
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
-from typing import IO
+from typing import Any, TypeVar
 
 from blake3 import blake3
 
 from petrel.metadata.epochs import Acknowledgements
 from petrel.server.batch_executor import BatchExecutor
-from petrel.server.concurrency import run_on_cpu, run_on_loop, spawn_task
+from petrel.server.concurrency import run_on_cpu, spawn_task
 from petrel.server.peer.peers import Peers
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.outbox import Outboxes
-from petrel.server.upload.stripe_encoder import EncodedStripe, StripeEncoder
+from petrel.server.upload.priority import Priority, PrioritySemaphore
+from petrel.server.upload.stripe_encoder import StripeEncoder
 from petrel.server.upload.stripe_writer import StripeWriter
-from petrel.storage.disk import translate_disk_errors
 
-# For incomplete stripes, which wait for their sender. Further uploads keep theirs on disk.
-BUFFER_BUDGET_BYTES = 96 * 2**20
-# For complete stripes, which wait only for other nodes. So slow senders cannot block fast ones.
-TRANSFER_BUDGET_BYTES = 32 * 2**20
-MAX_FRAGMENT_BYTES = 2**17
-# Stripes of one upload in transfer. With one, each stripe would cost a round trip to the holders.
-MAX_TRANSFER_COUNT = 4
+Result = TypeVar("Result")
 
-StripeExecutor = BatchExecutor[EncodedStripe | None]
+# Per iteration of the event loop, which would otherwise serve every connection equally.
+INPUT_BYTES_PER_ITERATION = 2**18
+# Batches of one upload in transfer. With one, each batch would cost a round trip to the holders.
+MAX_TRANSFER_COUNT = 3
+THREAD_STEP_SHARD_COUNT = 4
 
 
 class PipelineResources:
-    """What the pipelines of one node share."""
+    """What the pipelines of one node share.
 
-    def __init__(
-        self, peers: Peers, node_count: int, budget: ResourceBudget, temporary_directory: Path
-    ) -> None:
+    An upload holds `input_slots` and `transfer_slots` only for bytes that have arrived, so a
+    stalled sender holds neither.
+    """
+
+    def __init__(self, peers: Peers, budget: ResourceBudget, temporary_directory: Path) -> None:
         self.peers = peers
         self.temporary_directory = temporary_directory
         self.outboxes = Outboxes(peers)
-        self.thread_executor = StripeExecutor(run_on_cpu, max(1, budget.core_count - 2))
-        # TLS and the kernel's network stack fill two cores. A thread then adds only hand-overs of
-        # the GIL (journal/performance.md).
-        self.memory_executor = (
-            self.thread_executor if budget.core_count > 2 else StripeExecutor(run_on_loop, 1)
-        )
-        """For steps that never wait for the disk."""
-        self.free_buffer_bytes = BUFFER_BUDGET_BYTES
-        stripe_bytes = node_count * MAX_FRAGMENT_BYTES
-        self.transfer_slots = asyncio.Semaphore(max(4, TRANSFER_BUDGET_BYTES // stripe_bytes))
+        self.executor = BatchExecutor[Any](run_on_cpu, max(1, budget.core_count - 2))
+        # TLS and the kernel's network stack fill two cores. A thread then adds only GIL
+        # contention (journal/performance.md).
+        self.has_spare_cores = budget.core_count > 2
+        self.free_buffer_bytes = budget.buffer_bytes
+        self.input_slots = PrioritySemaphore(INPUT_BYTES_PER_ITERATION)
+        self.transfer_slots = PrioritySemaphore(budget.transfer_bytes)
+
+    async def wait_for_turn(self, chunk_size: int, priority: Priority) -> None:
+        await self.input_slots.acquire(chunk_size, priority)
+        asyncio.get_running_loop().call_soon(self.input_slots.release, chunk_size)
 
 
 class Pipeline:
@@ -65,66 +65,74 @@ class Pipeline:
         vote_hasher: blake3,
     ) -> None:
         self.layout = upload.layout
+        self.reader = reader
         self._resources = resources
-        self._reader = reader
+        self._encoder = StripeEncoder(plan, upload, vote_hasher, resources.temporary_directory)
         self._writer = StripeWriter(resources.peers, resources.outboxes, upload)
         self._transfers: deque[asyncio.Task[None]] = deque()
-        # A float16 body has two bytes per code.
-        stripe_bytes = 2 * self.layout.data_count * self.layout.padded_slice_size
-        is_in_memory = stripe_bytes <= resources.free_buffer_bytes
-        uses_disk = not is_in_memory and self.layout.data_count > 1
-        self._encoder = StripeEncoder(plan, upload, vote_hasher, self._open_buffer(uses_disk))
-        self._executor = resources.thread_executor if uses_disk else resources.memory_executor
-        self._batch_shard_count = self.layout.data_count if is_in_memory else 1
-        self._reserved_bytes = stripe_bytes if is_in_memory else 0
-        resources.free_buffer_bytes -= self._reserved_bytes
+        self._charged_bytes = 0
 
-    async def add_chunk(self, chunk: bytes) -> None:
-        self._reader.add_chunk(chunk)
-        await self._transfer_buffered_shards()
+    async def add_chunk(self, chunk: bytes, priority: Priority) -> None:
+        await self._resources.wait_for_turn(len(chunk), priority)
+        self.reader.add_chunk(chunk)
+        await self._process_buffered_shards(priority)
 
-    async def finish_body(self) -> tuple[str, Acknowledgements]:
+    async def finish_body(self, priority: Priority) -> tuple[str, Acknowledgements]:
         """Return the digest of the votes once the upload is durable."""
-        self._reader.finish_body()
-        await self._transfer_buffered_shards()
-        await self._writer.write_stripe(self._encoder.encode_sample())
+        self.reader.finish_body()
+        await self._process_buffered_shards(priority)
         await self._wait_for_transfers(0)
         return self._encoder.vote_hasher.hexdigest(), await self._writer.sync_holders()
 
     def close(self) -> None:
-        self._resources.free_buffer_bytes += self._reserved_bytes
-        self._reserved_bytes = 0
+        self._charge_buffer(0)
 
-    def _open_buffer(self, uses_disk: bool) -> IO[bytes]:
-        if not uses_disk:
-            return io.BytesIO()
-        with translate_disk_errors():
-            return tempfile.TemporaryFile(dir=self._resources.temporary_directory)
+    async def _process_buffered_shards(self, priority: Priority) -> None:
+        resources, encoder = self._resources, self._encoder
+        may_accumulate = resources.has_spare_cores and resources.free_buffer_bytes > 0
+        while self.reader.has_shards(THREAD_STEP_SHARD_COUNT if may_accumulate else 1):
+            await self._run_step(self._encrypt_buffered_shards)
+            if encoder.is_batch_complete:
+                await self._limit_memory()
+                await self._transfer_batch(priority)
+        await self._limit_memory()
 
-    async def _transfer_buffered_shards(self) -> None:
-        """Keep a few stripes in transfer while the next one is received."""
-        slots = self._resources.transfer_slots
-        while self._reader.has_shards(self._batch_shard_count):
-            await self._wait_for_transfers(MAX_TRANSFER_COUNT - 1)
-            await slots.acquire()
-            encoded = None
-            try:
-                encoded = await self._executor.submit_step(self._encode_buffered_shards)
-            finally:
-                if encoded is None:
-                    slots.release()
-                else:
-                    self._transfers.append(spawn_task(self._writer.write_stripe(encoded)))
-                    self._transfers[-1].add_done_callback(lambda _: slots.release())
+    def _encrypt_buffered_shards(self) -> None:
+        while self.reader.has_shards(1) and not self._encoder.is_batch_complete:
+            shard_index = self.reader.next_shard_index
+            self._encoder.add_shard(shard_index, self.reader.read_shard())
+
+    async def _limit_memory(self) -> None:
+        """Precedes each wait. Past the node's budget, the batch waits on disk."""
+        self._charge_buffer(self._encoder.memory_bytes + self.reader.buffered_size)
+        if self._resources.free_buffer_bytes < 0 and self._encoder.memory_bytes:
+            await self._resources.executor.submit_step(self._encoder.spill_batch)
+            self._charge_buffer(self.reader.buffered_size)
+
+    def _charge_buffer(self, size: int) -> None:
+        self._resources.free_buffer_bytes += self._charged_bytes - size
+        self._charged_bytes = size
+
+    async def _transfer_batch(self, priority: Priority) -> None:
+        """Keep a few batches in transfer while the next one is received."""
+        slots, size = self._resources.transfer_slots, self._encoder.encoded_batch_size
+        await self._wait_for_transfers(MAX_TRANSFER_COUNT - 1)
+        await slots.acquire(size, priority)
+        try:
+            stripes = await self._run_step(self._encoder.encode_batch)
+        except BaseException:
+            slots.release(size)
+            raise
+        self._transfers.append(spawn_task(self._writer.write_stripes(stripes)))
+        self._transfers[-1].add_done_callback(lambda _: slots.release(size))
 
     async def _wait_for_transfers(self, max_pending_count: int) -> None:
         transfers = self._transfers
         while transfers and (len(transfers) > max_pending_count or transfers[0].done()):
             await transfers.popleft()
 
-    def _encode_buffered_shards(self) -> EncodedStripe | None:
-        encoded = None
-        while encoded is None and self._reader.has_shards(1):
-            shard_index = self._reader.next_shard_index
-            encoded = self._encoder.add_shard(shard_index, self._reader.read_shard())
-        return encoded
+    async def _run_step(self, step: Callable[[], Result]) -> Result:
+        if not self._resources.has_spare_cores and not self._encoder.is_spilled:
+            return step()
+        result: Result = await self._resources.executor.submit_step(step)
+        return result

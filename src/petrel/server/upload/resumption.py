@@ -51,10 +51,12 @@ class Resumption:
 
     async def _resume_locally(self, request: ResumeRequest, chunk: bytes) -> UploadOutcome:
         session = self._gateway.sessions.get(request.upload_id)
-        if session is None or session.request.site_name != request.site_name or session.error:
+        if session is None or session.request.site_name != request.site_name or session.has_ended:
             raise create_missing_upload_error()
         if request.offset is None:
             return UploadOutcome(replace(session.get_progress(), is_busy=session.is_busy))
         session.track_content(request.content_id, request.is_content_complete)
         is_last = request.offset + len(chunk) == session.body.length
-        return await self._gateway.append_chunk(session, request.offset, chunk, is_last)
+        return await self._gateway.append_chunk(
+            session, request.offset, chunk, is_last, may_advance=request.is_content_complete
+        )

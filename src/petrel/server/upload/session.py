@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from petrel.metadata.attempts import UploadRequest
 from petrel.protocol.errors import ApiError, ErrorCode, ErrorRecord
 from petrel.protocol.messages import UploadProgress
-from petrel.server.upload.pipeline import Pipeline
+from petrel.server.upload.priority import Priority, get_priority
+from petrel.server.upload.states import UPLOAD_TRANSITIONS, Ended, Registering, Storing, UploadState
 
 
 @dataclass(frozen=True)
@@ -23,32 +24,48 @@ class BodyDescription:
 
 
 class UploadSession:
-    """Without a `pipeline`, the body is only hashed, for comparison with an earlier receipt."""
-
-    def __init__(self, attempt_id: str, request: UploadRequest, body: BodyDescription) -> None:
+    def __init__(
+        self, attempt_id: str, request: UploadRequest, body: BodyDescription, max_length: int
+    ) -> None:
         self.attempt_id = attempt_id
         self.request = request
         self.body = body
-        self.site_index = -1
-        self.pipeline: Pipeline | None = None
-        self.saved_round: int | None = None
-        """The round of the receipt that the idempotency key had at the start."""
         self.offset = 0
-        self.error: ApiError | None = None
         self.active_at = time.monotonic()
         self.received_at: float | None = None
         """When the body was complete."""
+        self._max_length = max_length if body.length is None else body.length
+        self._state: UploadState = Registering()
         self._wait_seconds = 0.0
+        self._sender_seconds = 0.0
         self._unverified_content_id: str | None = None
         self._sha256 = hashlib.sha256()
         self._lock = asyncio.Lock()
+
+    @property
+    def state(self) -> UploadState:
+        return self._state
+
+    @property
+    def is_storing(self) -> bool:
+        return isinstance(self._state, Storing)
+
+    @property
+    def has_ended(self) -> bool:
+        return isinstance(self._state, Ended)
+
+    @property
+    def priority(self) -> Priority:
+        return get_priority(self.offset, self._sender_seconds, self._max_length - self.offset)
 
     @property
     def is_busy(self) -> bool:
         return self._lock.locked()
 
     def get_progress(self) -> UploadProgress:
-        return UploadProgress(self.attempt_id, self.offset, self.body.length or self.offset)
+        length = self.body.length or self.offset
+        wait_seconds = round(self.get_wait_seconds(time.monotonic()), 3)
+        return UploadProgress(self.attempt_id, self.offset, length, wait_seconds=wait_seconds)
 
     def get_wait_seconds(self, now: float) -> float:
         """Return for how long the cluster, and not the sender, has delayed this upload."""
@@ -68,12 +85,13 @@ class UploadSession:
     async def continue_at(self, offset: int) -> AsyncIterator[None]:
         """Give exclusive access at `offset`. Any failure inside ends the session."""
         async with self._lock:
-            if self.error is not None:
-                raise ErrorRecord.from_error(self.error).create_error()
+            if isinstance(self._state, Ended):
+                raise self._state.error.create_error()
             if offset != self.offset:
                 raise ApiError(
                     ErrorCode.OFFSET_MISMATCH, f"the offset is {offset}; expected {self.offset}"
                 )
+            self._sender_seconds += time.monotonic() - self.active_at
             self.active_at = time.monotonic()
             try:
                 yield
@@ -84,17 +102,17 @@ class UploadSession:
                 self._wait_seconds = self.get_wait_seconds(time.monotonic())
                 self.active_at = time.monotonic()
 
-    async def add_chunk(self, chunk: bytes, max_length: int) -> None:
+    async def add_chunk(self, chunk: bytes) -> None:
         """Requires `continue_at`."""
-        limit = max_length if self.body.length is None else self.body.length
+        limit = self._max_length
         if self.offset + len(chunk) > limit:
             raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body is longer than {limit} bytes")
         self.offset += len(chunk)
         if self.offset == self.body.length:
             self.received_at = self.received_at or time.monotonic()
         self._sha256.update(chunk)
-        if self.pipeline is not None:
-            await self.pipeline.add_chunk(chunk)
+        if isinstance(self._state, Storing):
+            await self._state.pipeline.add_chunk(chunk, self.priority)
 
     def verify_digest(self) -> str:
         """Return the SHA-256 of the complete body; raise DIGEST_MISMATCH."""
@@ -108,15 +126,21 @@ class UploadSession:
             )
         return sha256
 
-    def stop_storing(self) -> None:
-        if self.pipeline is not None:
-            self.pipeline.close()
-        self.pipeline = None
+    def change_state(self, state: UploadState) -> None:
+        """Take a step of UPLOAD_TRANSITIONS; raise ValueError for any other."""
+        old_type, new_type = type(self._state), type(state)
+        if new_type not in UPLOAD_TRANSITIONS[old_type]:
+            raise ValueError(
+                f"an upload cannot change from {old_type.__name__} to {new_type.__name__}"
+            )
+        if isinstance(self._state, Storing) and not isinstance(state, Storing):
+            self._state.pipeline.close()
+        self._state = state
 
     def end(self, error: ApiError | None = None) -> None:
-        """Make later calls raise `error`."""
-        self.stop_storing()
-        self.error = self.error or error or create_missing_upload_error()
+        """Make later calls raise `error`, unless the session has ended."""
+        if not self.has_ended:
+            self.change_state(Ended(ErrorRecord.from_error(error or create_missing_upload_error())))
 
 
 def create_missing_upload_error() -> ApiError:

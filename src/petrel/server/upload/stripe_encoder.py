@@ -1,6 +1,7 @@
-"""Turning an upload's shards into encrypted stripes. Methods block, and must not overlap."""
+"""Turning an upload's shards into batches of encrypted stripes. Methods must not overlap."""
 
-from typing import IO
+from pathlib import Path
+from tempfile import SpooledTemporaryFile
 
 import numpy as np
 from blake3 import blake3
@@ -10,45 +11,82 @@ from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.storage.disk import translate_disk_errors
 from petrel.storage.layout import Stripe
 
+# Of slices. A batch costs one request and one write per holder, whatever its size.
+BATCH_BYTES = 2**20
+
 EncodedStripe = tuple[Stripe, list[bytes]]
 """A stripe and its fragments, by position."""
 
 
 class StripeEncoder:
-    """`pending` holds the encrypted slices of the incomplete stripe, in memory or on disk."""
+    """A batch is a few consecutive stripes. Its slices are in memory until `spill_batch`."""
 
     def __init__(
-        self, plan: RoundPlan, upload: StoredUpload, vote_hasher: blake3, pending: IO[bytes]
+        self, plan: RoundPlan, upload: StoredUpload, vote_hasher: blake3, temporary_directory: Path
     ) -> None:
         self.vote_hasher = vote_hasher
         self._plan = plan
         self._upload = upload
-        self._pending = pending
+        self._temporary_directory = temporary_directory
         self._sample = np.empty((plan.geometry.finding_count, len(plan.sample_indices)), np.uint8)
+        self._stripe_size = upload.layout.data_count * upload.layout.padded_slice_size
+        self._batch_size = max(1, round(BATCH_BYTES / self._stripe_size)) * self._stripe_size
+        self._has_last_shard = False
+        self._start_batch()
 
-    def add_shard(self, shard_index: int, codes: Codes) -> EncodedStripe | None:
-        """Take the shards in order; return the stripe that this one completes."""
+    @property
+    def is_batch_complete(self) -> bool:
+        return self._pending_size == self._batch_size or self._has_last_shard
+
+    @property
+    def memory_bytes(self) -> int:
+        return 0 if self.is_spilled else self._pending_size
+
+    @property
+    def encoded_batch_size(self) -> int:
+        return sum(len(stripe.nodes) * stripe.extent.size for stripe in self._stripes)
+
+    def add_shard(self, shard_index: int, codes: Codes) -> None:
+        """Take the shards in order, while the batch is not complete."""
         layout, geometry = self._upload.layout, self._plan.geometry
         flat_codes = codes.reshape(-1).data
         self.vote_hasher.update(flat_codes)
         self._extract_sample(geometry.get_image_range(shard_index), codes)
         stripe, position = layout.locate_slice(shard_index)
+        if position == 0:
+            self._stripes.append(stripe)
         ciphertext = self._upload.cipher.encrypt_slice(shard_index, flat_codes)
-        is_last = shard_index == geometry.shard_count - 1
-        slot_count = layout.data_count - position if is_last else 1
+        self._has_last_shard = shard_index == geometry.shard_count - 1
+        slot_count = layout.data_count - position if self._has_last_shard else 1
+        padded_size = slot_count * layout.padded_slice_size
         with translate_disk_errors():
             self._pending.write(ciphertext)
-            self._pending.write(bytes(slot_count * layout.padded_slice_size - len(ciphertext)))
-            if position + slot_count < layout.data_count:
-                return None
-            self._pending.seek(0)
-            slices = self._pending.read()
-            self._pending.seek(0)
-            self._pending.truncate()
-        return stripe, stripe.code.encode(slices)
+            self._pending.write(bytes(padded_size - len(ciphertext)))
+        self._pending_size += padded_size
 
-    def encode_sample(self) -> EncodedStripe:
-        """Return the last stripe; requires every shard."""
+    def spill_batch(self) -> None:
+        """Until the next batch, the other methods wait for the disk too."""
+        with translate_disk_errors():
+            self._pending.rollover()
+        self.is_spilled = True
+
+    def encode_batch(self) -> list[EncodedStripe]:
+        """Return the complete batch, and start the next. The last one ends with the sample."""
+        with translate_disk_errors(), self._pending as pending:
+            pending.seek(0)
+            batch = [(s, s.code.encode(pending.read(self._stripe_size))) for s in self._stripes]
+        self._start_batch()
+        return [*batch, self._encode_sample()] if self._has_last_shard else batch
+
+    def _start_batch(self) -> None:
+        self.is_spilled = False
+        self._stripes: list[Stripe] = []
+        self._pending: SpooledTemporaryFile[bytes] = SpooledTemporaryFile(  # noqa: SIM115
+            dir=str(self._temporary_directory)
+        )
+        self._pending_size = 0
+
+    def _encode_sample(self) -> EncodedStripe:
         slice_index = self._plan.geometry.sample_slice_index
         stripe, _ = self._upload.layout.locate_slice(slice_index)
         ciphertext = self._upload.cipher.encrypt_slice(slice_index, self._sample.reshape(-1).data)

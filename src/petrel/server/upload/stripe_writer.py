@@ -1,5 +1,6 @@
 """Writing one attempt's stripes to their holders, and dropping holders that fail or lag."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 from petrel.metadata.epochs import Acknowledgements
@@ -25,12 +26,15 @@ class StripeWriter:
         self._layout = upload.layout
         self._holders = set(upload.layout.holders)
 
-    async def write_stripe(self, encoded: EncodedStripe) -> None:
-        stripe, fragments = encoded
+    async def write_stripes(self, stripes: list[EncodedStripe]) -> None:
+        fragments_by_node = defaultdict(list)
+        for stripe, fragments in stripes:
+            for node, fragment in zip(stripe.nodes, fragments, strict=True):
+                fragments_by_node[node].append((stripe.extent, fragment))
         writes = FanOut(
             {
-                node: self._outboxes[node].submit_write(self._name, stripe.extent, fragment)
-                for node, fragment in zip(stripe.nodes, fragments, strict=True)
+                node: self._outboxes[node].submit_write(self._name, fragments)
+                for node, fragments in fragments_by_node.items()
                 if node in self._holders
             }
         )

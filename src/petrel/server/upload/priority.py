@@ -1,0 +1,78 @@
+"""The order in which a node serves uploads that together exceed its capacity."""
+
+import asyncio
+import heapq
+import itertools
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+# A slower sender needs little capacity, and could not make up for a delay.
+SLOW_SENDER_BYTES_PER_SECOND = 2_000_000
+# Proxies drop a connection that carries nothing for a minute.
+MAX_WAIT_SECONDS = 10.0
+
+Priority = tuple[bool, int]
+"""The lowest is served first."""
+
+
+def get_priority(received_size: int, sender_seconds: float, remaining_size: int) -> Priority:
+    """Slow senders come first, then the shortest remainder, which minimizes the mean latency.
+
+    `sender_seconds` is the time for which the node has waited for `received_size` bytes.
+    """
+    return received_size >= SLOW_SENDER_BYTES_PER_SECOND * sender_seconds, remaining_size
+
+
+class _Waiter(NamedTuple):
+    priority: Priority
+    sequence_number: int
+    size: int
+    expires_at: float
+    grant: asyncio.Future[None]
+
+
+class PrioritySemaphore:
+    """Grants bytes while fewer than `capacity` are in use, so no size is too large.
+
+    A request that has waited MAX_WAIT_SECONDS precedes all others.
+    """
+
+    def __init__(self, capacity: int, get_time: Callable[[], float] = time.monotonic) -> None:
+        self._free_size = capacity
+        self._get_time = get_time
+        self._sequence_numbers = itertools.count()
+        self._by_priority: list[_Waiter] = []
+        self._by_age: deque[_Waiter] = deque()
+
+    async def acquire(self, size: int, priority: Priority) -> None:
+        if self._free_size > 0:
+            self._free_size -= size
+            return
+        expires_at = self._get_time() + MAX_WAIT_SECONDS
+        waiter = _Waiter(priority, next(self._sequence_numbers), size, expires_at, asyncio.Future())
+        heapq.heappush(self._by_priority, waiter)
+        self._by_age.append(waiter)
+        try:
+            await waiter.grant
+        except asyncio.CancelledError:
+            if not waiter.grant.cancelled():
+                self.release(size)
+            raise
+
+    def release(self, size: int) -> None:
+        self._free_size += size
+        while self._free_size > 0 and (waiter := self._select_waiter()):
+            self._free_size -= waiter.size
+            waiter.grant.set_result(None)
+
+    def _select_waiter(self) -> _Waiter | None:
+        while self._by_age and self._by_age[0].grant.done():
+            self._by_age.popleft()
+        while self._by_priority and self._by_priority[0].grant.done():
+            heapq.heappop(self._by_priority)
+        if not self._by_age:
+            return None
+        oldest = self._by_age[0]
+        return oldest if oldest.expires_at <= self._get_time() else self._by_priority[0]

@@ -1,0 +1,79 @@
+"""An upload whose gateway is killed continues on another node from the stored stripes."""
+
+import hashlib
+import time
+
+import pytest
+
+from petrel import Client
+from petrel.client import upload_transfer
+from petrel.protocol.messages import UploadProgress
+from petrel.simulation.local_cluster import LocalCluster
+from tests.client.network import FINDING_COUNT, SETTINGS, create_predictions
+
+IMAGE_COUNT = 3_000_000
+CHUNK_BYTES = 2**19
+
+
+class InterruptionError(Exception):
+    pass
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("adoption") / "cluster"
+    with LocalCluster(directory, 5, IMAGE_COUNT, FINDING_COUNT, SETTINGS) as cluster:
+        cluster.add_sites(["absent"])
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def predictions():
+    return create_predictions(0, IMAGE_COUNT)
+
+
+@pytest.fixture
+def chunks(monkeypatch):
+    """The transfer, the endpoint and the offset of each PATCH."""
+    sent, send_chunk = [], upload_transfer.UploadTransfer._send_chunk
+
+    def record_chunk(transfer, endpoint, chunk_size):
+        sent.append((transfer, endpoint, transfer._offset))
+        return send_chunk(transfer, endpoint, chunk_size)
+
+    monkeypatch.setattr(upload_transfer.UploadTransfer, "_send_chunk", record_chunk)
+    monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", CHUNK_BYTES)
+    monkeypatch.setattr(upload_transfer, "MAX_CHUNK_BYTES", CHUNK_BYTES)
+    return sent
+
+
+def upload_most(client, predictions):
+    def interrupt_upload(offset, length):
+        if offset > 0.8 * length:
+            raise InterruptionError
+
+    with pytest.raises(InterruptionError):
+        client.upload_predictions(predictions, on_progress=interrupt_upload)
+    time.sleep(1)  # The last batches are still in transfer.
+
+
+def test_another_body_adopts_nothing(cluster, predictions, chunks):
+    upload_most(Client(cluster.add_sites(["changed"])[0]), predictions)
+    transfer, endpoint, _ = chunks[-1]
+    transfer.update_record(sha256=hashlib.sha256(b"another body").hexdigest())
+    progress = transfer._create_upload(endpoint).decode(UploadProgress)
+    transfer.update_record(upload_id=progress.upload_id)
+    transfer._offset = 0
+    assert transfer._send_chunk(endpoint, 2**16).decode(UploadProgress).offset == 2**16
+
+
+def test_upload_continues_after_its_gateway_is_killed(cluster, predictions, chunks):
+    client = Client(cluster.add_sites(["interrupted"])[0])
+    upload_most(client, predictions)
+    transfer, endpoint, last_offset = chunks[-1]
+    cluster.kill_node([address.endpoint for address in cluster.addresses].index(endpoint.url))
+    chunks.clear()
+    receipt = client.upload_predictions(predictions)
+    assert receipt.sha256 == hashlib.sha256(transfer._body).hexdigest()
+    offsets = [offset for _, _, offset in chunks]
+    assert min(filter(None, offsets)) > last_offset - 2**20

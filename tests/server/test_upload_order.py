@@ -1,0 +1,139 @@
+"""The order of uploads under overload, and the memory that waiting uploads hold."""
+
+import asyncio
+import io
+from collections import defaultdict
+
+import numpy as np
+import pytest
+from blake3 import blake3
+
+from petrel.metadata.records import Attempt, Round
+from petrel.placement.membership import create_first_membership
+from petrel.protocol.settings import Settings
+from petrel.server.config import ProxySetConfig
+from petrel.server.peer import methods
+from petrel.server.resources import ResourceBudget
+from petrel.server.round_plans import RoundPlanner
+from petrel.server.upload import priority
+from petrel.server.upload.body_reader import BodyReader
+from petrel.server.upload.pipeline import Pipeline, PipelineResources
+from petrel.server.upload.priority import PrioritySemaphore, get_priority
+from petrel.storage.encryption import Keyring
+
+IMAGE_COUNT, FINDINGS, CHUNK_BYTES = 300_000, [str(index) for index in range(10)], 2**18
+PLANNER = RoundPlanner(ProxySetConfig("id", IMAGE_COUNT, FINDINGS), Keyring("id", bytes(32)))
+
+
+class RecordingPeers:
+    def __init__(self):
+        self.files = defaultdict(dict)
+
+    async def call(self, node_index, method, request, payload=()):
+        await asyncio.sleep(0)
+        if method is methods.WRITE_FRAGMENTS:
+            for (name, extent), fragment in zip(request, payload, strict=True):
+                self.files[name][node_index, extent] = fragment
+        return 1
+
+    def is_suspended(self, node_index):
+        return False
+
+
+@pytest.fixture(scope="module")
+def body():
+    buffer, shape = io.BytesIO(), (IMAGE_COUNT, len(FINDINGS))
+    np.save(buffer, np.random.default_rng(0).random(shape).astype(np.float16))
+    return buffer.getvalue()
+
+
+@pytest.fixture
+def send_body(body, round_record):
+    async def send(resources, attempt_id, on_chunk=lambda: None, stop_offset=None):
+        plan = PLANNER.get_plan(round_record)
+        upload = PLANNER.describe_attempt(round_record, 0, Attempt(attempt_id, 0, (0, 1, 2, 3, 4)))
+        reader = BodyReader(plan.geometry, "application/octet-stream", len(body))
+        pipeline = Pipeline(resources, plan, upload, reader, blake3())
+        for offset in range(0, stop_offset or len(body), CHUNK_BYTES):
+            rank = get_priority(offset, 0, len(body) - offset)
+            await pipeline.add_chunk(body[offset : offset + CHUNK_BYTES], rank)
+            on_chunk()
+        if stop_offset is None:
+            await pipeline.finish_body(rank)
+            pipeline.close()
+
+    return send
+
+
+@pytest.fixture
+def round_record():
+    return Round(1, None, Settings(), 1, 1, 1, None, membership=create_first_membership(5))
+
+
+async def test_simultaneous_uploads_finish_one_after_another(tmp_path, body, send_body):
+    resources = PipelineResources(RecordingPeers(), ResourceBudget(2, 2**33, 0), tmp_path)
+    chunks, finished_at = [], []
+
+    async def upload(index):
+        await send_body(resources, str(index), lambda: chunks.append(index))
+        finished_at.append(len(chunks))
+
+    await asyncio.gather(*map(upload, range(16)))
+    assert np.median(finished_at) <= 0.65 * len(chunks)
+
+
+@pytest.mark.parametrize("core_count", [2, 8])
+async def test_stalled_uploads_stay_within_the_budget_and_change_no_other(
+    tmp_path, send_body, core_count
+):
+    alone = PipelineResources(RecordingPeers(), ResourceBudget(2, 2**33, 0), tmp_path)
+    await send_body(alone, "complete")
+    resources = PipelineResources(RecordingPeers(), ResourceBudget(core_count, 0, 0), tmp_path)
+    resources.free_buffer_bytes = 2**20
+    for index in range(8):
+        await send_body(resources, str(index), stop_offset=6 * CHUNK_BYTES)
+    # Only the incomplete shard of each upload cannot move to disk.
+    assert -8 * CHUNK_BYTES <= resources.free_buffer_bytes < 0
+    await send_body(resources, "complete")
+    assert resources.peers.files[1, "complete"] == alone.peers.files[1, "complete"]
+
+
+async def list_grants(semaphore, priorities, before_release=lambda: None):
+    grants = []
+
+    async def request(name):
+        await semaphore.acquire(1, priorities[name])
+        grants.append(name)
+        semaphore.release(1)
+
+    await semaphore.acquire(5, (True, 0))
+    tasks = {}
+    for name in priorities:
+        tasks[name] = asyncio.create_task(request(name))
+        await asyncio.sleep(0)
+    before_release()
+    tasks.pop("cancelled").cancel()
+    semaphore.release(5)
+    await asyncio.gather(*tasks.values())
+    return grants
+
+
+PRIORITIES = {
+    "long": get_priority(10**7, 0.1, 9000),
+    "cancelled": get_priority(10**7, 0.1, 1),
+    "short": get_priority(10**7, 0.1, 10),
+    "slow": get_priority(10**6, 2, 10**7),
+}
+
+
+async def test_slow_senders_precede_short_remainders():
+    assert await list_grants(PrioritySemaphore(1), PRIORITIES) == ["slow", "short", "long"]
+
+
+async def test_request_that_has_waited_too_long_goes_first():
+    times = [0]
+    semaphore = PrioritySemaphore(1, lambda: times[-1])
+    grants = await list_grants(
+        semaphore, PRIORITIES, lambda: times.append(priority.MAX_WAIT_SECONDS)
+    )
+    assert grants == ["long", "short", "slow"]
