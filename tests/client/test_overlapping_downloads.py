@@ -19,13 +19,13 @@ def test_paused_download_does_not_replace_a_newer_version(
     network.publish_round()
     is_paused, may_continue = threading.Event(), threading.Event()
 
-    def hook(exchange):
+    def pause_codes(exchange):
         if "codes" in exchange.path:
             is_paused.set()
             may_continue.wait(240)
         exchange.relay()
 
-    interceptor.hook = hook
+    interceptor.hook = pause_codes
     for name in ("paused", "output"):
         (tmp_path / name).mkdir()
     output_path = tmp_path / "output" / "teacher.npy"

@@ -92,14 +92,14 @@ def test_download_resumes_after_each_cut(network, credentials, interceptor):
 def test_altered_response_is_refused(network, credentials, interceptor, path_part):
     network.publish_round()
 
-    def hook(exchange):
+    def alter_response(exchange):
         response = exchange.forward()
         body = response.data
         if path_part in exchange.path:
             body = body.replace(b'"round":', b'"round":1') if path_part == "latest" else body[::-1]
         exchange.reply(response.status, body, response.headers)
 
-    interceptor.hook = hook
+    interceptor.hook = alter_response
     with pytest.raises(VerificationError):
         Client(interceptor.route(credentials)).get_latest_teacher()
 
@@ -117,12 +117,12 @@ def test_replayed_manifest_never_yields_an_older_version(network, credentials, i
     old, new = network.publish_round(), network.publish_round()
     assert Client(credentials).get_latest_teacher().version == new.version
 
-    def hook(exchange):
+    def replay_old_manifest(exchange):
         path = f"/v1/teachers/{old.version}" if "latest" in exchange.path else None
         response = exchange.forward(path=path)
         exchange.reply(response.status, response.data, response.headers)
 
-    interceptor.hook = hook
+    interceptor.hook = replay_old_manifest
     client = Client(interceptor.route(credentials))
     assert client.get_latest_teacher().version == new.version
     assert client.wait_for_teacher(old.round, timeout=60).version == new.version
@@ -132,13 +132,13 @@ def test_wait_continues_past_a_silent_and_a_dead_node(network, credentials, inte
     """The preferred node accepts the long poll and never answers it; another one is dead."""
     is_polling, release = threading.Event(), threading.Event()
 
-    def hook(exchange):
+    def stall_long_poll(exchange):
         if "after=" not in exchange.path and not is_polling.is_set():
             return exchange.relay()
         is_polling.set()
         return release.wait()
 
-    interceptor.hook = hook
+    interceptor.hook = stall_long_poll
     with socket.socket() as closed_port, ThreadPoolExecutor(1) as pool:
         closed_port.bind(("127.0.0.1", 0))
         dead_url = f"https://127.0.0.1:{closed_port.getsockname()[1]}"
@@ -179,12 +179,12 @@ def test_stalled_download_continues_on_another_node(network, credentials, interc
     expected = network.publish_round()
     release = threading.Event()
 
-    def hook(exchange):
+    def stall_codes(exchange):
         exchange.relay(2500 if "codes" in exchange.path else None)
         if "codes" in exchange.path:
             release.wait()
 
-    interceptor.hook = hook
+    interceptor.hook = stall_codes
     client = Client(interceptor.route(credentials, credentials.endpoints[1]))
     sizes = []
     try:

@@ -41,13 +41,13 @@ def reply_with_problem(exchange, code, headers=()):
 def fail_from_first_patch(interceptor, should_forward):
     """Lose the first PATCH or only its response, and every request after it."""
 
-    def hook(exchange):
+    def drop_responses(exchange):
         if exchange.command != "PATCH":
             return exchange.relay()
         interceptor.hook = lambda exchange: None
         return exchange.forward() if should_forward else None
 
-    interceptor.hook = hook
+    interceptor.hook = drop_responses
 
 
 def test_upload_is_saved_once_per_round(network, credentials):
@@ -75,12 +75,12 @@ def test_refused_predictions_are_never_transmitted(credentials, interceptor):
 def test_upload_resumes_after_a_cut_at_the_acknowledged_byte(
     credentials, interceptor, small_chunks
 ):
-    def hook(exchange):
+    def cut_chunk(exchange):
         if exchange.headers["Upload-Offset"] == "2000":
             return exchange.forward(exchange.body[:500])
         return exchange.relay()
 
-    interceptor.hook = hook
+    interceptor.hook = cut_chunk
     with Client(interceptor.route(credentials)) as client:
         client.upload_predictions(PREDICTIONS)
     assert list_offsets(interceptor) == [0, 1000, 2000, 2500, 3500, 4500, 5500]
@@ -135,13 +135,13 @@ def test_problem_code_decides_the_outcome(credentials, interceptor, code, expect
 
 @pytest.mark.parametrize("status", [502, 504])
 def test_error_page_in_place_of_the_receipt_is_retried(credentials, interceptor, status):
-    def hook(exchange):
+    def replace_receipt_with_error_page(exchange):
         if exchange.command != "PATCH":
             return exchange.relay()
         exchange.forward()
         return exchange.reply(status, GATEWAY_PAGE, {"Content-Type": "text/html"})
 
-    interceptor.hook = hook
+    interceptor.hook = replace_receipt_with_error_page
     with Client(interceptor.route(credentials)) as client:
         receipt = client.upload_predictions(PREDICTIONS)
         assert client.get_receipt(receipt.round).sha256 == receipt.sha256
@@ -151,13 +151,13 @@ def test_error_page_in_place_of_the_receipt_is_retried(credentials, interceptor,
 def test_retry_after_is_honoured(credentials, interceptor):
     times = []
 
-    def hook(exchange):
+    def refuse_first_request(exchange):
         times.append(time.monotonic())
         if len(times) > 1:
             return exchange.relay()
         return reply_with_problem(exchange, ErrorCode.RATE_LIMITED, {"Retry-After": "1"})
 
-    interceptor.hook = hook
+    interceptor.hook = refuse_first_request
     assert Client(interceptor.route(credentials)).get_site().site == credentials.name
     assert times[1] - times[0] >= 1
 
@@ -168,13 +168,13 @@ def test_upload_moves_to_another_node_when_its_node_goes_silent(
     monkeypatch.setattr(transport, "MIN_STALL_SECONDS", 0.5)
     release = threading.Event()
 
-    def hook(exchange):
+    def stall_from_chunk(exchange):
         if exchange.headers["Upload-Offset"] == "3000":
             interceptor.hook = lambda exchange: release.wait()
             return release.wait()
         return exchange.relay()
 
-    interceptor.hook = hook
+    interceptor.hook = stall_from_chunk
     offsets = []
     try:
         Client(interceptor.route(credentials, credentials.endpoints[1])).upload_predictions(
@@ -191,12 +191,12 @@ def test_round_that_closes_during_the_upload_is_replaced_by_the_next(
 ):
     round_number = network.get_round_number()
 
-    def hook(exchange):
+    def close_round_before_chunk(exchange):
         if exchange.command == "PATCH" and network.get_round_number() == round_number:
             network.close_round()
         exchange.relay()
 
-    interceptor.hook = hook
+    interceptor.hook = close_round_before_chunk
     with Client(interceptor.route(credentials)) as client:
         assert client.upload_predictions(PREDICTIONS).round == round_number + 1
         assert client.get_receipt(round_number) is None
@@ -262,14 +262,14 @@ def test_pending_upload_of_an_abandoned_round_is_not_reported_as_counted(
 def test_job_that_dies_before_its_receipt_counts_once(
     network, credentials, interceptor, tmp_path, signal_number, exit_status
 ):
-    def hook(exchange):
+    def withhold_receipt(exchange):
         if exchange.command != "PATCH":
             return exchange.relay()
         exchange.forward()
         process.send_signal(signal_number)
         return process.wait()
 
-    interceptor.hook = hook
+    interceptor.hook = withhold_receipt
     round_number = network.get_round_number()
     shell = SiteShell(tmp_path, interceptor.route(credentials))
     np.save(tmp_path / "predictions.npy", PREDICTIONS)
