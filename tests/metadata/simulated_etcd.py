@@ -94,27 +94,15 @@ class SimulatedEtcd:
         return max(revisions) < comparison["mod_revision"]
 
 
-class UnreliableClient:
-    """Stands in for EtcdClient: it delays, loses and postpones requests, replies and events."""
+class ReliableClient:
+    """Stands in for EtcdClient."""
 
-    MAX_POSTPONEMENT_SECONDS = 20
-
-    def __init__(self, etcd, generator):
+    def __init__(self, etcd):
         self._etcd = etcd
-        self._generator = generator
-        self._partition_end = 0.0
 
     async def call(self, method, request):
         assert method == "kv/txn"
-        await self._cross_network()
-        if self._generator.random() < 0.1:
-            delay = self.MAX_POSTPONEMENT_SECONDS * self._generator.random() ** 3
-            asyncio.get_running_loop().call_later(delay, self._etcd.apply_transaction, request)
-            self._start_partition(probability=0.2)
-            raise EtcdError("the request is postponed")
-        response = self._etcd.apply_transaction(request)
-        await self._cross_network()
-        return response
+        return self._etcd.apply_transaction(request)
 
     async def get_revision(self):
         await self._cross_network()
@@ -135,6 +123,32 @@ class UnreliableClient:
             await self._cross_network()
             yield [change for changes in self._etcd.history[revision:stop] for change in changes]
             revision = stop
+
+    async def _cross_network(self):
+        await asyncio.sleep(0)
+
+
+class UnreliableClient(ReliableClient):
+    """Delays, loses and postpones requests, replies and events."""
+
+    MAX_POSTPONEMENT_SECONDS = 20
+
+    def __init__(self, etcd, generator):
+        super().__init__(etcd)
+        self._generator = generator
+        self._partition_end = 0.0
+
+    async def call(self, method, request):
+        assert method == "kv/txn"
+        await self._cross_network()
+        if self._generator.random() < 0.1:
+            delay = self.MAX_POSTPONEMENT_SECONDS * self._generator.random() ** 3
+            asyncio.get_running_loop().call_later(delay, self._etcd.apply_transaction, request)
+            self._start_partition(probability=0.2)
+            raise EtcdError("the request is postponed")
+        response = self._etcd.apply_transaction(request)
+        await self._cross_network()
+        return response
 
     def _start_partition(self, probability):
         if self._generator.random() < probability:

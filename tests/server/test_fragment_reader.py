@@ -1,7 +1,5 @@
 """Reading a shard from the slice cache while no other node is reachable."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
@@ -17,6 +15,7 @@ from petrel.server.round_plans import StoredUpload
 from petrel.storage.encryption import Keyring
 from petrel.storage.fragment_store import FileName, FragmentStore
 from petrel.storage.layout import get_layout
+from tests.server.isolated_node import create_isolated_peers
 
 SHARD_INDEX = 1
 LAYOUT = get_layout(
@@ -42,41 +41,46 @@ def cache_slice(cache, index, is_confirmed=True):
         cache.confirm_slice(UPLOADS[index], SHARD_INDEX)
 
 
-async def read_tile(directory, cache, uploads):
+@pytest.fixture
+def peers(tmp_path_factory):
+    return create_isolated_peers(tmp_path_factory.mktemp("certificates"), 5)
+
+
+async def read_tile(peers, directory, cache, uploads):
     budget = ResourceBudget(2, 2**33, 0)
     local = LocalFragments(FragmentStore(directory), None, budget)
-    reader = FragmentReader(SimpleNamespace(node_index=0, statuses={}), local, cache, budget)
+    reader = FragmentReader(peers, local, cache, budget)
     rows = np.zeros((len(uploads), SLICE_SIZE), np.uint8)
     await reader.read_slices(uploads, SHARD_INDEX, rows)
     return rows
 
 
-async def test_tile_combines_memory_and_spill_file_in_the_order_of_the_uploads(tmp_path):
+async def test_tile_combines_memory_and_spill_file_in_the_order_of_the_uploads(peers, tmp_path):
     cache = SliceCache(3 * SLICE_SIZE, tmp_path)
     for index in (3, 0, 2):
         cache_slice(cache, index)
     assert cache.reserve_slice(UPLOADS[1], SHARD_INDEX, 4) is None
     cache.spill_slice(UPLOADS[1], SHARD_INDEX, encrypt_slice(1) + bytes(40))
-    assert np.array_equal(await read_tile(tmp_path, cache, UPLOADS), SLICES)
+    assert np.array_equal(await read_tile(peers, tmp_path, cache, UPLOADS), SLICES)
     assert cache.memory_bytes == 3 * SLICE_SIZE
     assert not list(tmp_path.iterdir())
 
 
-async def test_unconfirmed_and_evicted_slices_are_not_served(tmp_path):
+async def test_unconfirmed_and_evicted_slices_are_not_served(peers, tmp_path):
     cache = SliceCache(2**20, tmp_path)
     cache_slice(cache, 0)
     cache_slice(cache, 1, is_confirmed=False)
     with pytest.raises(UnavailableError, match="too few fragments"):
-        await read_tile(tmp_path, cache, UPLOADS[:2])
+        await read_tile(peers, tmp_path, cache, UPLOADS[:2])
     assert cache.evict_rounds(lambda number: number != 7, is_disk_full=False)
     assert cache.memory_bytes == 0
     with pytest.raises(UnavailableError, match="too few fragments"):
-        await read_tile(tmp_path, cache, UPLOADS[:1])
+        await read_tile(peers, tmp_path, cache, UPLOADS[:1])
 
 
 @pytest.mark.parametrize("damaged", [bytes(len(encrypt_slice(0))), encrypt_slice(0)[:5]])
-async def test_damaged_spilled_slice_is_read_from_peers_instead(tmp_path, damaged):
+async def test_damaged_spilled_slice_is_read_from_peers_instead(peers, tmp_path, damaged):
     cache = SliceCache(0, tmp_path)
     cache.spill_slice(UPLOADS[0], SHARD_INDEX, damaged)
     with pytest.raises(UnavailableError, match="too few fragments"):
-        await read_tile(tmp_path, cache, UPLOADS[:1])
+        await read_tile(peers, tmp_path, cache, UPLOADS[:1])

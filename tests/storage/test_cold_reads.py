@@ -1,18 +1,35 @@
+"""Read-ahead starts once a fragment has come from the disk, and only then."""
+
 import os
 
+import pytest
+
+from petrel.storage import fragment_store
 from petrel.storage.fragment_store import Extent, FileName, FragmentStore
 
 
-def test_fragments_outside_the_page_cache_are_read_in_order(tmp_path):
-    store, extent = FragmentStore(tmp_path), Extent(4096, 2**17)
-    contents = {FileName(1, f"attempt-{index}"): os.urandom(extent.size) for index in range(4)}
-    store.write_fragments((name, extent.offset, content) for name, content in contents.items())
-    for path in tmp_path.glob("1/*"):
-        with path.open("rb") as file:
-            os.fsync(file.fileno())
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    names = [*contents, FileName(1, "absent")]
-    assert list(store.read_fragments([(name, extent) for name in names])) == [
-        *contents.values(),
-        None,
-    ]
+@pytest.mark.parametrize(("cached_count", "expected_indices"), [(0, [1, 2, 3]), (2, [3]), (5, [])])
+def test_fragments_after_the_first_cold_one_are_requested_in_advance(
+    tmp_path, monkeypatch, cached_count, expected_indices
+):
+    store = FragmentStore(tmp_path)
+    fragments = [(FileName(1, f"attempt-{i}"), Extent(4096 * i, 2**17)) for i in range(5)]
+    contents = [os.urandom(2**17) for _ in range(4)]  # The last file is absent.
+    store.write_fragments(
+        (name, extent.offset, content)
+        for (name, extent), content in zip(fragments, contents, strict=False)
+    )
+    results, requests = [], []
+    # Whether a read counts as block input depends on the test's file system.
+    monkeypatch.setattr(
+        fragment_store, "_get_read_block_count", lambda: max(0, len(results) - cached_count)
+    )
+    monkeypatch.setattr(
+        os, "posix_fadvise", lambda _, offset, size, advice: requests.append((offset, advice))
+    )
+
+    for result in store.read_fragments(fragments):
+        results.append(result)
+
+    assert results == [*contents, None]
+    assert requests == [(4096 * index, os.POSIX_FADV_WILLNEED) for index in expected_indices]

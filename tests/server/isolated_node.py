@@ -1,0 +1,26 @@
+"""The real peer client and metadata store of a node that reaches an in-memory etcd and no peer."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+from petrel.etcd.store import MetadataStore
+from petrel.provisioning.node_addresses import plan_addresses
+from petrel.server.peer.peers import Peers
+from tests.metadata.member_cluster import create_peer_certificates
+from tests.metadata.simulated_etcd import ReliableClient, SimulatedEtcd
+
+
+def create_isolated_peers(directory, node_count):
+    """Return the view of node 0. It is never run, so it opens no socket."""
+    addresses = plan_addresses(["localhost"] * node_count, 7000)
+    return Peers(0, addresses, create_peer_certificates(directory))
+
+
+@asynccontextmanager
+async def run_metadata_store():
+    etcd = SimulatedEtcd(check_commit=lambda changes: None)
+    store = MetadataStore(ReliableClient(etcd), lambda: True)
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(store.run())
+        yield store
+        task.cancel()
