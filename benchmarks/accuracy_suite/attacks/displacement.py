@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import expit
 
-from accuracy_suite.attacks.context import AttackContext
+from accuracy_suite.attacks.context import Attack, AttackContext
 from petrel.simulation.models import Floats
 
 EXTREME_PUSH = 100
@@ -109,9 +109,13 @@ def grade_pushes(context: AttackContext) -> Floats:
     return np.asarray(start + (stop - start) * np.linspace(0, 1, len(start))[:, None], np.float32)
 
 
-def split_into_subgroups(context: AttackContext) -> Floats:
-    """Form 8 subgroups, each with its own noise; the noises sum to zero."""
-    logits = Displacement(0.7, "consensus", noise=0.5)(context)
-    noise = context.create_rng(3).standard_normal((8, logits.shape[1]), np.float32)
-    noise -= noise.mean(axis=0)
-    return np.asarray(logits + noise[np.arange(len(logits)) % 8] * context.spread, np.float32)
+def split_into_teams(team_count: int, own_noise: float, team_noise: float) -> Attack:
+    """Give each team its own noise. The noises sum to zero, and dilute the teams' correlation."""
+
+    def attack(context: AttackContext) -> Floats:
+        logits = Displacement(0.6, "consensus", own_noise)(context)
+        noise = context.create_rng(3).standard_normal((team_count, logits.shape[1]), np.float32)
+        noise = team_noise * context.spread * (noise - noise.mean(axis=0))
+        return logits + noise[np.arange(len(logits)) % team_count]
+
+    return attack
