@@ -5,10 +5,11 @@ import time
 
 from load_suite.site_group import TeacherFile
 from petrel.client.operator import OperatorClient
-from petrel.client.teacher import verify_codes, verify_deltas
+from petrel.client.teacher import verify_codes
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest
+from petrel.protocol.teacher_files import apply_delta
 
 
 class TeacherVerifier:
@@ -37,7 +38,7 @@ class TeacherVerifier:
         started_at = time.perf_counter()
         if teacher_file == "delta":
             assert self._codes is not None, "prepare_parent precedes a delta"
-            self._codes = verify_deltas(manifest, self._codes, [content])
+            self._codes = verify_codes(manifest, apply_delta(self._codes, content))
         elif teacher_file == "codes":
             self._codes = verify_codes(manifest, content)
         elif hashlib.sha256(content).hexdigest() == manifest.sha256:

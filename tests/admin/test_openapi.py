@@ -115,6 +115,7 @@ def test_document_describes_parameters_of_every_location(cluster):
     assert list_parameters("/v1/teachers/latest", "get") == {
         ("query", "after", False),
         ("query", "wait", False),
+        ("query", "include_patch", False),
     }
 
 

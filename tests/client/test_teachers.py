@@ -18,10 +18,8 @@ from tests.client.network import create_predictions
 
 
 def list_downloads(interceptor):
-    paths = interceptor.list_paths()
-    return [
-        path.removeprefix("/v1/teachers/") for path in paths if path.endswith(("delta", "codes"))
-    ]
+    paths = [path.removeprefix("/v1/teachers/") for path in interceptor.list_paths()]
+    return [path for path in paths if path.endswith("codes") or "/patch" in path]
 
 
 def test_teacher_matches_the_served_labels(network, credentials, tmp_path):
@@ -54,15 +52,76 @@ def test_teacher_matches_the_served_labels(network, credentials, tmp_path):
         assert np.array_equal(values, teacher.labels, equal_nan=True)
 
 
-def test_restarted_job_downloads_only_deltas(network, credentials, interceptor):
+def test_restarted_job_downloads_one_patch_however_old_its_cache(network, credentials, interceptor):
     first = network.publish_round().version
     for round_count in (0, 0, 1, 2, 3):
         for _ in range(round_count):
             expected = network.publish_round()
         teacher = Client(interceptor.route(credentials)).get_latest_teacher()
     assert np.array_equal(teacher.codes, expected.codes)
-    deltas = [f"{first + offset}/delta" for offset in (1, 2, 3)]
-    assert list_downloads(interceptor) == [f"{first}/codes", *deltas, f"{first + 6}/codes"]
+    patches = [f"{first + new}/patch?base={first + old}" for old, new in [(0, 1), (1, 3), (3, 6)]]
+    assert list_downloads(interceptor) == [f"{first}/codes", *patches]
+
+
+def wait_during_publication(network, client, interceptor, sent_size=None, **options):
+    """Publish a round once the site's long poll asks for the patch; return both teachers."""
+    is_polling = threading.Event()
+
+    def relay_long_poll(exchange):
+        if "include_patch" not in exchange.path:
+            return exchange.relay()
+        is_polling.set()
+        response = exchange.forward()
+        size = sent_size and int(response.headers["Petrel-Manifest-Length"]) + sent_size
+        return exchange.reply(response.status, response.data, response.headers, size)
+
+    interceptor.hook = relay_long_poll
+    with ThreadPoolExecutor() as executor:
+        wait = executor.submit(client.wait_for_teacher, network.get_round_number(), 60, **options)
+        assert is_polling.wait(60)
+        expected = network.publish_round()
+        return wait.result(), expected
+
+
+@pytest.mark.parametrize("missed_count", [0, 2])
+def test_waiting_site_catches_up_and_gets_the_patch_in_its_long_poll(
+    network, credentials, interceptor, missed_count
+):
+    first = network.publish_round().version
+    Client(credentials).get_latest_teacher()
+    for _ in range(missed_count):
+        network.publish_round()
+    progress = []
+    teacher, expected = wait_during_publication(
+        network,
+        Client(interceptor.route(credentials)),
+        interceptor,
+        on_progress=lambda count, total: progress.append(count == total),
+    )
+    assert np.array_equal(teacher.codes, expected.codes)
+    assert list_downloads(interceptor) == [f"{first + 2}/patch?base={first}"][:missed_count]
+    assert progress.count(True) == 1 and progress[-1]
+
+
+def test_patch_that_is_cut_in_the_long_poll_resumes(network, credentials, interceptor):
+    first = network.publish_round().version
+    client = Client(interceptor.route(credentials))
+    client.get_latest_teacher()
+    teacher, expected = wait_during_publication(network, client, interceptor, sent_size=10)
+    assert np.array_equal(teacher.codes, expected.codes)
+    assert list_downloads(interceptor) == [f"{first}/codes", f"{first + 1}/patch?base={first}"]
+    assert interceptor.requests[-1][2]["Range"] == "bytes=10-"
+
+
+def test_corrupt_patch_is_replaced_by_the_codes(network, credentials, interceptor):
+    network.publish_round()
+    client = Client(interceptor.route(credentials))
+    client.get_latest_teacher()
+    expected = network.publish_round()
+    interceptor.hook = lambda exchange: (
+        exchange.reply(200, bytes(100)) if "patch" in exchange.path else exchange.relay()
+    )
+    assert np.array_equal(client.get_latest_teacher().codes, expected.codes)
 
 
 @pytest.mark.parametrize("damage", [lambda content: content[:-1], lambda content: content[::-1]])

@@ -96,10 +96,10 @@ def stall_third_publication():
 
     original = Publisher._build_teacher
 
-    async def build_teacher(publisher, closed):
-        if closed.round.number == 3:
+    async def build_teacher(publisher, workspace, *arguments):
+        if workspace.closed.round.number == 3:
             await asyncio.Future()
-        return await original(publisher, closed)
+        return await original(publisher, workspace, *arguments)
 
     replace_attribute(Publisher, "_build_teacher", build_teacher)
 

@@ -260,10 +260,12 @@ class Simulation:
             privacy=PRIVACY,
             published_at=self.read_clock(),
         )
-        teacher = records.LatestTeacher(
-            msgspec.Raw(msgspec.json.encode(manifest)), f"state-{number}"
+        teacher = records.Version(
+            msgspec.Raw(msgspec.json.encode(manifest)), f"state-{number}", version - 1
         )
-        await node.store.run_transaction(publication.publish_teacher, teacher, acknowledgements)
+        await node.store.run_transaction(
+            publication.publish_teacher, teacher, None, acknowledgements
+        )
 
     async def archive_round(self, node):
         for round_ in rounds.list_rounds(await node.store.read_snapshot()):
@@ -277,7 +279,7 @@ class Simulation:
             pointer = records.ArchivePointer(round_.number, 0, " ".join(sorted(audit_names)))
             copies = [await self.store_file((round_.number, "archive"))]
             await node.store.run_transaction(
-                publication.archive_round, pointer, [], audit_names, copies
+                publication.archive_round, pointer, [], audit_names, [], copies
             )
 
     async def read_latest_version(self, node):
@@ -307,7 +309,7 @@ class Simulation:
             for table, check_change in [
                 (records.UPLOADS, self.check_upload),
                 (records.ROUNDS, self.check_round),
-                (records.LATEST_TEACHER, self.check_teacher),
+                (records.VERSIONS, self.check_teacher),
                 (records.ARCHIVE, self.check_archive),
                 (records.SITES, self.record_token),
             ]:
@@ -388,6 +390,6 @@ def get_true_time():
 
 
 def describe_inputs(snapshot, round_number):
-    parent = snapshot.get(records.LATEST_TEACHER)
+    parent = publication.get_latest_teacher(snapshot)
     uploads = snapshot.get_all(records.UPLOADS.select_round(round_number)).values()
     return f"{parent and parent.state_sha256} {sorted(upload.attempt_id for upload in uploads)}"

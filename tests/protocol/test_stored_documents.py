@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from petrel.metadata import records
+from petrel.metadata import migrations, records
 from petrel.protocol.errors import ApiError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.settings import Settings, override_settings
@@ -34,20 +34,14 @@ MANIFEST = {
 def test_a_stored_manifest_keeps_its_bytes_through_updates_and_archival():
     message = "Manifest\n" + json.dumps(MANIFEST, sort_keys=True, separators=(",", ":"))
     original = json.dumps(MANIFEST | {"signature": KEY.sign(message.encode()).hex()}).encode()
-    stored = b'{"manifest":%s,"state_sha256":"c"}' % original
-    teacher = msgspec.json.decode(stored, type=records.LatestTeacher)
-    required = {field.name: 1 for field in msgspec.structs.fields(records.Round) if field.required}
-    times = {name: teacher.manifest.published_at for name in required if name.endswith("_at")}
-    members = required | times | {"deadline": times["opened_at"], "settings": Settings()}
-    round_ = records.Round(**members)
-    assert round_.manifest is None
+    stored_round = msgspec.json.decode(b'{"manifest":%s}' % original, type=migrations.Format1Round)
 
-    round_ = msgspec.structs.replace(round_, manifest_json=teacher.manifest_json)
-    archived = msgspec.json.decode(msgspec.json.encode(round_), type=records.Round)
+    version = msgspec.structs.replace(stored_round.get_version(), status="retracted")
+    archived = msgspec.json.decode(msgspec.json.encode(version), type=records.Version)
 
     assert msgspec.json.encode(archived.manifest_json) == original
     public_key = KEY.public_key().public_bytes_raw().hex()
-    assert decode_signed(original, Manifest, [public_key]) == archived.manifest == round_.manifest
+    assert decode_signed(original, Manifest, [public_key]) == archived.manifest == version.manifest
 
 
 def test_stored_settings_decode_with_removed_fields_but_overrides_refuse_them():

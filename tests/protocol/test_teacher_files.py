@@ -6,7 +6,14 @@ from scipy import stats
 
 from petrel.protocol.codes import NAN_CODE, decode_codes
 from petrel.protocol.errors import VerificationError
-from petrel.protocol.teacher_files import apply_delta, build_labels_header, compress_delta
+from petrel.protocol.teacher_files import (
+    apply_delta,
+    apply_patch,
+    build_labels_header,
+    encode_delta,
+    encode_patch,
+    encode_section,
+)
 
 SHAPE = (6553, 20)
 
@@ -21,7 +28,7 @@ def test_frames_of_consecutive_image_ranges_restore_the_codes():
     parent_codes, codes = generate_versions(1)
     parent_codes[:100], codes[50:200], codes[300, 3] = NAN_CODE, NAN_CODE, 0
     ranges = [slice(0, 1), slice(1, 4000), slice(4000, None)]
-    delta = b"".join(compress_delta(codes[images], parent_codes[images]) for images in ranges)
+    delta = b"".join(encode_delta(codes[images], parent_codes[images]) for images in ranges)
     assert np.array_equal(apply_delta(parent_codes, delta), codes)
 
 
@@ -29,7 +36,7 @@ def test_frames_of_consecutive_image_ranges_restore_the_codes():
 def test_delta_is_within_a_tenth_of_the_entropy(noise_codes):
     parent_codes, codes = generate_versions(noise_codes)
     entropy_bits = stats.entropy(np.bincount((codes - parent_codes).ravel()), base=2)
-    assert 8 * len(compress_delta(codes, parent_codes)) / codes.size < 1.1 * entropy_bits
+    assert 8 * len(encode_delta(codes, parent_codes)) / codes.size < 1.1 * entropy_bits
 
 
 @pytest.mark.parametrize(
@@ -40,7 +47,60 @@ def test_delta_is_within_a_tenth_of_the_entropy(noise_codes):
 def test_malformed_delta_is_refused(damage):
     parent_codes, codes = generate_versions(1)
     with pytest.raises(VerificationError, match="delta"):
-        apply_delta(parent_codes, damage(compress_delta(codes, parent_codes)))
+        apply_delta(parent_codes, damage(encode_delta(codes, parent_codes)))
+
+
+def generate_sparse_versions(changed_share):
+    """Codes change as they do with a deadband: rarely, and then by at least 2."""
+    generator = np.random.default_rng(0)
+    parent_codes = generator.integers(20, 230, SHAPE, np.uint8)
+    steps = generator.choice([-3, -2, 2, 3], SHAPE, p=[0.15, 0.35, 0.35, 0.15])
+    return parent_codes, (parent_codes + steps * (generator.random(SHAPE) < changed_share)).astype(
+        np.uint8
+    )
+
+
+@pytest.mark.parametrize("changed_share", [0, 1e-4, 0.004, 0.1, 1])
+def test_sections_of_consecutive_image_ranges_restore_the_codes(changed_share):
+    patched_codes, codes = generate_sparse_versions(changed_share)
+    patched_codes[4100:4200], codes[4150:4300] = NAN_CODE, NAN_CODE
+    ranges = [slice(0, 1), slice(1, 4000), slice(4000, None)]
+    patch = b"".join(encode_patch(codes[images], patched_codes[images]) for images in ranges)
+    apply_patch(patched_codes, patch)
+    assert np.array_equal(patched_codes, codes)
+
+
+@pytest.mark.parametrize("index", [0, 254, 255, 256, 257, 511, 512, 999])
+def test_patch_bridges_any_run_of_unchanged_cells(index):
+    codes, patched_codes = np.zeros((2, 1000), np.uint8)
+    codes[index] = 7
+    apply_patch(patched_codes, encode_patch(codes, patched_codes))
+    assert np.array_equal(patched_codes, codes)
+
+
+@pytest.mark.parametrize("changed_share", [0.02, 0.1, 0.4])
+def test_patch_is_within_a_tenth_of_the_entropy(changed_share):
+    parent_codes, codes = generate_sparse_versions(changed_share)
+    entropy_bits = stats.entropy(np.bincount((codes - parent_codes).ravel()), base=2)
+    assert 8 * len(encode_patch(codes, parent_codes)) / codes.size < 1.1 * entropy_bits
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda patch: b"",
+        lambda patch: patch[:-9],
+        lambda patch: patch[1:],
+        lambda patch: 2 * patch,
+        lambda patch: encode_section(0, *np.zeros((2, 0), np.uint8)) + patch,
+        lambda patch: encode_section(6553 * 20, *np.full((2, 600), 255, np.uint8)),
+    ],
+    ids=["empty", "truncated", "no-magic-number", "too-long", "no-cells", "past-the-end"],
+)
+def test_malformed_patch_is_refused(damage):
+    parent_codes, codes = generate_sparse_versions(0.1)
+    with pytest.raises(VerificationError):
+        apply_patch(parent_codes, damage(encode_patch(codes, parent_codes)))
 
 
 def test_labels_file_loads_with_numpy():

@@ -15,7 +15,7 @@ from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.server.publishing import exclusions
-from petrel.server.publishing.closed_round import get_sealing_purpose
+from petrel.server.publishing.closed_round import get_statistics_purpose
 from petrel.server.publishing.exclusions import (
     Exclusion,
     add_exclusions,
@@ -59,7 +59,7 @@ class SelectingPeers:
         self.transfer_count -= 1
         scores, votes = np.full((4, 1), task.index), np.full((1, 3), task.index, np.uint8)
         selections = [Selection(image_count, scores, votes) for image_count in (1, 2)]
-        parts = [KEYRING.seal(get_sealing_purpose(5), part.to_bytes()) for part in selections]
+        parts = [KEYRING.seal(get_statistics_purpose(5), part.to_bytes()) for part in selections]
         return list(map(len, parts)), memoryview(b"".join(parts))
 
 

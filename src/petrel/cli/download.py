@@ -1,15 +1,18 @@
 """`petrel download`."""
 
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import click
+import numpy as np
 
 from petrel.cli.client_support import ProgressPrinter, Seconds, pass_client
 from petrel.cli.options import print_json
 from petrel.client.output_file import OutputChangedError, observe_file
 from petrel.client.site import Client
 from petrel.client.teacher import Teacher
+from petrel.files.atomic_writes import replace_atomically
 
 
 @click.command()
@@ -27,41 +30,89 @@ from petrel.client.teacher import Teacher
     help="Wait for the teacher of this round or a later one.",
 )
 @click.option("--timeout", type=Seconds(), default=3600, show_default=True, help="Of that wait.")
+@click.option(
+    "--include-provisional",
+    is_flag=True,
+    help="Add the labels of cells with so few voters that most of them could be faulty.",
+)
+@click.option(
+    "--provisional-mask",
+    "mask_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Also write a boolean .npy file [image, finding] that marks the provisional labels.",
+)
 @pass_client()
 def download(
-    client: Client, output_path: Path, round_number: int | None, timeout: float, as_json: bool
+    client: Client,
+    output_path: Path,
+    round_number: int | None,
+    timeout: float,
+    include_provisional: bool,
+    mask_path: Path | None,
+    as_json: bool,
 ) -> None:
     """Download the latest teacher, verify it, and write it atomically.
 
     Jobs that overlap never replace the file with an older version.
     """
-    if not output_path.parent.is_dir():
-        raise click.ClickException(f"the directory of --output {output_path} does not exist")
+    for option, path in [("--output", output_path), ("--provisional-mask", mask_path)]:
+        if path is not None and not path.parent.is_dir():
+            raise click.ClickException(f"the directory of {option} {path} does not exist")
+    if mask_path is not None and not include_provisional:
+        raise click.UsageError("--provisional-mask needs --include-provisional")
+    if mask_path is not None and mask_path.resolve() == output_path.resolve():
+        raise click.UsageError(f"--provisional-mask and --output both name {output_path}")
     while True:
         with suppress(OutputChangedError), observe_file(output_path) as rename_guard:
-            teacher = _obtain_teacher(client, round_number, timeout)
-            teacher.save(output_path, rename_guard)
+            teacher = _obtain_teacher(client, round_number, timeout, include_provisional)
+            guard = _write_mask(teacher, mask_path, rename_guard) if mask_path else rename_guard
+            teacher.save(output_path, guard)
             break
         round_number = None  # The latest version is now of that round or a later one.
     if as_json:
         print_json(teacher.manifest)
         return
     coverage = sum(teacher.manifest.coverage) / len(teacher.findings)
+    provisional_share = sum(teacher.manifest.provisional_coverage) / len(teacher.findings)
     click.echo(
         f"Wrote version {teacher.version} (round {teacher.round}) to {output_path}: "
         f"{teacher.manifest.image_count} images x {len(teacher.findings)} findings, "
         f"{coverage:.1%} of the labels published."
     )
+    if provisional_share:
+        action = "the file has them" if include_provisional else "--include-provisional adds them"
+        click.echo(f"Another {provisional_share:.1%} are provisional; {action}.")
 
 
-def _obtain_teacher(client: Client, round_number: int | None, timeout: float) -> Teacher:
+@contextmanager
+def _write_mask(
+    teacher: Teacher, path: Path, rename_guard: AbstractContextManager[None]
+) -> Iterator[None]:
+    """Write it inside the output's guard, so that overlapping jobs leave files of one version."""
+    with rename_guard:
+        try:
+            with replace_atomically(path) as file:
+                np.save(file, teacher.is_provisional)
+        except OSError as error:
+            raise click.ClickException(f"cannot write {path}: {error.strerror}") from error
+        yield
+
+
+def _obtain_teacher(
+    client: Client, round_number: int | None, timeout: float, include_provisional: bool
+) -> Teacher:
     progress = ProgressPrinter("Downloaded")
     if round_number is not None:
         click.echo(
             f"Waiting up to {timeout:g} s for the teacher of round {round_number}.", err=True
         )
-        return client.wait_for_teacher(round_number, timeout, on_progress=progress)
-    if (teacher := client.get_latest_teacher(on_progress=progress)) is None:
+        return client.wait_for_teacher(
+            round_number, timeout, include_provisional=include_provisional, on_progress=progress
+        )
+    teacher = client.get_latest_teacher(
+        include_provisional=include_provisional, on_progress=progress
+    )
+    if teacher is None:
         raise click.ClickException(
             "no teacher version is published yet; wait for one with --wait-for-round"
         )

@@ -5,14 +5,14 @@ import math
 import os
 import re
 from collections.abc import Collection, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 
-from petrel.client.download import ProgressCallback, ignore_progress
+from petrel.client.download import ProgressCallback, StartedDownload, ignore_progress
 from petrel.client.errors import (
     HistoryForkError,
     NotSavedError,
@@ -28,7 +28,7 @@ from petrel.client.receipts import look_up_receipt
 from petrel.client.state import StateDirectory
 from petrel.client.teacher import Teacher
 from petrel.client.teacher_store import TeacherStore
-from petrel.client.teacher_wait import ManifestWaiter
+from petrel.client.teacher_wait import ManifestWaiter, ServedManifest
 from petrel.client.transport import Transport
 from petrel.client.upload import upload_body
 from petrel.client.validation import ValidationReport, build_report
@@ -201,7 +201,7 @@ class Client:
         return build_report(loaded, warnings, teacher)
 
     def get_latest_teacher(
-        self, *, on_progress: ProgressCallback = ignore_progress
+        self, *, include_provisional: bool = False, on_progress: ProgressCallback = ignore_progress
     ) -> Teacher | None:
         """Return the latest version, never older than one seen, or None before the first.
 
@@ -214,16 +214,18 @@ class Client:
                 raise
             newest = self._read_newest_manifest(self._refresh_enrolment())
             self._require_usable_answer(None)
-            return self._fetch_teacher(newest, on_progress) if newest else None
+            return self._fetch_teacher(newest, include_provisional, on_progress) if newest else None
         manifest = decode_signed(response.body, Manifest, self._public_keys)
         self._require_usable_answer(manifest)
-        return self._fetch_teacher(self.state.record_manifest(manifest, response.body), on_progress)
+        manifest = self.state.record_manifest(manifest, response.body)
+        return self._fetch_teacher(manifest, include_provisional, on_progress)
 
     def wait_for_teacher(
         self,
         round_number: int,
         timeout: float | None = None,
         *,
+        include_provisional: bool = False,
         on_progress: ProgressCallback = ignore_progress,
     ) -> Teacher:
         """Return the verified teacher of `round_number` or a later round.
@@ -231,18 +233,29 @@ class Client:
         Waits through outages for up to `timeout` seconds, not counting the download, and then
         raises TeacherTimeoutError. Raises RoundAbandonedError if the round will have no teacher,
         and HistoryForkError if the cluster has lost a version and no operator has acknowledged it.
+
+        `include_provisional` adds labels whose voters could be mostly faulty; `is_provisional` of
+        the result marks them.
         """
         # Whatever does not depend on the new version is loaded before the wait.
         if (enrolment := self.state.read_record(self._enrolment_path, Enrolment)) is not None:
             self._load_proxy_set(enrolment.proxy_set)
-            if (newest := self._read_newest_manifest(enrolment)) is not None:
-                self._teachers.load_cache(newest.cluster_id)
         waiter = ManifestWaiter(
-            self.transport, round_number, lambda latest: self._get_lost_version(latest, 0) is None
+            self.transport,
+            round_number,
+            lambda latest: self._get_lost_version(latest, 0) is None,
+            self._prepare_base,
         )
         served = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
-        manifest = self.state.record_manifest(served.manifest, served.document)
-        return self._fetch_teacher(manifest, on_progress)
+        with closing(served):
+            manifest = self.state.record_manifest(served.manifest, served.document)
+            patch = served.patch if manifest.signature == served.manifest.signature else None
+            return self._fetch_teacher(manifest, include_provisional, on_progress, patch)
+
+    def _prepare_base(self, served: ServedManifest) -> bool:
+        if has_codes := self._teachers.prepare_base(served.manifest):
+            self.state.record_manifest(served.manifest, served.document)
+        return has_codes
 
     def _get_lost_version(
         self, latest: Manifest | None, retry_seconds: float | None = None
@@ -265,13 +278,22 @@ class Client:
             self.state.read_newest_manifest(enrolment.site.cluster_id) if enrolment.site else None
         )
 
-    def _fetch_teacher(self, manifest: Manifest, on_progress: ProgressCallback) -> Teacher:
-        codes = self._teachers.fetch_codes(manifest, on_progress)
+    def _fetch_teacher(
+        self,
+        manifest: Manifest,
+        include_provisional: bool,
+        on_progress: ProgressCallback,
+        patch: StartedDownload | None = None,
+    ) -> Teacher:
+        codes = self._teachers.fetch_codes(manifest, on_progress, patch)
         proxy_set = self._proxy_set
         if proxy_set is None or proxy_set.id != manifest.proxy_set:
             proxy_set = self.get_proxy_set()
         if proxy_set.id != manifest.proxy_set:
             raise VerificationError(f"teacher version {manifest.version} has another proxy set")
+        if include_provisional and any(manifest.provisional_coverage):
+            all_codes = self._teachers.add_provisional_codes(manifest, codes, on_progress)
+            return Teacher(manifest, proxy_set, all_codes, trusted_codes=codes)
         return Teacher(manifest, proxy_set, codes)
 
     def _load_proxy_set(self, info: ProxySetInfo) -> ProxySet:

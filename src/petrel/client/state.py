@@ -4,6 +4,7 @@
     v1/proxy-sets/<id>                          cached image IDs
     v1/clusters/<id>/newest.json                the newest manifest seen, as it was served
     v1/clusters/<id>/<version>.codes            the cached teacher
+    v1/clusters/<id>/provisional                the cached provisional labels
     v1/clusters/<id>/uploads/<site>/<sha256>    the idempotency key and progress of one upload
 
 Records are synced and replaced atomically. Caches are verified on use, so they are not synced.
@@ -53,6 +54,9 @@ class StateDirectory:
 
     def get_proxy_set_path(self, proxy_set_id: str) -> Path:
         return self.root / "proxy-sets" / _hash_name(proxy_set_id)
+
+    def get_provisional_path(self, cluster_id: str) -> Path:
+        return self._get_cluster_directory(cluster_id) / "provisional"
 
     def get_upload_directory(self, site: SiteInfo) -> Path:
         return self._get_cluster_directory(site.cluster_id) / "uploads" / _hash_name(site.site)

@@ -17,7 +17,7 @@ from petrel.files.atomic_writes import replace_atomically
 from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest
-from petrel.protocol.teacher_files import apply_delta, build_labels_header
+from petrel.protocol.teacher_files import apply_patch, build_labels_header
 
 BLOCK_CELL_COUNT = 2**18
 
@@ -32,12 +32,23 @@ def verify_codes(manifest: Manifest, content: bytes | Codes) -> Codes:
     return codes
 
 
-def verify_deltas(manifest: Manifest, ancestor_codes: Codes, deltas: Iterable[bytes]) -> Codes:
-    """Apply the deltas of consecutive versions, oldest first, and verify the result."""
-    codes = ancestor_codes
-    for delta in deltas:
-        codes = apply_delta(codes, delta)
+def verify_patch(manifest: Manifest, base_codes: Codes, patch: bytes) -> Codes:
+    """Return the verified codes that `patch` makes of `base_codes`; raise VerificationError."""
+    codes = base_codes.copy()
+    apply_patch(codes, patch)
     return verify_codes(manifest, codes)
+
+
+def add_provisional_codes(manifest: Manifest, trusted_codes: Codes, provisional: bytes) -> Codes:
+    """Return the codes of both tiers; raise VerificationError unless `provisional` is signed."""
+    if hashlib.sha256(provisional).hexdigest() != manifest.provisional_sha256:
+        raise VerificationError(
+            f"the provisional labels of version {manifest.version} do not match its manifest"
+        )
+    codes = trusted_codes.copy()
+    apply_patch(codes, provisional)
+    codes.flags.writeable = False
+    return codes
 
 
 @dataclass(frozen=True, eq=False)
@@ -47,6 +58,8 @@ class Teacher:
     manifest: Manifest
     proxy_set: ProxySet = field(repr=False)
     codes: Codes = field(repr=False)
+    trusted_codes: Codes | None = field(default=None, repr=False)
+    """Set only if `codes` has provisional labels too."""
 
     @property
     def version(self) -> int:
@@ -68,6 +81,13 @@ class Teacher:
     def labels(self) -> NDArray[np.float16]:
         """Probabilities [image, finding]; NaN marks a withheld cell."""
         return decode_codes(self.codes)
+
+    @cached_property
+    def is_provisional(self) -> NDArray[np.bool_]:
+        """[image, finding]: the label is provisional. Any other that is not NaN is trusted."""
+        if self.trusted_codes is None:
+            return np.zeros(self.codes.shape, np.bool_)
+        return np.not_equal(self.codes, self.trusted_codes)
 
     def get_batch(self, image_ids: Iterable[Any]) -> tuple[NDArray[np.float32], NDArray[np.bool_]]:
         """Return `labels` and `is_published`, both [len(image_ids), finding].
@@ -100,7 +120,7 @@ class Teacher:
                     block = decode_codes(cells[start : start + BLOCK_CELL_COUNT]).data
                     digest.update(block)
                     file.write(block)
-                if digest.hexdigest() != self.manifest.sha256:
+                if self.trusted_codes is None and digest.hexdigest() != self.manifest.sha256:
                     raise VerificationError(
                         f"the labels of version {self.version} do not match the manifest's sha256"
                     )

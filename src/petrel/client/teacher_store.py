@@ -1,21 +1,21 @@
-"""Obtaining the codes of a manifest with the fewest bytes: from the cache, by delta, or whole."""
+"""Obtaining the codes of a manifest with the fewest bytes: from the cache, by patch, or whole."""
 
 import logging
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
-from petrel.client.download import ProgressCallback, download_file
-from petrel.client.errors import ProblemError
+from petrel.client.download import ProgressCallback, StartedDownload, download_file, ignore_progress
+from petrel.client.errors import ProblemError, TransportError
 from petrel.client.state import StateDirectory
-from petrel.client.teacher import verify_codes, verify_deltas
+from petrel.client.teacher import add_provisional_codes, verify_codes, verify_patch
 from petrel.client.transport import Transport
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest
-
-MAX_DELTA_COUNT = 2
-"""A delta has about a third of the size of the codes."""
 
 logger = logging.getLogger(__name__)
 
@@ -32,66 +32,106 @@ class TeacherStore:
     def __init__(self, transport: Transport, state: StateDirectory) -> None:
         self._transport = transport
         self._state = state
-        self._cached_codes: CachedCodes | None = None
-
-    def load_cache(self, cluster_id: str) -> None:
-        """Read the cached version into memory, unless the newest one seen is already there."""
-        newest = self._state.read_newest_manifest(cluster_id)
-        if (
-            self._cached_codes is not None
-            and newest is not None
-            and self._cached_codes.version >= newest.version
-        ):
-            return
-        if (cached := self._state.read_teacher_codes(cluster_id)) is not None:
-            self._cached_codes = CachedCodes(cached[0], np.frombuffer(cached[1], np.uint8))
+        self._cached: CachedCodes | None = None
 
     def read_cached_codes(self, manifest: Manifest) -> Codes | None:
         """Return the verified codes of `manifest` if they need no download."""
-        self.load_cache(manifest.cluster_id)
+        cached = self._load_cache(manifest)
         try:
-            return verify_codes(manifest, self._cached_codes.codes) if self._cached_codes else None
+            return verify_codes(manifest, cached.codes) if cached else None
         except VerificationError:
             return None
 
-    def fetch_codes(self, manifest: Manifest, on_progress: ProgressCallback) -> Codes:
-        """Return the verified codes of `manifest`, and cache them."""
-        if self._cached_codes is None or self._cached_codes.version < manifest.version - 1:
-            self.load_cache(manifest.cluster_id)
-        held, codes = self._cached_codes, None
-        if held is not None and 0 <= manifest.version - held.version <= MAX_DELTA_COUNT:
-            deltas = (
-                self._download(manifest, version, "delta", on_progress)
-                for version in range(held.version + 1, manifest.version + 1)
-            )
-            try:
-                codes = verify_deltas(manifest, held.codes.reshape(-1), deltas)
-            except (VerificationError, ProblemError) as error:
-                logger.info("Cannot start from cached version %d: %s", held.version, error)
+    def prepare_base(self, manifest: Manifest) -> bool:
+        """Bring an older cache up to `manifest`, during the wait for its successor.
+
+        Return whether the successor's patch applies to the cache.
+        """
+        cached = self._load_cache(manifest)
+        if cached is not None and cached.version < manifest.version:
+            with suppress(TransportError):
+                self._patch_cache(
+                    manifest, cached, partial(self._download, manifest, retry_seconds=0)
+                )
+        return self._cached is not None and self._cached.version == manifest.version
+
+    def fetch_codes(
+        self,
+        manifest: Manifest,
+        on_progress: ProgressCallback,
+        patch: StartedDownload | None = None,
+    ) -> Codes:
+        """Return the verified codes of `manifest`, and cache them. `patch` is from its parent."""
+        download = partial(self._download, manifest, on_progress=on_progress)
+        cached, codes = self._cached, None
+        if cached is not None and cached.version == manifest.parent_version:
+            codes = self._patch_cache(manifest, cached, partial(download, started=patch))
+        elif (cached := self._load_cache(manifest)) and cached.version < manifest.version:
+            codes = self._patch_cache(manifest, cached, download)
+        elif cached is not None:
+            codes = self.read_cached_codes(manifest)
         if codes is None:
-            codes = self._download_codes(manifest, on_progress)
-        elif held is not None and held.version == manifest.version:
-            return codes
-        self._cached_codes = CachedCodes(manifest.version, codes)
-        self._state.write_teacher_codes(manifest, codes.data)
+            codes = self._try_endpoints(lambda: verify_codes(manifest, download("codes")))
+            self._write_cache(manifest, codes)
         return codes
 
-    def _download_codes(self, manifest: Manifest, on_progress: ProgressCallback) -> Codes:
-        """Download whole; after a digest mismatch, try the next endpoint."""
-        remaining_count = len(self._transport.endpoints)
-        while True:
-            content = self._download(manifest, manifest.version, "codes", on_progress)
-            try:
-                return verify_codes(manifest, content)
-            except VerificationError:
-                remaining_count -= 1
-                if not remaining_count:
-                    raise
-                self._transport.demote_endpoint(self._transport.endpoints[0])
+    def add_provisional_codes(
+        self, manifest: Manifest, trusted_codes: Codes, on_progress: ProgressCallback
+    ) -> Codes:
+        """Return the verified codes of both tiers."""
+        path = self._state.get_provisional_path(manifest.cluster_id)
+        with suppress(VerificationError):
+            return add_provisional_codes(
+                manifest, trusted_codes, self._state.read_cache(path) or b""
+            )
+
+        def download_codes() -> Codes:
+            content = self._download(manifest, "provisional", on_progress)
+            codes = add_provisional_codes(manifest, trusted_codes, content)
+            self._state.write_cache(path, content)
+            return codes
+
+        return self._try_endpoints(download_codes)
+
+    def _load_cache(self, manifest: Manifest) -> CachedCodes | None:
+        """Another job may have cached a later version than this one has in memory."""
+        if (self._cached is None or self._cached.version < manifest.version) and (
+            stored := self._state.read_teacher_codes(manifest.cluster_id)
+        ):
+            self._cached = CachedCodes(stored[0], np.frombuffer(stored[1], np.uint8))
+        return self._cached
+
+    def _write_cache(self, manifest: Manifest, codes: Codes) -> None:
+        self._cached = CachedCodes(manifest.version, codes)
+        self._state.write_teacher_codes(manifest, codes.data)
+
+    def _patch_cache(
+        self, manifest: Manifest, cached: CachedCodes, download: Callable[[str], bytes]
+    ) -> Codes | None:
+        try:
+            codes = verify_patch(manifest, cached.codes, download(f"patch?base={cached.version}"))
+        except (VerificationError, ProblemError) as error:
+            logger.info("Cannot start from cached version %d: %s", cached.version, error)
+            return None
+        self._write_cache(manifest, codes)
+        return codes
+
+    def _try_endpoints(self, download_codes: Callable[[], Codes]) -> Codes:
+        """After a digest mismatch, try the next endpoint."""
+        for _ in self._transport.endpoints[1:]:
+            with suppress(VerificationError):
+                return download_codes()
+            self._transport.demote_endpoint(self._transport.endpoints[0])
+        return download_codes()
 
     def _download(
-        self, manifest: Manifest, version: int, name: str, on_progress: ProgressCallback
+        self,
+        manifest: Manifest,
+        file_name: str,
+        on_progress: ProgressCallback = ignore_progress,
+        started: StartedDownload | None = None,
+        retry_seconds: float | None = None,
     ) -> bytes:
         max_size = 2 * manifest.image_count * len(manifest.findings) + 2**24
-        path = f"/v1/teachers/{version}/{name}"
-        return download_file(self._transport, path, max_size, on_progress)
+        path = f"/v1/teachers/{manifest.version}/{file_name}"
+        return download_file(self._transport, path, max_size, on_progress, started, retry_seconds)

@@ -1,6 +1,7 @@
 """Waiting for the manifest of a round's teacher.
 
-Two nodes are polled at once, so one that goes silent delays nothing and needs no heartbeat.
+Two nodes are polled at once, so one that goes silent delays nothing and needs no heartbeat. The
+preferred one sends the patch in its answer, which saves a round trip.
 """
 
 import math
@@ -8,11 +9,12 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 
-from petrel.client.endpoint import Endpoint, Response, run_in_background
+from petrel.client.download import StartedDownload
+from petrel.client.endpoint import Endpoint, run_in_background
 from petrel.client.errors import (
     ProblemError,
     RoundAbandonedError,
@@ -22,7 +24,7 @@ from petrel.client.errors import (
 from petrel.client.receipts import look_up_receipt
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.messages import Manifest
+from petrel.protocol.messages import MANIFEST_LENGTH_HEADER, Manifest
 from petrel.protocol.signatures import decode_signed
 
 POLL_COUNT = 2
@@ -40,17 +42,31 @@ MIN_ANSWER_SECONDS = 5.0
 class ServedManifest:
     manifest: Manifest
     document: bytes
+    patch: StartedDownload | None = None
+
+    def close(self) -> None:
+        if self.patch is not None:
+            self.patch.cleanup.close()
 
 
 class ManifestWaiter:
     """One wait for a manifest of `min_round` or a later round.
 
     `is_usable` sees every answer, None for "no version yet". It may raise to end the wait.
+    `prepare_base` sees each usable manifest of an earlier round, and returns whether the site has
+    its codes.
     """
 
     def __init__(
-        self, transport: Transport, min_round: int, is_usable: Callable[[Manifest | None], bool]
+        self,
+        transport: Transport,
+        min_round: int,
+        is_usable: Callable[[Manifest | None], bool],
+        prepare_base: Callable[[ServedManifest], bool],
     ) -> None:
+        self._prepare_base = prepare_base
+        self._base_version: int | None = None
+        self._patch_poll: Future[ServedManifest | None] | None = None
         self._is_usable = is_usable
         self._transport = transport
         self._public_keys = transport.credentials.signing_public_keys
@@ -63,7 +79,17 @@ class ManifestWaiter:
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
 
     def wait_for_manifest(self, timeout_seconds: float) -> ServedManifest:
-        """Return the manifest, and make the transport prefer a node that reported it."""
+        """Return the manifest, and make the transport prefer a node that reported it.
+
+        The caller must close the result.
+        """
+        try:
+            return self._run_polls(timeout_seconds)
+        finally:
+            for poll in self._polls.values():
+                poll.add_done_callback(_close_answer)
+
+    def _run_polls(self, timeout_seconds: float) -> ServedManifest:
         deadline = time.monotonic() + timeout_seconds
         first_answer_deadline = max(deadline, time.monotonic() + MIN_ANSWER_SECONDS)
         while True:
@@ -95,32 +121,64 @@ class ManifestWaiter:
                 next_start_at = min(next_start_at, endpoint.retry_at)
                 continue
             poll_seconds = math.ceil(max(0, min(POLL_SECONDS, deadline - time.monotonic())))
-            poll = partial(self._poll_node, endpoint, self._after_version, poll_seconds)
+            include_patch = (
+                endpoint is self._transport.endpoints[0]
+                and self._base_version is not None
+                and self._base_version == self._after_version
+                and self._patch_poll not in self._polls.values()
+            )
             self._started_at[endpoint] = time.monotonic()
-            self._polls[endpoint] = run_in_background(poll)
+            self._polls[endpoint] = poll = run_in_background(
+                partial(self._poll_node, endpoint, self._after_version, poll_seconds, include_patch)
+            )
+            if include_patch:
+                self._patch_poll = poll
         return math.inf if len(self._polls) == POLL_COUNT else next_start_at
 
     def _collect_polls(self) -> ServedManifest | None:
-        preferred = next(filter(self._polls.__contains__, self._transport.endpoints))
-        for endpoint in [endpoint for endpoint, poll in self._polls.items() if poll.done()]:
-            try:
-                served = self._polls.pop(endpoint).result()
-                manifest = served.manifest if served else None
-                is_usable = self._is_usable(manifest)
-            except (ProblemError, TransportError) as error:
-                self._record_failure(endpoint, error)
+        for endpoint in filter(self._polls.__contains__, self._transport.endpoints):
+            if not self._polls[endpoint].done():
                 continue
-            self._errors.pop(endpoint, None)
-            endpoint.failure_count = self._failure_counts[endpoint] = 0
-            self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)
-            if is_usable and manifest is not None and manifest.round >= self._min_round:
-                if (poll := self._polls.get(preferred)) is not None:
-                    wait([poll], PREFERRED_NODE_GRACE_SECONDS)
-                    if poll.done() and poll.exception() is None:
-                        endpoint = preferred
-                self._transport.record_success(endpoint)
-                return served
+            with ExitStack() as cleanup:
+                poll = self._polls.pop(endpoint)
+                cleanup.callback(_close_answer, poll)
+                if (served := self._accept_answer(endpoint, poll)) is None:
+                    continue
+                if served.manifest.round >= self._min_round:
+                    cleanup.pop_all()
+                    return self._select_download(endpoint, served)
+            if self._base_version != served.manifest.version and self._prepare_base(served):
+                self._base_version = served.manifest.version
         return None
+
+    def _accept_answer(
+        self, endpoint: Endpoint, poll: Future[ServedManifest | None]
+    ) -> ServedManifest | None:
+        """Return the answer of a finished poll if it is a usable manifest."""
+        try:
+            served = poll.result()
+            manifest = served.manifest if served else None
+            is_usable = self._is_usable(manifest)
+        except (ProblemError, TransportError) as error:
+            self._record_failure(endpoint, error)
+            return None
+        self._errors.pop(endpoint, None)
+        endpoint.failure_count = self._failure_counts[endpoint] = 0
+        self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)
+        return served if is_usable else None
+
+    def _select_download(self, endpoint: Endpoint, served: ServedManifest) -> ServedManifest:
+        """Download from the preferred node if it answers soon after `endpoint`."""
+        preferred = next(e for e in self._transport.endpoints if e is endpoint or e in self._polls)
+        if served.patch is None and (poll := self._polls.get(preferred)) is not None:
+            wait([poll], PREFERRED_NODE_GRACE_SECONDS)
+            if poll.done() and poll.exception() is None:
+                endpoint, answer = preferred, poll.result()
+                if answer is not None and answer.document == served.document:
+                    served = answer
+                    del self._polls[preferred]
+        self._transport.record_success(endpoint)
+        return served
 
     def _record_failure(self, endpoint: Endpoint, error: ProblemError | TransportError) -> None:
         if isinstance(error, ProblemError) and not error.is_retryable:
@@ -137,37 +195,65 @@ class ManifestWaiter:
         self._transport.record_failure(endpoint, error)
 
     def _poll_node(
-        self, endpoint: Endpoint, after_version: int | None, poll_seconds: int
+        self, endpoint: Endpoint, after_version: int | None, poll_seconds: int, include_patch: bool
     ) -> ServedManifest | None:
         """Runs in a background thread."""
         timeout_seconds = self._transport.stall_seconds * 2 ** min(
             1 + self._failure_counts[endpoint], 3
         )
-
-        def send_get(path: str, wait_seconds: int = 0) -> Response:
-            return endpoint.fetch_response(
-                "GET",
-                path,
-                connect_timeout_seconds=timeout_seconds,
-                read_timeout_seconds=wait_seconds + timeout_seconds,
-            )
-
         try:
             if after_version is None:
-                response = send_get("/v1/teachers/latest")
-            else:
-                # An operator's token has no receipts, so it learns of no abandoned round.
-                lookup = None
-                with suppress(ProblemError):
-                    lookup = look_up_receipt(send_get, self._min_round, self._public_keys)
-                if lookup is not None and lookup.round_state == "abandoned":
-                    raise RoundAbandonedError(f"round {self._min_round} was abandoned")
-                query = f"after={after_version}&wait={poll_seconds}"
-                response = send_get(f"/v1/teachers/latest?{query}", poll_seconds)
+                return self._request_manifest(endpoint, "", timeout_seconds, timeout_seconds)
+            send_get = partial(
+                endpoint.fetch_response,
+                "GET",
+                connect_timeout_seconds=timeout_seconds,
+                read_timeout_seconds=timeout_seconds,
+            )
+            # An operator's token has no receipts, so it learns of no abandoned round.
+            lookup = None
+            with suppress(ProblemError):
+                lookup = look_up_receipt(send_get, self._min_round, self._public_keys)
+            if lookup is not None and lookup.round_state == "abandoned":
+                raise RoundAbandonedError(f"round {self._min_round} was abandoned")
+            query = f"?after={after_version}&wait={poll_seconds}"
+            if include_patch:
+                query += "&include_patch=true"
+            return self._request_manifest(
+                endpoint, query, timeout_seconds, poll_seconds + timeout_seconds
+            )
         except ProblemError as error:
             if error.code is ErrorCode.NO_TEACHER:
                 return None
             raise
-        return ServedManifest(
-            decode_signed(response.body, Manifest, self._public_keys), response.body
-        )
+
+    def _request_manifest(
+        self,
+        endpoint: Endpoint,
+        query: str,
+        connect_timeout_seconds: float,
+        read_timeout_seconds: float,
+    ) -> ServedManifest:
+        with ExitStack() as cleanup:
+            response = cleanup.enter_context(
+                endpoint.open_response(
+                    "GET",
+                    f"/v1/teachers/latest{query}",
+                    connect_timeout_seconds=connect_timeout_seconds,
+                    read_timeout_seconds=read_timeout_seconds,
+                )
+            )
+            length = response.headers.get(MANIFEST_LENGTH_HEADER, "")
+            document = response.read(int(length) if length.isdecimal() else None)
+            manifest = decode_signed(document, Manifest, self._public_keys)
+            if not length.isdecimal():
+                return ServedManifest(manifest, document)
+            if (socket := getattr(response.connection, "sock", None)) is not None:
+                socket.settimeout(self._transport.stall_seconds)
+            patch = StartedDownload(endpoint, response, cleanup.pop_all())
+            return ServedManifest(manifest, document, patch)
+
+
+def _close_answer(poll: Future[ServedManifest | None]) -> None:
+    if poll.exception() is None and (served := poll.result()) is not None:
+        served.close()

@@ -87,7 +87,7 @@ def _has_saved_upload(transaction: Transaction) -> bool:
     if any(map(snapshot.count_records, tables)) or any(run.entry_count for run in archived_runs):
         return True
     transaction.get_all(records.UPLOADS.select_round(read_newest_round(transaction).number))
-    return snapshot.get(records.LATEST_TEACHER) is not None
+    return snapshot.get(records.LATEST_VERSION) is not None
 
 
 def _get_roster_mask(site: Site | None, finding_count: int) -> int:

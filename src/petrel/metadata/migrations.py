@@ -14,14 +14,32 @@ from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.publication import get_page_index, require_copies
-from petrel.metadata.records import ArchivePointer, KeyRun
+from petrel.metadata.records import ArchivePointer, KeyRun, Round, Version
 from petrel.metadata.rounds import list_backlog
 from petrel.placement.membership import Membership
 
 BATCH_RECORD_COUNT = 50
 """etcd accepts 128 operations in a transaction."""
 
+
+class Format1Round(msgspec.Struct):
+    """Format 1 stores a version's manifest in its round."""
+
+    manifest: msgspec.Raw = msgspec.Raw(b"null")
+
+    def get_version(self) -> Version | None:
+        if (members := msgspec.json.decode(self.manifest)) is None:
+            return None
+        return Version(self.manifest, None, members["parent_version"], "state")
+
+
+class Format1Teacher(msgspec.Struct):
+    manifest: msgspec.Raw
+    state_sha256: str
+
+
 KEY_HISTORIES = Table("key-histories", dict[str, int])
+LATEST_TEACHER = Table("latest-teacher", Format1Teacher)
 
 Members = dict[str, Any]
 
@@ -45,6 +63,27 @@ def convert_records(
         transaction.require_unchanged(table, name)
         transaction.put(table, name, members)
     return transaction.has_writes
+
+
+def link_version(round_: Round, version: Version) -> Round:
+    manifest = version.manifest
+    return replace(round_, teacher_version=manifest.version, published_at=manifest.published_at)
+
+
+def extract_version(transaction: Transaction, round_number: str) -> None:
+    """Move a round's manifest to VERSIONS. It must precede every other write of the round."""
+    round_ = transaction.get(records.ROUNDS, round_number)
+    encoded = transaction.snapshot.get_all_encoded(records.ROUNDS).get(round_number, b"{}")
+    version = msgspec.json.decode(encoded, type=Format1Round).get_version()
+    if round_ is None or version is None:
+        return
+    number, latest = version.manifest.version, transaction.get(LATEST_TEACHER)
+    if latest is not None and msgspec.json.decode(latest.manifest)["version"] == number:
+        version = replace(version, state_sha256=latest.state_sha256)
+        transaction.put(records.LATEST_VERSION, "", number)
+        transaction.delete(LATEST_TEACHER, "")
+    transaction.put(records.VERSIONS, number, version)
+    transaction.put(records.ROUNDS, round_number, link_version(round_, version))
 
 
 def replace_archive_page(

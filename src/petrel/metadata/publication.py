@@ -13,19 +13,35 @@ from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.membership import get_membership
-from petrel.metadata.records import ArchivePointer, KeyRun, LatestTeacher, Round
-from petrel.metadata.rounds import list_backlog, list_rounds
+from petrel.metadata.records import ArchivePointer, KeyRun, Round, Version
+from petrel.metadata.rounds import get_settings, list_backlog, list_rounds
 from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import LostHistory
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotDurableError
 from petrel.protocol.messages import PrivacyParameters
 
 ROUNDS_PER_ARCHIVE_PAGE = 128
+MAX_ARCHIVED_VERSION_COUNT = 16
+"""Per transaction; etcd accepts 128 operations."""
 
 
 def get_latest_version(snapshot: Snapshot) -> int:
-    latest = snapshot.get(records.LATEST_TEACHER)
-    return 0 if latest is None else latest.manifest.version
+    return snapshot.get(records.LATEST_VERSION) or 0
+
+
+def get_latest_teacher(snapshot: Snapshot) -> Version | None:
+    return snapshot.get(records.VERSIONS, get_latest_version(snapshot))
+
+
+def list_versions(snapshot: Snapshot) -> list[Version]:
+    """Return the versions that are not archived, oldest first."""
+    versions = snapshot.get_all(records.VERSIONS)
+    return [versions[name] for name in sorted(versions, key=int)]
+
+
+def list_archivable_versions(snapshot: Snapshot) -> list[Version]:
+    kept_count = get_settings(snapshot).storage.kept_state_count
+    return list_versions(snapshot)[:-kept_count][:MAX_ARCHIVED_VERSION_COUNT]
 
 
 def get_next_version(snapshot: Snapshot) -> int:
@@ -45,7 +61,7 @@ def find_lost_history(snapshot: Snapshot, version: int) -> LostHistory | None:
 
 def add_lost_privacy(snapshot: Snapshot, privacy: PrivacyParameters) -> PrivacyParameters:
     """Add the loss of lost histories that the latest version does not include yet."""
-    latest = snapshot.get(records.LATEST_TEACHER)
+    latest = get_latest_teacher(snapshot)
     included_rho = latest.manifest.privacy.lost_history_rho if latest else 0.0
     lost_rho = math.fsum(lost.rho for lost in snapshot.get_all(records.LOST_HISTORIES).values())
     cumulative_rho = privacy.cumulative_rho + (lost_rho - included_rho)
@@ -86,13 +102,15 @@ def require_single_history(transaction: Transaction) -> None:
 
 def publish_teacher(
     transaction: Transaction,
-    teacher: LatestTeacher,
+    teacher: Version,
+    parent_state_sha256: str | None,
     acknowledgements: Acknowledgements,
 ) -> None:
     """Publish the oldest closed round on top of its parent version. Idempotent."""
     manifest = teacher.manifest
-    if (parent := transaction.get(records.LATEST_TEACHER)) == teacher:
+    if transaction.get(records.VERSIONS, manifest.version) == teacher:
         return
+    transaction.require_unchanged(records.LATEST_VERSION)
     round_ = _require_closed_round(transaction, manifest.round)
     require_single_history(transaction)
     transaction.get_all(records.LOST_HISTORIES)
@@ -104,12 +122,15 @@ def publish_teacher(
     ):
         raise ConflictError(f"round {manifest.round} is not the next to publish")
     require_copies(transaction, acknowledgements, round_.membership)
-    digest = parent.state_sha256 if parent else None
     published = round_.change_state(
-        "published", manifest_json=teacher.manifest_json, parent_state_sha256=digest
+        "published",
+        teacher_version=manifest.version,
+        published_at=manifest.published_at,
+        parent_state_sha256=parent_state_sha256,
     )
     transaction.put(records.ROUNDS, manifest.round, published)
-    transaction.put(records.LATEST_TEACHER, "", teacher)
+    transaction.put(records.VERSIONS, manifest.version, teacher)
+    transaction.put(records.LATEST_VERSION, "", manifest.version)
     record_action(
         transaction,
         manifest.published_at,
@@ -153,14 +174,19 @@ def archive_round(
     pointer: ArchivePointer,
     key_runs: list[KeyRun],
     audit_names: set[str],
+    versions: list[Version],
     acknowledgements_by_blob: list[Acknowledgements],
 ) -> None:
-    """Replace a round's records, and the audit records `audit_names`, by `pointer`. Idempotent."""
+    """Replace a round's records, `audit_names` and `versions` by `pointer`. Idempotent."""
     number = pointer.last_round
     if transaction.get(records.ROUNDS, number) is None:
         return
     if transaction.get_all(records.AUDIT_LOG).keys() != audit_names:
         raise ConflictError("the audit log changed during archival")
+    for version in versions:
+        if transaction.get(records.VERSIONS, version.manifest.version) != version:
+            raise ConflictError(f"version {version.manifest.version} changed during archival")
+        transaction.delete(records.VERSIONS, version.manifest.version)
     transaction.require_unchanged(records.MEMBERSHIP)
     for acknowledgements in acknowledgements_by_blob:
         require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))

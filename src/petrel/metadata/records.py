@@ -76,7 +76,7 @@ ROUND_TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
 }
 
 
-class Round(Struct, frozen=True, dict=True):
+class Round(Struct, frozen=True):
     """The fields up to `algorithm_version`, and `membership`, are fixed when the round opens.
 
     Only the period and the window of `settings` may change, before the window and any receipt.
@@ -93,16 +93,11 @@ class Round(Struct, frozen=True, dict=True):
     """The start of the window. Format 1 has None: its rounds opened with their window."""
     state: RoundState = "open"
     closed_at: datetime | None = None
-    manifest_json: Raw = field(default=Raw(b"null"), name="manifest")
-    """The bytes that were signed. Encoding `manifest` again could invalidate its signature."""
+    teacher_version: int | None = None
+    published_at: datetime | None = None
     parent_state_sha256: str | None = None
     is_audit_finished: bool = False
     membership: Membership = UNRECORDED_MEMBERSHIP
-
-    @cached_property
-    def manifest(self) -> Manifest | None:
-        manifest: Manifest | None = msgspec.json.decode(self.manifest_json, type=Manifest | None)
-        return manifest
 
     @property
     def window_start(self) -> datetime:
@@ -189,9 +184,18 @@ class SavedUpload(Struct, frozen=True):
     vote_digest: str
 
 
-class LatestTeacher(Struct, frozen=True, dict=True):
+class Version(Struct, frozen=True, dict=True):
+    """A teacher version. Its smoothing state is kept until the record is archived or pruned."""
+
     manifest_json: Raw = field(name="manifest")
-    state_sha256: str
+    """The bytes that were signed. Encoding `manifest` again could invalidate its signature."""
+    state_sha256: str | None
+    """None if format 1, which kept one state, has deleted it."""
+    state_parent_version: int | None
+    """The version whose state this one's was computed from."""
+    state_kind: Literal["residuals", "state"] = "residuals"
+    """A `state` blob has version 2 of the rule, and 16 bits per cell."""
+    status: Literal["published", "retracted"] = "published"
 
     @cached_property
     def manifest(self) -> Manifest:
@@ -223,6 +227,7 @@ class ArchivePage(Struct, frozen=True):
     format_version: int
     rounds: list[ArchivedRound]
     audit_records: list[AuditRecord]
+    versions: list[Version] = []
 
 
 class ReceiptArchive(Struct, frozen=True):
@@ -263,7 +268,9 @@ STATISTICS = Table("statistics", str)
 """By round number: the SHA-256 of the encrypted site statistics."""
 EXCLUSIONS = Table("exclusions", bytes)
 """The encrypted exclusions that audits have found."""
-LATEST_TEACHER = Table("latest-teacher", LatestTeacher)
+VERSIONS = Table("versions", Version)
+"""By version number: at least the last `storage.kept_state_count`. The archive has the others."""
+LATEST_VERSION = Table("latest-version", int)
 FIRST_KEPT_VERSION = Table("first-kept-version", int)
 """The files of earlier versions are pruned. It never decreases or passes the latest version."""
 FORK = Table("fork", Fork)

@@ -10,6 +10,7 @@ from typing import Any, Literal
 import msgspec
 
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
+MANIFEST_LENGTH_HEADER = "Petrel-Manifest-Length"
 PROXY_SET_HEADER = "Petrel-Proxy-Set"
 PREVIOUS_UPLOAD_HEADER = "Petrel-Previous-Upload"
 ROUND_STATE_HEADER = "Petrel-Round-State"
@@ -98,7 +99,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     """One immutable teacher version.
 
     `sha256` covers `labels.npy`, `codes_sha256` covers `codes`, and `delta_sha256` covers `delta`,
-    the difference from `parent_version`. `coverage` is the published share of each finding.
+    the difference from `parent_version`. `patch_sha256` and `provisional_sha256` cover the files
+    of those names. `coverage` and `provisional_coverage` are each finding's share in each tier.
     `privacy_settings` are those of the round, by dotted name. Version numbers can have gaps;
     `parent_signature` identifies the parent even if a lost history used its number too.
     """
@@ -120,6 +122,9 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     privacy_settings: dict[str, Any] = {}
     algorithm_version: int = 2
     """The version of the combining rule. Manifests of versions 1 and 2 do not record it."""
+    patch_sha256: str | None = None
+    provisional_sha256: str | None = None
+    provisional_coverage: list[float] = []
     signature: str = ""
 
 

@@ -30,6 +30,8 @@ class StorageSettings(msgspec.Struct, frozen=True):
     redundancy: Redundancy = "coded"
     teacher_retention_days: Annotated[float, msgspec.Meta(gt=0, le=36600)] | None = None
     """None keeps every version."""
+    kept_state_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 24
+    """The number of latest versions whose smoothing state is kept."""
 
 
 class LimitSettings(msgspec.Struct, frozen=True):

@@ -1,11 +1,18 @@
-"""The three representations of a teacher version.
+"""The files of a teacher version.
 
-- `codes`: one code per cell, [image, finding], without a header.
+- `codes`: one code per cell, [image, finding], without a header. Only trusted labels are in it.
 - `labels.npy`: the same cells as float16 probabilities.
 - `delta`: Zstandard frames of (codes - parent codes) modulo 256.
+- `patch`: the same differences, as a list of the changed cells, in 60% of the bytes.
+- `provisional`: the patch that adds the provisional labels to `codes`.
+
+A patch is a Zstandard stream of *sections*, which cover consecutive cells. A section is
+SECTION_HEADER and two byte arrays of one length: the number of unchanged cells before each entry,
+and its difference modulo 256. An entry with difference 0 bridges a longer run of unchanged cells.
 """
 
-import io
+import struct
+from collections.abc import Iterator
 
 import numpy as np
 import zstandard
@@ -14,11 +21,12 @@ from numpy.lib import format as npy_format
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import VerificationError
 
-# Differences are mostly noise, where a match costs more bits than it saves. Only the optimal parser
-# prices matches; the smallest tables keep it fast (journal/kernel.md).
-_COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(
-    1, strategy=zstandard.STRATEGY_BTOPT, min_match=7, hash_log=6, chain_log=6, target_length=64
-)
+SECTION_HEADER = struct.Struct("<II")
+"""The number of cells that the section covers, and the length of each of its arrays."""
+MAX_SKIP_COUNT = 255
+
+# The arrays are mostly noise, where a match costs more bits than Huffman codes do.
+_COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
 
 
 def build_labels_header(image_count: int, finding_count: int) -> bytes:
@@ -31,15 +39,14 @@ def build_labels_header(image_count: int, finding_count: int) -> bytes:
     return npy_format.magic(1, 0) + len(fields).to_bytes(2, "little") + fields.encode()
 
 
-def compress_delta(codes: Codes, parent_codes: Codes) -> bytes:
+def encode_delta(codes: Codes, parent_codes: Codes) -> bytes:
     """Return one frame. Frames of consecutive image ranges concatenate to a `delta`."""
-    compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION_PARAMETERS)
-    return compressor.compress((codes - parent_codes).tobytes())
+    return _compress_frames((codes - parent_codes).tobytes())
 
 
 def apply_delta(parent_codes: Codes, delta: bytes) -> Codes:
     """Return the child version's codes; raise VerificationError if `delta` is malformed."""
-    reader = zstandard.ZstdDecompressor().stream_reader(io.BytesIO(delta), read_across_frames=True)
+    reader = zstandard.ZstdDecompressor().stream_reader(delta, read_across_frames=True)
     try:
         differences = reader.read(parent_codes.size + 1)
     except zstandard.ZstdError as error:
@@ -47,3 +54,62 @@ def apply_delta(parent_codes: Codes, delta: bytes) -> Codes:
     if len(differences) != parent_codes.size:
         raise VerificationError(f"the teacher delta does not have {parent_codes.size} cells")
     return parent_codes + np.frombuffer(differences, np.uint8).reshape(parent_codes.shape)
+
+
+def encode_patch(codes: Codes, base_codes: Codes) -> bytes:
+    """Return one section. Those of consecutive image ranges concatenate to a patch."""
+    cell_differences = (codes - base_codes).reshape(-1)
+    indices = np.flatnonzero(cell_differences != 0)
+    skip_counts = np.diff(indices, prepend=-1) - 1
+    entry_indices = np.cumsum((skip_counts >> 8) + 1) - 1
+    skips = np.full(entry_indices[-1] + 1 if len(indices) else 0, MAX_SKIP_COUNT, np.uint8)
+    differences = np.zeros_like(skips)
+    skips[entry_indices] = skip_counts.astype(np.uint8)
+    differences[entry_indices] = cell_differences.take(indices)
+    return encode_section(codes.size, skips, differences)
+
+
+def apply_patch(codes: Codes, patch: bytes | memoryview) -> None:
+    """Change the C-contiguous `codes` in place; raise VerificationError if `patch` is malformed."""
+    cells = codes.reshape(-1, copy=False)
+    for cell_range, skips, differences in read_sections(patch, cells.size):
+        indices = np.cumsum(np.add(skips, 1, dtype=np.intp)) + (cell_range.start - 1)
+        if len(indices) and indices[-1] >= cell_range.stop:
+            raise VerificationError(
+                f"a patch changes cell {indices[-1]}; expected one below {cell_range.stop}"
+            )
+        cells[indices] = cells.take(indices) + differences
+
+
+def encode_section(cell_count: int, first_array: Codes, second_array: Codes) -> bytes:
+    """Each array gets its own frame, and so its own Huffman table."""
+    header = SECTION_HEADER.pack(cell_count, first_array.size)
+    return _compress_frames(header + first_array.tobytes(), second_array.tobytes())
+
+
+def read_sections(
+    content: bytes | memoryview, cell_count: int
+) -> Iterator[tuple[slice, Codes, Codes]]:
+    """Yield each section's cells and arrays. Raises VerificationError."""
+    reader = zstandard.ZstdDecompressor().stream_reader(content, read_across_frames=True)
+    start = 0
+    try:
+        while header := reader.read(SECTION_HEADER.size):
+            section_cell_count, length = SECTION_HEADER.unpack(header)
+            if not max(length, 1) <= section_cell_count <= cell_count - start:
+                raise VerificationError(
+                    f"a section has {section_cell_count} cells and {length} entries; "
+                    f"{cell_count - start} cells remain"
+                )
+            arrays = np.frombuffer(reader.read(2 * length), np.uint8).reshape(2, length)
+            yield slice(start, start + section_cell_count), arrays[0], arrays[1]
+            start += section_cell_count
+    except (zstandard.ZstdError, struct.error, ValueError) as error:
+        raise VerificationError(f"the section at cell {start} is corrupt: {error}") from error
+    if start != cell_count:
+        raise VerificationError(f"the sections cover {start} cells; expected {cell_count}")
+
+
+def _compress_frames(*contents: bytes) -> bytes:
+    compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION_PARAMETERS)
+    return b"".join(map(compressor.compress, contents))

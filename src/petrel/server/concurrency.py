@@ -99,6 +99,28 @@ class SingleFlight(Generic[Key, Result]):
         return await asyncio.shield(self._tasks[key])
 
 
+class TaskCache(Generic[Key, Result]):
+    """Like SingleFlight, but it also keeps each result. A run that failed is started again."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[Key, asyncio.Task[Result]] = {}
+
+    def start(
+        self, key: Key, start: Callable[[], Coroutine[Any, Any, Result]]
+    ) -> asyncio.Task[Result]:
+        task = self._tasks.get(key)
+        if task is None or (task.done() and (task.cancelled() or task.exception())):
+            task = self._tasks[key] = spawn_task(start())
+        return task
+
+    async def run(self, key: Key, start: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
+        return await asyncio.shield(self.start(key, start))
+
+    def forget_result(self, key: Key) -> None:
+        if key in self._tasks and self._tasks[key].done():
+            del self._tasks[key]
+
+
 class FanOut(Generic[Result]):
     """One call per node. Calls that a wait does not need continue, and still add results."""
 

@@ -11,10 +11,10 @@ from petrel.metadata import migrations, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.membership import record_first_membership
 from petrel.metadata.migrations import Members
-from petrel.metadata.records import ArchivedRound, ArchivePointer
+from petrel.metadata.records import ArchivedRound, ArchivePointer, Version
 from petrel.placement.membership import Membership
 from petrel.protocol.messages import Receipt
-from petrel.server.blobs.archive import Archive, get_receipts_name, list_pointers
+from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
 from petrel.server.blobs.key_index import extend_index
 from petrel.server.blobs.receipts import compute_key_digest, encrypt_receipt
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -28,6 +28,14 @@ logger = structlog.get_logger()
 
 class _PlaintextReceipts(msgspec.Struct):
     receipts: dict[str, msgspec.Raw]
+
+
+class _Format1Entry(msgspec.Struct):
+    round: migrations.Format1Round
+
+
+class _Format1Page(msgspec.Struct):
+    rounds: list[_Format1Entry]
 
 
 class Migration:
@@ -52,6 +60,7 @@ class Migration:
         """Return once the stored data has the current format. Raises ApiError."""
         store = self._store
         for number in (await store.read_snapshot()).get_all_encoded(records.ROUNDS):
+            await store.run_transaction(migrations.extract_version, number)
             uploads = records.UPLOADS.select_round(int(number))
             while await store.run_transaction(
                 migrations.convert_records, uploads, self._convert_upload
@@ -88,10 +97,15 @@ class Migration:
         if previous is None:
             return False
         page = await self._archive.read_page(previous)
+        content = await self._blobs.read_range(get_page_name(previous))
+        old_page = msgspec.json.decode(content, type=_Format1Page)
+        versions = [entry.round.get_version() for entry in old_page.rounds]
         rounds, entries, copies = zip(
-            *await asyncio.gather(*map(self._convert_round, page.rounds)), strict=True
+            *await asyncio.gather(*map(self._convert_round, page.rounds, versions)), strict=True
         )
-        name, page_copies = await self._archive.write_page(list(rounds), page.audit_records)
+        name, page_copies = await self._archive.write_page(
+            list(rounds), page.audit_records, list(filter(None, versions))
+        )
         runs, run_copies = await extend_index(
             self._blobs, runs, [entry for part in entries for entry in part], previous.last_round
         )
@@ -107,7 +121,7 @@ class Migration:
         return True
 
     async def _convert_round(
-        self, archived: ArchivedRound
+        self, archived: ArchivedRound, version: Version | None
     ) -> tuple[ArchivedRound, list[tuple[str, int]], Acknowledgements]:
         """Return the round with encrypted receipts, its index entries and the receipts' holders."""
 
@@ -124,4 +138,6 @@ class Migration:
             )
         entries = [(key_digest, number) for key_digest, _ in converted.values()]
         round_ = replace(archived.round, membership=self._membership)
+        if version is not None:
+            round_ = migrations.link_version(round_, version)
         return replace(archived, round=round_, receipts_sha256=name.sha256), entries, copies

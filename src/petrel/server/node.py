@@ -105,8 +105,9 @@ def _register_peer_methods(services: Services) -> None:
     peers.register_call(methods.SYNC_FRAGMENTS, services.fragments.handle_sync)
     peers.register_call(methods.SELECT_IMAGES, services.scan_worker.select_images)
     peers.register_exchange(methods.READ_SELECTIONS, services.scan_worker.read_selections)
-    peers.register_exchange(methods.STORE_STATE_SLICE, services.assembly.store_slice)
-    peers.register_call(methods.SEAL_TEACHER, services.assembly.seal_teacher)
+    peers.register_exchange(methods.STORE_TEACHER_SLICE, services.assembly.store_slice)
+    peers.register_call(methods.SYNC_TEACHER, services.assembly.sync_teacher)
+    peers.register_call(methods.DISCARD_TEACHER, services.assembly.discard_teacher)
     peers.register_call(methods.ANALYZE_FINDING, services.worker.analyze_finding)
     peers.register_call(methods.COMBINE_SHARD, services.worker.combine_shard)
     peers.register_call(methods.GET_SCHEDULE_REPORT, services.schedule_monitor.create_report)
@@ -123,11 +124,6 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
             await store.wait_for_change(1)
         wait = store.wait_for_change if follows_changes else asyncio.sleep
         await repeat_step(step, partial(wait, interval_seconds))
-
-    async def release_finished_rounds() -> None:
-        services.worker.release_finished_rounds()
-        services.scan_worker.release_finished_rounds()
-        services.assembly.release_finished_rounds()
 
     async def release_memory_if_idle() -> None:
         if not services.gateway.sessions and not list_backlog(store.snapshot):
@@ -164,6 +160,7 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(coordinator.advance_schedule, 0.1, follows_changes=True),
         repeat_once_joined(coordinator.screen_uploads, 0.25),
         repeat_once_joined(coordinator.publish_backlog, 0.1, follows_changes=True),
+        repeat_once_joined(services.worker.start_own_tasks, 5, follows_changes=True),
         repeat_once_joined(coordinator.scan_published_rounds, 0.5),
         repeat_once_joined(coordinator.archive_finished_rounds, 0.5),
         repeat_once_joined(compact_if_coordinating, 5),
@@ -174,7 +171,8 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(services.blob_reconciler.fetch_latest_teacher, 0.25),
         repeat_once_joined(services.blob_reconciler.reconcile_blobs, 1),
         repeat_once_joined(services.blob_reconciler.scrub_blobs, 10),
-        repeat_once_joined(release_finished_rounds, 0.5),
+        repeat_once_joined(services.parents.preload_latest, 1),
+        repeat_once_joined(services.workspaces.evict_finished_rounds, 0.5),
         repeat_once_joined(release_memory_if_idle, 5),
         repeat_once_joined(collect_garbage, 30),
     ]

@@ -29,11 +29,13 @@ from petrel.server.node_reports import NodeReporter
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
 from petrel.server.publishing.coordinator import Coordinator
+from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.publishing.scan_worker import ScanWorker
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
 from petrel.server.publishing.worker import Worker
+from petrel.server.publishing.workspace import Workspaces
 from petrel.server.resources import detect_budget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
@@ -111,10 +113,14 @@ class Services:
         cell_count = config.proxy_set.image_count * len(config.proxy_set.findings)
         self.attempt_budget = AttemptBudget(store, cell_count)
         self.resumption = Resumption(peers, self.gateway, keyring)
-        self.worker = Worker(peers, store, planner, reader, blobs, keyring)
-        self.scan_worker = ScanWorker(peers, store, planner, reader, blobs, keyring)
-        self.assembly = TeacherAssembly(peers, store, planner, blobs, epoch, data.temporary_path)
-        publisher = Publisher(config, peers, store, planner, blobs, keyring, signing_key, budget)
+        self.workspaces = workspaces = Workspaces(store, planner, reader, keyring)
+        self.parents = parents = ParentStateCache(
+            store, blobs, config.proxy_set.image_count, len(config.proxy_set.findings)
+        )
+        self.assembly = assembly = TeacherAssembly(workspaces, parents, blobs, epoch)
+        self.worker = Worker(peers, store, workspaces, parents, assembly, blobs, keyring)
+        self.scan_worker = ScanWorker(store, workspaces, blobs, keyring)
+        publisher = Publisher(config, peers, store, workspaces, blobs, keyring, signing_key)
         scanner = ScanCoordinator(peers, store, planner, self.scan_worker, keyring)
         self.health: NodeHealth = NodeHealth(
             peers,

@@ -19,8 +19,11 @@ from petrel.protocol.errors import UnavailableError
 from petrel.storage.disk import raise_if_exhausted, translate_disk_errors
 
 BLOCK_SIZE = 2**18
+WRITEBACK_BYTES = 2**20
 
-BlobKind = Literal["codes", "delta", "state", "statistics", "receipts", "index", "keys"]
+VersionKind = Literal["codes", "patch", "delta", "provisional", "residuals"]
+BlobKind = Literal[VersionKind, "state", "statistics", "receipts", "index", "keys"]
+VERSION_KINDS: tuple[BlobKind, ...] = get_args(VersionKind)
 FILE_NAME_PATTERN = re.compile(rf"({'|'.join(get_args(BlobKind))})-(\d+)-([0-9a-f]{{64}})")
 
 
@@ -70,6 +73,7 @@ class BlobWriter:
 
     def __init__(self, directory: Path) -> None:
         self.digests = BlobDigests()
+        self._writeback_offset = 0
         with translate_disk_errors():
             create_directory(directory)
             self.file = tempfile.NamedTemporaryFile(dir=directory)  # noqa: SIM115
@@ -77,6 +81,10 @@ class BlobWriter:
     def append(self, data: bytes | memoryview) -> None:
         with translate_disk_errors():
             self.file.write(data)
+            if (stop := self.file.tell()) - self._writeback_offset >= WRITEBACK_BYTES:
+                # On dirty pages this starts the writeback and evicts nothing; `commit` waits less.
+                start, self._writeback_offset = self._writeback_offset, stop
+                os.posix_fadvise(self.file.fileno(), start, stop - start, os.POSIX_FADV_DONTNEED)
         self.digests.update(data)
 
 

@@ -3,8 +3,6 @@
 Each method reads all that it needs from `snapshot` before its first `await`.
 """
 
-from collections.abc import Iterable
-
 import msgspec
 from cachetools import LRUCache
 
@@ -12,8 +10,14 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import publication, records
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.records import ArchivedRound, ArchivePage, ArchivePointer, AuditRecord, Round
-from petrel.metadata.rounds import list_rounds
+from petrel.metadata.records import (
+    ArchivedRound,
+    ArchivePage,
+    ArchivePointer,
+    AuditRecord,
+    Round,
+    Version,
+)
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.key_index import extend_index
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -47,9 +51,11 @@ class Archive:
         return page
 
     async def write_page(
-        self, rounds: list[ArchivedRound], audit_records: list[AuditRecord]
+        self, rounds: list[ArchivedRound], audit_records: list[AuditRecord], versions: list[Version]
     ) -> tuple[BlobName, Acknowledgements]:
-        content = msgspec.json.encode(ArchivePage(records.FORMAT_VERSION, rounds, audit_records))
+        content = msgspec.json.encode(
+            ArchivePage(records.FORMAT_VERSION, rounds, audit_records, versions)
+        )
         return await self._blobs.replicate_blob("index", rounds[-1].round.number, content)
 
     async def write_receipts(
@@ -80,30 +86,35 @@ class Archive:
         receipts = msgspec.msgpack.decode(content, type=records.ReceiptArchive)
         return archived.round, receipts.encrypted_receipts.get(site_name)
 
-    async def find_manifest(self, snapshot: Snapshot, version: int) -> Manifest | None:
-        if manifest := _select_manifest(list_rounds(snapshot), version):
-            return manifest
+    async def find_version(self, snapshot: Snapshot, number: int) -> Version | None:
+        if version := snapshot.get(records.VERSIONS, number):
+            return version
         for pointer in list_pointers(snapshot):
-            if version <= pointer.last_version:
-                page = await self.read_page(pointer)
-                return _select_manifest((entry.round for entry in page.rounds), version)
+            if number <= pointer.last_version:
+                versions = (await self.read_page(pointer)).versions
+                return next((v for v in versions if v.manifest.version == number), None)
         return None
+
+    async def find_manifest(self, snapshot: Snapshot, number: int) -> Manifest | None:
+        version = await self.find_version(snapshot, number)
+        return version.manifest if version else None
 
     async def list_manifests(self, snapshot: Snapshot, first_version: int = 1) -> list[Manifest]:
         """Return the manifests from `first_version` on, oldest first."""
-        rounds = list_rounds(snapshot)
+        versions = publication.list_versions(snapshot)
         for pointer in reversed(list_pointers(snapshot)):
             if pointer.last_version >= first_version:
-                rounds[:0] = [entry.round for entry in (await self.read_page(pointer)).rounds]
-        return [r.manifest for r in rounds if r.manifest and r.manifest.version >= first_version]
+                versions[:0] = (await self.read_page(pointer)).versions
+        return [v.manifest for v in versions if v.manifest.version >= first_version]
 
     async def archive_round(self, snapshot: Snapshot, round_: Round) -> None:
-        """Move the oldest round and the audit log out of etcd. Raises ApiError."""
+        """Move the oldest round, the audit log and old versions out of etcd. Raises ApiError."""
         number, pointers = round_.number, list_pointers(snapshot)
         uploads = snapshot.get_all(records.UPLOADS.select_round(number))
         runs = snapshot.get(records.KEY_INDEX) or []
         audit_names = set(snapshot.get_all(records.AUDIT_LOG))
         audit_records = get_live_audit_records(snapshot)
+        versions = publication.list_archivable_versions(snapshot)
         page = ArchivePage(records.FORMAT_VERSION, [], [])
         if previous := snapshot.get(records.ARCHIVE, publication.get_page_index(number)):
             page = await self.read_page(previous)
@@ -116,15 +127,17 @@ class Archive:
         name, page_copies = await self.write_page(
             [*page.rounds, ArchivedRound(round_, len(uploads), receipts_name.sha256)],
             page.audit_records + audit_records,
+            page.versions + versions,
         )
         last_version = pointers[-1].last_version if pointers else 0
-        if round_.manifest is not None:
-            last_version = round_.manifest.version
+        if versions:
+            last_version = versions[-1].manifest.version
         await self._store.run_transaction(
             publication.archive_round,
             ArchivePointer(number, last_version, name.sha256),
             runs,
             audit_names,
+            versions,
             [receipt_copies, run_copies, page_copies],
         )
 
@@ -139,7 +152,3 @@ class Archive:
 def get_live_audit_records(snapshot: Snapshot) -> list[AuditRecord]:
     audit_log = snapshot.get_all(records.AUDIT_LOG)
     return [audit_log[name] for name in sorted(audit_log)]
-
-
-def _select_manifest(rounds: Iterable[Round], version: int) -> Manifest | None:
-    return next((r.manifest for r in rounds if r.manifest and r.manifest.version == version), None)

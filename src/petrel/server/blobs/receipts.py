@@ -31,7 +31,7 @@ class StoredReceipt:
     def encode_with_state(self) -> bytes:
         """Return the document with the unsigned members that describe its round."""
         members = {"round_state": self.round.state} | (
-            {"teacher_version": self.round.manifest.version} if self.round.manifest else {}
+            {"teacher_version": self.round.teacher_version} if self.round.is_published else {}
         )
         signed_members = msgspec.json.decode(self.document, type=dict[str, msgspec.Raw])
         return msgspec.json.encode({**signed_members, **members})

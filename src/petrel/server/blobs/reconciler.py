@@ -7,14 +7,13 @@ from contextlib import suppress
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.publication import get_first_kept_version
-from petrel.metadata.records import LatestTeacher
-from petrel.metadata.rounds import list_rounds
+from petrel.metadata.publication import get_first_kept_version, get_latest_teacher, list_versions
+from petrel.metadata.records import Version
 from petrel.protocol.errors import ApiError
-from petrel.protocol.messages import Manifest
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
 from petrel.server.blobs.key_index import get_run_name
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
 from petrel.server.concurrency import run_on_disk
 from petrel.server.epoch import StorageEpoch
 from petrel.storage.blob_store import BlobName
@@ -24,22 +23,10 @@ SCRUB_BYTES_PER_SECOND = 10 * 2**20
 MIN_SCRUB_PAUSE_SECONDS = 0.05
 
 
-def get_codes_name(manifest: Manifest) -> BlobName:
-    return BlobName("codes", manifest.round, manifest.codes_sha256)
-
-
-def get_delta_name(manifest: Manifest) -> BlobName | None:
-    return (
-        BlobName("delta", manifest.round, manifest.delta_sha256) if manifest.delta_sha256 else None
+def list_version_blobs(version: Version) -> list[BlobName]:
+    return list(
+        filter(None, [*get_teacher_blobs(version.manifest).values(), get_state_name(version)])
     )
-
-
-def get_state_name(teacher: LatestTeacher) -> BlobName:
-    return BlobName("state", teacher.manifest.round, teacher.state_sha256)
-
-
-def list_teacher_blobs(manifest: Manifest) -> list[BlobName]:
-    return list(filter(None, [get_codes_name(manifest), get_delta_name(manifest)]))
 
 
 class BlobReconciler:
@@ -60,8 +47,8 @@ class BlobReconciler:
         self._reconciled_state: object = None
 
     async def fetch_latest_teacher(self) -> None:
-        if latest := self._store.snapshot.get(records.LATEST_TEACHER):
-            for name in [*list_teacher_blobs(latest.manifest), get_state_name(latest)]:
+        if latest := get_latest_teacher(self._store.snapshot):
+            for name in list_version_blobs(latest):
                 await self._blobs.ensure_blob(name)
             self.stored_version = latest.manifest.version
 
@@ -72,7 +59,6 @@ class BlobReconciler:
         pointers = list_pointers(snapshot)
         state = (
             pointers[-1:],
-            snapshot.get_all(records.STATISTICS),
             get_first_kept_version(snapshot),
             self._epoch.value,
             time.monotonic() // RECONCILE_INTERVAL_SECONDS,
@@ -114,19 +100,18 @@ class BlobReconciler:
     async def _list_referenced_blobs(self, snapshot: Snapshot) -> list[BlobName]:
         """Return the blobs that `snapshot` refers to, newest first."""
         first_kept_version = get_first_kept_version(snapshot)
-        manifests = [round_.manifest for round_ in list_rounds(snapshot)]
         names = [
             BlobName("statistics", int(number), sha256)
             for number, sha256 in snapshot.get_all(records.STATISTICS).items()
         ]
         names += map(get_run_name, snapshot.get(records.KEY_INDEX) or [])
-        if latest := snapshot.get(records.LATEST_TEACHER):
-            names.append(get_state_name(latest))
+        for version in list_versions(snapshot):
+            if version.manifest.version >= first_kept_version:
+                names += list_version_blobs(version)
         for pointer in list_pointers(snapshot):
-            entries = (await self._archive.read_page(pointer)).rounds
-            names += [get_page_name(pointer), *map(get_receipts_name, entries)]
-            manifests += [entry.round.manifest for entry in entries]
-        for manifest in manifests:
-            if manifest is not None and manifest.version >= first_kept_version:
-                names += list_teacher_blobs(manifest)
+            page = await self._archive.read_page(pointer)
+            names += [get_page_name(pointer), *map(get_receipts_name, page.rounds)]
+            for version in page.versions:
+                if version.manifest.version >= first_kept_version:
+                    names += get_teacher_blobs(version.manifest).values()
         return sorted(names, key=lambda name: -name.round_number)

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import random
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
@@ -35,7 +35,7 @@ class ReplicatedBlobs:
         self._peers = peers
         self._epoch = epoch
         self._fetches = SingleFlight[BlobName, int]()
-        self._local_writes: set[asyncio.Future[Any]] = set()
+        self._local_writes: dict[asyncio.Future[Any], tuple[Collection[BlobKind], int]] = {}
 
     async def replicate_blob(
         self, kind: BlobKind, round_number: int, content: bytes
@@ -49,10 +49,12 @@ class ReplicatedBlobs:
         await writes.wait_until(lambda: len(writes.results) >= self._get_membership().copy_count)
         return name, writes.results
 
-    def track_local_write(self, write: asyncio.Future[Any]) -> None:
+    def track_local_write(
+        self, write: asyncio.Future[Any], kinds: Collection[BlobKind], round_number: int
+    ) -> None:
         """Let `ensure_blob` wait briefly for `write` before it fetches a possibly equal blob."""
-        self._local_writes.add(write)
-        write.add_done_callback(self._local_writes.discard)
+        self._local_writes[write] = (kinds, round_number)
+        write.add_done_callback(self._local_writes.pop)
 
     async def ensure_blob(self, name: BlobName) -> int:
         """Return the size of a verified local copy, fetched if need be. Raises ApiError."""
@@ -87,8 +89,12 @@ class ReplicatedBlobs:
             raise
 
     async def _verify_or_fetch(self, name: BlobName) -> int:
-        if self._local_writes:
-            await asyncio.wait(self._local_writes, timeout=LOCAL_WRITE_TIMEOUT_SECONDS)
+        if writes := [
+            write
+            for write, (kinds, round_number) in self._local_writes.items()
+            if name.kind in kinds and name.round_number == round_number
+        ]:
+            await asyncio.wait(writes, timeout=LOCAL_WRITE_TIMEOUT_SECONDS)
         if (size := self.store.get_verified_size(name)) is not None:
             return size
         with suppress(BlobMissingError):
@@ -124,7 +130,7 @@ class ReplicatedBlobs:
         write = asyncio.ensure_future(
             run_with_fsync(self.store.write_blob, name.kind, name.round_number, content)
         )
-        self.track_local_write(write)
+        self.track_local_write(write, [name.kind], name.round_number)
         await write
         return epoch, ()
 

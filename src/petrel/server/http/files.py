@@ -18,6 +18,13 @@ RangeReader = Callable[[int], Awaitable[bytes | memoryview]]
 """Returns the bytes from an offset to the end of its block; at least one."""
 
 
+def prepend_bytes(prefix: bytes, read_block: RangeReader) -> RangeReader:
+    async def read_prefixed_block(offset: int) -> bytes | memoryview:
+        return prefix[offset:] if offset < len(prefix) else await read_block(offset - len(prefix))
+
+    return read_prefixed_block
+
+
 def describe_file_responses(description: str, media_type: str) -> dict[int, Content]:
     content = Content(description, media_types=[media_type])
     return {200: content, 206: content, 304: Content("The `ETag` matches.", media_types=[])}
@@ -49,7 +56,20 @@ async def send_file(
     if requested:
         headers["Content-Range"] = f"bytes {offset}-{stop - 1}/{size}"
     response = web.StreamResponse(status=206 if requested else 200, headers=headers)
-    response.content_type, response.content_length = media_type, stop - offset
+    response.content_type = media_type
+    return await stream_range(request, response, offset, stop, read_block, idle_timeout_seconds)
+
+
+async def stream_range(
+    request: web.Request,
+    response: web.StreamResponse,
+    offset: int,
+    stop: int,
+    read_block: RangeReader,
+    idle_timeout_seconds: float,
+) -> web.StreamResponse:
+    """Raises ApiError if it occurs before the first byte; a later one aborts the connection."""
+    response.content_length = stop - offset
     connection = get_connection(request)
     try:
         while offset < stop and request.method == "GET":
@@ -58,7 +78,7 @@ async def send_file(
             block = (await read_block(offset))[:write_size]
             if not block:
                 raise UnavailableError(
-                    f"file {etag} ends at offset {offset}; expected {size} bytes"
+                    f"{request.path} ends at offset {offset}; expected {stop} bytes"
                 )
             if write_size < BULK_WRITE_BYTES:
                 block = bytes(block)  # A view would keep its whole block in memory.

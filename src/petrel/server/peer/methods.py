@@ -8,7 +8,7 @@ from msgspec import Struct
 from petrel.protocol.admin_messages import NodeReport
 from petrel.protocol.messages import UploadProgress
 from petrel.server.scheduling.reports import ScheduleReport
-from petrel.storage.blob_store import BlobName
+from petrel.storage.blob_store import BlobKind, BlobName
 from petrel.storage.fragment_store import Extent, FileName
 
 Request = TypeVar("Request")
@@ -73,36 +73,60 @@ class UploadOutcome(Struct, frozen=True):
     is_retry: bool = False
 
 
-class RoundTask(Struct, frozen=True):
-    """`index` is a finding, a shard, or the owner of several shards, depending on the method."""
+class AnalysisRequest(Struct, frozen=True):
+    """`parent_version` is 0 before the first version, here and in BuildKey."""
 
     round_number: int
-    index: int
-    build_id: str = ""
-    coordinator_index: int = 0
+    parent_version: int
+    finding_index: int
 
 
-class StateSlice(Struct, frozen=True):
-    """The payload is the shard's smoothing state, then its delta frame."""
+class BuildKey(Struct, frozen=True):
+    """All that determines a version's content. Every coordinator of a round uses the same key."""
 
-    task: RoundTask
-    state_size: int
+    round_number: int
+    parent_version: int
+    statistics_sha256: str
+
+
+class ShardRequest(Struct, frozen=True):
+    key: BuildKey
+    shard_index: int
+    should_resend: bool = False
+    """Some node lacks the slice, although it may have been sent."""
+
+
+class SliceHeader(Struct, frozen=True):
+    """The payload is the shard's part of each file, in the order of `part_sizes`."""
+
+    key: BuildKey
+    shard_index: int
+    part_sizes: dict[BlobKind, int]
+    trusted_counts: list[int]
+    provisional_counts: list[int]
 
 
 class TeacherDigests(Struct, frozen=True):
     labels_sha256: str
-    codes_sha256: str
-    state_sha256: str
-    delta_sha256: str | None
-    published_counts: tuple[int, ...]
+    files: dict[BlobKind, str]
+    parent_state_sha256: str | None
+    trusted_counts: list[int]
+    provisional_counts: list[int]
 
 
-class SealOutcome(Struct, frozen=True):
+class SyncOutcome(Struct, frozen=True):
     """Either `digests` of the files synced in `epoch`, or the shards that the node lacks."""
 
     epoch: int
     digests: TeacherDigests | None
     missing_shards: list[int]
+
+
+class ScanRequest(Struct, frozen=True):
+    """The collusion scan of all shards of one owner."""
+
+    round_number: int
+    owner_index: int
 
 
 FragmentList = list[tuple[FileName, Extent]]
@@ -119,13 +143,14 @@ WRITE_BLOB = Method(7, BlobName, int, 30, is_bulk=True)
 """Replies with the storage epoch."""
 READ_BLOB = Method(8, BlobRange, Empty, 10, is_bulk=True)
 RESUME_UPLOAD = Method(9, ResumeRequest, UploadOutcome, 120, is_bulk=True)
-ANALYZE_FINDING = Method(10, RoundTask, bytes, 120)
-COMBINE_SHARD = Method(11, RoundTask, Empty, 300)
-STORE_STATE_SLICE = Method(12, StateSlice, Empty, 30, is_bulk=True)
-SEAL_TEACHER = Method(13, RoundTask, SealOutcome, 120)
-SELECT_IMAGES = Method(20, RoundTask, Empty, 300)
-READ_SELECTIONS = Method(21, RoundTask, list[int], 60, is_bulk=True)
-"""Replies with the sizes of the collusion scan's sealed selections in the payload."""
+ANALYZE_FINDING = Method(10, AnalysisRequest, bytes, 120)
+COMBINE_SHARD = Method(11, ShardRequest, Empty, 300)
+STORE_TEACHER_SLICE = Method(12, SliceHeader, Empty, 30, is_bulk=True)
+SYNC_TEACHER = Method(13, BuildKey, SyncOutcome, 120)
+DISCARD_TEACHER = Method(14, BuildKey, Empty, 5)
+SELECT_IMAGES = Method(20, ScanRequest, Empty, 300)
+READ_SELECTIONS = Method(21, ScanRequest, list[int], 60, is_bulk=True)
+"""Replies with the sizes of the collusion scan's encrypted selections in the payload."""
 GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
 DESCRIBE_NODE = Method(30, Empty, NodeReport, 2)
 DECLARE_LOST = Method(31, list[int], str, 10)

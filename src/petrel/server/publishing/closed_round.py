@@ -66,7 +66,7 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     return ClosedRound(round_, ordered, inputs)
 
 
-def get_sealing_purpose(round_number: int) -> str:
+def get_statistics_purpose(round_number: int) -> str:
     """Return the key purpose of a round's analyses, statistics and selected images."""
     return f"statistics/{round_number}"
 
@@ -77,5 +77,11 @@ async def read_statistics(
     sha256 = snapshot.get(records.STATISTICS, number)
     if sha256 is None:
         raise ConflictError(f"round {number} has no site statistics")
-    sealed = await blobs.read_range(BlobName("statistics", number, sha256))
-    return SiteStatistics.from_bytes(keyring.unseal(get_sealing_purpose(number), sealed))
+    return await read_statistics_blob(number, sha256, blobs, keyring)
+
+
+async def read_statistics_blob(
+    number: int, sha256: str, blobs: ReplicatedBlobs, keyring: Keyring
+) -> SiteStatistics:
+    encrypted = await blobs.read_range(BlobName("statistics", number, sha256))
+    return SiteStatistics.from_bytes(keyring.unseal(get_statistics_purpose(number), encrypted))

@@ -48,10 +48,10 @@ class Coordinator:
             await self._scheduler.screen_uploads()
 
     async def publish_backlog(self) -> None:
-        while self.is_active and rounds.list_backlog(self._store.snapshot):
-            snapshot = await self._store.read_snapshot()
-            if backlog := rounds.list_backlog(snapshot):
-                await self._publisher.publish_round(snapshot, backlog[0].number)
+        """A stale mirror only wastes a pass, so a new round starts without a read of etcd."""
+        while self.is_active and (backlog := rounds.list_backlog(self._store.snapshot)):
+            await self._publisher.publish_round(self._store.snapshot, backlog[0].number)
+            await self._store.read_snapshot()
 
     async def scan_published_rounds(self) -> None:
         if self.is_active:

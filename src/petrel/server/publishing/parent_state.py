@@ -1,66 +1,101 @@
-"""Reading the smoothing state that a round builds on."""
+"""The smoothing state that the next round builds on, decoded before that round closes."""
 
+import asyncio
+import hashlib
 from dataclasses import dataclass
-from typing import Self
+from functools import partial
 
 import numpy as np
-from numpy.typing import NDArray
 
 from petrel import aggregation
-from petrel.etcd.transaction import Snapshot
+from petrel.aggregation.state import State
+from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.records import LatestTeacher
-from petrel.metadata.rounds import list_backlog
+from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.records import Version
 from petrel.protocol.errors import ConflictError
-from petrel.server.blobs.reconciler import get_state_name
+from petrel.protocol.teacher_files import apply_patch
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.publishing.teacher_builder import STATE_DTYPE
+from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
+from petrel.server.concurrency import SingleFlight, run_on_cpu
+from petrel.server.publishing.teacher_slices import STATE_DTYPE, decode_state
 
-CELLS_PER_READ = 2**21
+# A new version's state is decoded once the downloads of that version have had time to finish.
+PRELOAD_DELAY_SECONDS_PER_CELL = 1e-7
 
 
 @dataclass(frozen=True)
 class ParentState:
-    """States are [image, finding], in the current format. Before the first version they are 0."""
+    """`cells` is [image, finding]. Before the first version it is 0, and has no digest."""
 
-    teacher: LatestTeacher | None
-    blobs: ReplicatedBlobs
-    finding_count: int
+    cells: State
+    sha256: str | None
 
-    @classmethod
-    def from_snapshot(
-        cls, snapshot: Snapshot, round_number: int, blobs: ReplicatedBlobs, finding_count: int
-    ) -> Self:
-        """The parent of the oldest closed round cannot change, so all nodes use the same one."""
-        if [round_.number for round_ in list_backlog(snapshot)][:1] != [round_number]:
-            raise ConflictError(f"round {round_number} is not the next to publish")
-        return cls(snapshot.get(records.LATEST_TEACHER), blobs, finding_count)
 
-    @property
-    def version(self) -> int:
-        return self.teacher.manifest.version if self.teacher else 0
+class ParentStateCache:
+    """Keeps one state, 2 bytes per cell. Its key is a digest, which a retraction cannot outdate."""
 
-    async def read_range(self, images: range) -> NDArray[np.uint16]:
-        return self._convert_state(await self._read_stored_range(images.start, images.stop))
+    def __init__(
+        self, store: MetadataStore, blobs: ReplicatedBlobs, image_count: int, finding_count: int
+    ) -> None:
+        self._store = store
+        self._blobs = blobs
+        self._shape = (image_count, finding_count)
+        self._states: dict[tuple[str | None, ...], ParentState] = {}
+        self._loads = SingleFlight[tuple[str | None, ...], ParentState]()
 
-    async def read_images(self, image_indices: NDArray[np.int64]) -> NDArray[np.uint16]:
-        """`image_indices` is ascending."""
-        chunk_indices = image_indices * self.finding_count // CELLS_PER_READ
-        parts = []
-        for indices in np.split(image_indices, np.flatnonzero(np.diff(chunk_indices)) + 1):
-            chunk = await self._read_stored_range(int(indices[0]), int(indices[-1]) + 1)
-            parts.append(chunk[indices - indices[0]])
-        return self._convert_state(np.concatenate(parts))
+    async def preload_latest(self) -> None:
+        latest = get_latest_teacher(self._store.snapshot)
+        if latest is not None and _get_key(latest) not in self._states:
+            self._states.clear()
+            await asyncio.sleep(PRELOAD_DELAY_SECONDS_PER_CELL * self._shape[0] * self._shape[1])
+            if latest == get_latest_teacher(self._store.snapshot):
+                await self.load_state(latest.manifest.version)
 
-    async def _read_stored_range(self, start: int, stop: int) -> NDArray[np.uint16]:
-        if self.teacher is None:
-            return np.zeros((stop - start, self.finding_count), STATE_DTYPE)
-        row_size = self.finding_count * STATE_DTYPE.itemsize
-        content = await self.blobs.read_range(
-            get_state_name(self.teacher), start * row_size, stop * row_size
+    async def load_state(self, version_number: int) -> ParentState:
+        """Return the state of a version, or of none for 0. Raises ApiError."""
+        if version_number == 0:
+            return ParentState(np.zeros(self._shape, STATE_DTYPE), None)
+        version = self._store.snapshot.get(records.VERSIONS, version_number) or (
+            await self._store.read_snapshot()
+        ).get(records.VERSIONS, version_number)
+        if version is None:
+            raise ConflictError(f"version {version_number} has no smoothing state")
+        key = _get_key(version)
+        return self._states.get(key) or await self._loads.run(
+            key, partial(self._read_state, version)
         )
-        return np.frombuffer(content, STATE_DTYPE).reshape(stop - start, -1)
 
-    def _convert_state(self, state: NDArray[np.uint16]) -> NDArray[np.uint16]:
-        is_old = self.teacher is not None and self.teacher.manifest.algorithm_version <= 2
-        return aggregation.convert_version_2_state(state) if is_old else state
+    async def _read_state(self, version: Version) -> ParentState:
+        name, teacher_blobs = get_state_name(version), get_teacher_blobs(version.manifest)
+        if name is None:
+            raise ConflictError(f"version {version.manifest.version} has no smoothing state")
+        content = await self._blobs.read_range(name)
+        if name.kind == "state":
+            cells = await run_on_cpu(_convert_state, content)
+        else:
+            codes = await self._blobs.read_range(teacher_blobs["codes"])
+            provisional = await self._blobs.read_range(teacher_blobs["provisional"])
+            cells = await run_on_cpu(_decode_files, codes, provisional, content)
+        cells.flags.writeable = False
+        sha256 = await run_on_cpu(lambda: hashlib.sha256(cells.data).hexdigest())
+        state = ParentState(cells.reshape(self._shape), sha256)
+        self._states = {_get_key(version): state}
+        return state
+
+
+def _get_key(version: Version) -> tuple[str | None, ...]:
+    manifest = version.manifest
+    return version.state_sha256, manifest.codes_sha256, manifest.provisional_sha256
+
+
+def _decode_files(codes: bytes, provisional: bytes, residuals: bytes) -> State:
+    all_codes = np.frombuffer(codes, np.uint8).copy()
+    apply_patch(all_codes, provisional)
+    return decode_state(all_codes, residuals)
+
+
+def _convert_state(content: bytes) -> State:
+    """Convert in blocks, because the conversion needs 20 bytes per cell."""
+    blocks = np.array_split(np.frombuffer(content, STATE_DTYPE), len(content) // 2**20 + 1)
+    return np.concatenate(list(map(aggregation.convert_version_2_state, blocks)))

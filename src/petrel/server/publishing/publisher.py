@@ -1,8 +1,6 @@
-"""A coordinator's pass over one closed round: statistics, shards, seal, publish."""
+"""A coordinator's pass over one closed round: statistics, shards, sync, publish."""
 
-import secrets
 import time
-from collections import Counter
 from datetime import UTC, datetime
 
 import msgspec
@@ -15,31 +13,42 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import publication, records
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.records import LatestTeacher
+from petrel.metadata.records import Version
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.protocol.signatures import sign_document
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.concurrency import FanOut, run_on_cpu
+from petrel.server.concurrency import FanOut
 from petrel.server.config import NodeConfig
 from petrel.server.peer import methods
-from petrel.server.peer.methods import RoundTask, SealOutcome, TeacherDigests
+from petrel.server.peer.methods import BuildKey, SyncOutcome, TeacherDigests
 from petrel.server.peer.peers import Peers
-from petrel.server.publishing.closed_round import (
-    ClosedRound,
-    get_sealing_purpose,
-    load_closed_round,
-)
-from petrel.server.publishing.round_job import get_tile_count
-from petrel.server.publishing.task_board import distribute_tasks
-from petrel.server.resources import ResourceBudget
-from petrel.server.round_plans import RoundPlanner
+from petrel.server.publishing.closed_round import ClosedRound, get_statistics_purpose
+from petrel.server.publishing.task_scheduler import dispatch_tasks
+from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.storage.encryption import Keyring
 
-MAX_SEAL_ATTEMPTS = 3
+MAX_SYNC_ATTEMPTS = 3
+# Every holder has the sample, so a finding costs the same on any node.
+ANALYSIS_TAKEOVER_DELAY_SECONDS = 0.1
 
 logger = structlog.get_logger()
+
+
+class StageTimer:
+    def __init__(self) -> None:
+        self._started_at = self._stage_started_at = time.monotonic()
+        self._seconds: dict[str, float] = {}
+
+    def end_stage(self, name: str) -> None:
+        now = time.monotonic()
+        self._seconds[name] = self._seconds.get(name, 0) + now - self._stage_started_at
+        self._stage_started_at = now
+
+    def get_log_fields(self) -> dict[str, float]:
+        seconds = self._seconds | {"total": time.monotonic() - self._started_at}
+        return {f"{name}_seconds": round(value, 3) for name, value in seconds.items()}
 
 
 class Publisher:
@@ -48,17 +57,15 @@ class Publisher:
         config: NodeConfig,
         peers: Peers,
         store: MetadataStore,
-        planner: RoundPlanner,
+        workspaces: Workspaces,
         blobs: ReplicatedBlobs,
         keyring: Keyring,
         signing_key: Ed25519PrivateKey,
-        budget: ResourceBudget,
     ) -> None:
-        self._budget = budget
         self._config = config
         self._peers = peers
         self._store = store
-        self._planner = planner
+        self._workspaces = workspaces
         self._blobs = blobs
         self._keyring = keyring
         self._signing_key = signing_key
@@ -66,75 +73,106 @@ class Publisher:
     async def publish_round(self, snapshot: Snapshot, number: int) -> None:
         """Publish the oldest closed round of `snapshot`. After an ApiError it can be repeated."""
         publication.require_single_history(Transaction(snapshot))
-        started_at = time.monotonic()
-        closed = load_closed_round(snapshot, number, self._keyring)
-        parent = snapshot.get(records.LATEST_TEACHER)
-        if snapshot.get(records.STATISTICS, number) is None:
-            await self._record_statistics(closed)
-        statistics_seconds = time.monotonic() - started_at
-        digests, acknowledgements = await self._build_teacher(closed)
-        manifest = self._create_manifest(closed, parent.manifest if parent else None, digests)
-        manifest_json = msgspec.json.encode(sign_document(manifest, self._signing_key))
-        teacher = LatestTeacher(msgspec.Raw(manifest_json), digests.state_sha256)
-        await self._store.run_transaction(publication.publish_teacher, teacher, acknowledgements)
+        timer = StageTimer()
+        latest = publication.get_latest_teacher(snapshot)
+        parent = latest.manifest if latest else None
+        parent_version = parent.version if parent else 0
+        statistics_sha256 = snapshot.get(records.STATISTICS, number)
+        workspace = await self._workspaces.open_workspace(number)
+        if statistics_sha256 is None:
+            analyses = await self._collect_analyses(workspace, parent_version)
+            timer.end_stage("statistics")
+            statistics_sha256 = await self._record_statistics(workspace.closed, analyses)
+            timer.end_stage("statistics_commit")
+        key = BuildKey(number, parent_version, statistics_sha256)
+        digests, acknowledgements = await self._build_teacher(workspace, key, timer)
+        manifest = self._create_manifest(workspace.closed, parent, digests)
+        version = Version(
+            msgspec.Raw(msgspec.json.encode(sign_document(manifest, self._signing_key))),
+            digests.files["residuals"],
+            manifest.parent_version,
+        )
+        await self._store.run_transaction(
+            publication.publish_teacher, version, digests.parent_state_sha256, acknowledgements
+        )
+        timer.end_stage("commit")
         logger.info(
-            "teacher published",
-            round=number,
-            version=manifest.version,
-            statistics_seconds=round(statistics_seconds, 3),
-            total_seconds=round(time.monotonic() - started_at, 3),
+            "teacher published", round=number, version=manifest.version, **timer.get_log_fields()
         )
 
-    async def _record_statistics(self, closed: ClosedRound) -> None:
-        """Fix the only floating-point results of the round before any shard uses them."""
-        number, peers = closed.round.number, self._peers
-        findings = range(len(closed.inputs.fault_budgets))
-        sealed = await distribute_tasks(
+    async def _collect_analyses(
+        self, workspace: RoundWorkspace, parent_version: int
+    ) -> list[bytes]:
+        number, peers = workspace.closed.round.number, self._peers
+        findings = range(workspace.plan.geometry.finding_count)
+        encrypted = await dispatch_tasks(
             findings,
             peers.list_operational_nodes(),
-            self._planner.get_plan(closed.round).placement,
+            workspace.plan.placement,
             len(findings),
-            lambda node, index: peers.call(node, methods.ANALYZE_FINDING, RoundTask(number, index)),
+            lambda node, index: peers.call(
+                node,
+                methods.ANALYZE_FINDING,
+                methods.AnalysisRequest(number, parent_version, index),
+            ),
+            ANALYSIS_TAKEOVER_DELAY_SECONDS,
         )
-        purpose = get_sealing_purpose(number)
-        analyses = [self._keyring.unseal(purpose, sealed[index]) for index in findings]
-        statistics = await run_on_cpu(aggregation.merge_analyses, closed.inputs, analyses)
-        content = self._keyring.seal(purpose, statistics.to_bytes())
+        purpose = get_statistics_purpose(number)
+        return [self._keyring.unseal(purpose, encrypted[index]) for index in findings]
+
+    async def _record_statistics(self, closed: ClosedRound, analyses: list[bytes]) -> str:
+        """Fix the only floating-point results of the round before any shard uses them."""
+        number = closed.round.number
+        statistics = aggregation.merge_analyses(closed.inputs, analyses)
+        content = self._keyring.seal(get_statistics_purpose(number), statistics.to_bytes())
         name, acknowledgements = await self._blobs.replicate_blob("statistics", number, content)
-        await self._store.run_transaction(
+        return await self._store.run_transaction(
             publication.record_statistics, number, name.sha256, acknowledgements
         )
 
-    async def _build_teacher(self, closed: ClosedRound) -> tuple[TeacherDigests, Acknowledgements]:
+    async def _build_teacher(
+        self, workspace: RoundWorkspace, key: BuildKey, timer: StageTimer
+    ) -> tuple[TeacherDigests, Acknowledgements]:
         """Return the digests of files that f + 1 nodes have assembled identically and synced."""
-        number, peers, build_id = closed.round.number, self._peers, secrets.token_hex(8)
-        geometry = self._planner.get_plan(closed.round).geometry
-        copy_count = closed.round.membership.copy_count
-        shards = set(range(geometry.shard_count))
-        for _ in range(MAX_SEAL_ATTEMPTS):
-            await distribute_tasks(
-                shards,
-                peers.list_operational_nodes(),
-                self._planner.get_plan(closed.round).placement,
-                get_tile_count(self._budget, len(closed.uploads) * geometry.max_slice_size) + 1,
-                lambda node, i: peers.call(
-                    node, methods.COMBINE_SHARD, RoundTask(number, i, build_id, peers.node_index)
-                ),
-            )
-            outcomes = await self._seal_teacher(
-                RoundTask(number, 0, build_id, peers.node_index), copy_count
-            )
-            if digests := _find_agreement(outcomes, copy_count):
+        peers, copy_count = self._peers, workspace.closed.round.membership.copy_count
+        shards = set(range(workspace.plan.geometry.shard_count))
+        for attempt_index in range(MAX_SYNC_ATTEMPTS):
+            await self._combine_shards(workspace, key, shards, should_resend=attempt_index > 0)
+            timer.end_stage("shards")
+            outcomes = await self._sync_teacher(key, copy_count)
+            timer.end_stage("sync")
+            if digests := find_agreement(outcomes, copy_count):
                 return digests, {i: o.epoch for i, o in outcomes.items() if o.digests == digests}
+            if sum(outcome.digests is not None for outcome in outcomes.values()) >= copy_count:
+                # Two nodes that compute one shard may have different Zstandard releases.
+                discards = FanOut(
+                    {i: peers.call(i, methods.DISCARD_TEACHER, key) for i in outcomes}
+                )
+                await discards.wait_for_all(methods.DISCARD_TEACHER.timeout_seconds)
+                break
             shards = {shard for outcome in outcomes.values() for shard in outcome.missing_shards}
-        raise NotDurableError(f"fewer than {copy_count} nodes synced the teacher of round {number}")
+        raise NotDurableError(
+            f"fewer than {copy_count} nodes synced equal teachers of round {key.round_number}",
+        )
 
-    async def _seal_teacher(self, task: RoundTask, copy_count: int) -> dict[int, SealOutcome]:
-        peers = self._peers
-        nodes = peers.list_operational_nodes()
-        seals = FanOut({index: peers.call(index, methods.SEAL_TEACHER, task) for index in nodes})
-        await seals.wait_until(lambda: _find_agreement(seals.results, copy_count) is not None)
-        return seals.results
+    async def _combine_shards(
+        self, workspace: RoundWorkspace, key: BuildKey, shards: set[int], should_resend: bool
+    ) -> None:
+        await dispatch_tasks(
+            shards,
+            self._peers.list_operational_nodes(),
+            workspace.plan.placement,
+            workspace.concurrent_shard_count,
+            lambda node, index: self._peers.call(
+                node, methods.COMBINE_SHARD, methods.ShardRequest(key, index, should_resend)
+            ),
+        )
+
+    async def _sync_teacher(self, key: BuildKey, copy_count: int) -> dict[int, SyncOutcome]:
+        nodes = self._peers.list_operational_nodes()
+        syncs = FanOut({i: self._peers.call(i, methods.SYNC_TEACHER, key) for i in nodes})
+        await syncs.wait_until(lambda: find_agreement(syncs.results, copy_count) is not None)
+        return syncs.results
 
     def _create_manifest(
         self, closed: ClosedRound, parent: Manifest | None, digests: TeacherDigests
@@ -153,9 +191,14 @@ class Publisher:
             image_count=proxy_set.image_count,
             findings=proxy_set.findings,
             sha256=digests.labels_sha256,
-            codes_sha256=digests.codes_sha256,
-            delta_sha256=digests.delta_sha256,
-            coverage=[count / proxy_set.image_count for count in digests.published_counts],
+            codes_sha256=digests.files["codes"],
+            delta_sha256=digests.files.get("delta"),
+            patch_sha256=digests.files.get("patch"),
+            provisional_sha256=digests.files["provisional"],
+            coverage=[count / proxy_set.image_count for count in digests.trusted_counts],
+            provisional_coverage=[
+                count / proxy_set.image_count for count in digests.provisional_counts
+            ],
             privacy=publication.add_lost_privacy(snapshot, privacy),
             parent_signature=parent.signature if parent else None,
             published_at=datetime.now(UTC),
@@ -164,6 +207,6 @@ class Publisher:
         )
 
 
-def _find_agreement(outcomes: dict[int, SealOutcome], copy_count: int) -> TeacherDigests | None:
-    counts = Counter(outcome.digests for outcome in outcomes.values() if outcome.digests)
-    return next((digests for digests, count in counts.items() if count >= copy_count), None)
+def find_agreement(outcomes: dict[int, SyncOutcome], copy_count: int) -> TeacherDigests | None:
+    reported = [outcome.digests for outcome in outcomes.values() if outcome.digests]
+    return next((digests for digests in reported if reported.count(digests) >= copy_count), None)

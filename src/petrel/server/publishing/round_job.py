@@ -29,7 +29,7 @@ class RoundJob:
         self._sample: Codes | None = None
         self._sample_read = SingleFlight[None, Codes]()
         self._tile_size = len(self._uploads) * self.geometry.max_slice_size
-        tile_count = get_tile_count(reader.budget, self._tile_size)
+        self.tile_count = tile_count = get_tile_count(reader.budget, self._tile_size)
         self._tile_slots = asyncio.Semaphore(tile_count)
         # The shards of other owners wait for the network, and must leave a slot for local ones.
         self._takeover_slots = asyncio.Semaphore(max(1, tile_count - 1))

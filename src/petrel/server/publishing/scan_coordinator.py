@@ -17,10 +17,10 @@ from petrel.protocol.errors import ApiError, PostponedError
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
-from petrel.server.publishing.closed_round import get_sealing_purpose
+from petrel.server.publishing.closed_round import get_statistics_purpose
 from petrel.server.publishing.exclusions import Exclusion, add_exclusions
 from petrel.server.publishing.scan_worker import ScanWorker
-from petrel.server.publishing.task_board import distribute_tasks
+from petrel.server.publishing.task_scheduler import dispatch_tasks
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
 
@@ -130,13 +130,14 @@ class ScanCoordinator:
     async def _find_exclusions(self, progress: _Progress) -> None:
         self._worker.yield_to_publication()
         number = progress.round_number
-        scan, job = await self._worker.load_scan(number)
+        scan, workspace = await self._worker.load_scan(number)
+        plan = workspace.plan
         if not (findings := scan.list_findings()):
             return
         if progress.selections is None:
-            owner_count = min(job.placement.membership.node_count, job.geometry.shard_count)
+            owner_count = min(plan.placement.membership.node_count, plan.geometry.shard_count)
             selections = await collect_selections(
-                self._peers, self._keyring, number, job.placement, owner_count
+                self._peers, self._keyring, number, plan.placement, owner_count
             )
             progress.selections = dict(zip(findings, selections, strict=True))
         last_round = number + scan.inputs.settings.exclusion_round_count
@@ -180,12 +181,12 @@ async def collect_selections(
 
     def merge_payload(sizes: list[int], payload: memoryview) -> None:
         for index, (start, stop) in enumerate(pairwise([0, *accumulate(sizes)])):
-            data = keyring.unseal(get_sealing_purpose(round_number), payload[start:stop])
+            data = keyring.unseal(get_statistics_purpose(round_number), payload[start:stop])
             part = Selection.from_bytes(data)
             merged[index] = merged[index].merge(part) if index in merged else part
 
     async def select_and_merge(node_index: int, owner_index: int) -> None:
-        task = methods.RoundTask(round_number, owner_index)
+        task = methods.ScanRequest(round_number, owner_index)
         await peers.call(node_index, methods.SELECT_IMAGES, task)
         async with merge_lock:
             if owner_index not in merged_owners:  # A takeover runs a task twice.
@@ -194,5 +195,5 @@ async def collect_selections(
                 merged_owners.add(owner_index)
 
     nodes = peers.list_operational_nodes()
-    await distribute_tasks(range(owner_count), nodes, placement, 1, select_and_merge)
+    await dispatch_tasks(range(owner_count), nodes, placement, 1, select_and_merge)
     return list(merged.values())

@@ -1,51 +1,34 @@
-"""The tasks that a coordinator assigns. Each is a function of the round's recorded inputs."""
+"""A node's findings and shards. Each is a function of the round's recorded inputs, computed once.
 
-from dataclasses import dataclass
+A node starts its own as soon as its mirror shows their inputs, so a dead coordinator stops none of
+them. The coordinator's requests collect the results, and assign the tasks of absent owners.
+"""
 
-import numpy as np
-from numpy.typing import NDArray
+import asyncio
+import time
+from functools import partial
+
+import structlog
 
 from petrel import aggregation
-from petrel.aggregation import SiteStatistics
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.publication import get_latest_version
 from petrel.metadata.rounds import list_backlog
-from petrel.protocol.codes import Codes
 from petrel.protocol.errors import NotDurableError
-from petrel.protocol.teacher_files import compress_delta
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.concurrency import FanOut, SingleFlight, run_on_cpu
-from petrel.server.fragments.reader import FragmentReader
+from petrel.server.concurrency import FanOut, run_on_cpu
 from petrel.server.peer import methods
-from petrel.server.peer.methods import RoundTask
+from petrel.server.peer.methods import AnalysisRequest, BuildKey, ShardRequest
 from petrel.server.peer.peers import Peers
-from petrel.server.publishing.closed_round import (
-    get_sealing_purpose,
-    load_closed_round,
-    read_statistics,
-)
-from petrel.server.publishing.parent_state import ParentState
-from petrel.server.publishing.round_job import RoundJob
-from petrel.server.publishing.teacher_builder import STATE_DTYPE
-from petrel.server.round_plans import RoundPlanner
+from petrel.server.publishing.closed_round import get_statistics_purpose, read_statistics_blob
+from petrel.server.publishing.parent_state import ParentStateCache
+from petrel.server.publishing.teacher_assembly import TeacherAssembly, pack_slice
+from petrel.server.publishing.teacher_slices import TeacherSlice, encode_slice
+from petrel.server.publishing.workspace import RoundWorkspace, ShardInputs, Workspaces
 from petrel.storage.encryption import Keyring
 
-
-@dataclass(frozen=True)
-class _Release:
-    """What all shards of a round share."""
-
-    statistics: SiteStatistics
-    noise_key: bytes
-    parent: ParentState
-
-
-@dataclass(frozen=True)
-class _ParentSample:
-    """What all findings' analyses share, beside the sampled votes."""
-
-    version: int
-    state: NDArray[np.uint16]
+logger = structlog.get_logger()
 
 
 class Worker:
@@ -53,121 +36,134 @@ class Worker:
         self,
         peers: Peers,
         store: MetadataStore,
-        planner: RoundPlanner,
-        reader: FragmentReader,
+        workspaces: Workspaces,
+        parents: ParentStateCache,
+        assembly: TeacherAssembly,
         blobs: ReplicatedBlobs,
         keyring: Keyring,
     ) -> None:
         self._peers = peers
         self._store = store
-        self._planner = planner
-        self._reader = reader
+        self._workspaces = workspaces
+        self._parents = parents
+        self._assembly = assembly
         self._blobs = blobs
         self._keyring = keyring
-        self._jobs: dict[int, RoundJob] = {}
-        self._releases: dict[int, _Release] = {}
-        self._preparations = SingleFlight[int, _Release]()
-        self._parent_samples: dict[int, _ParentSample] = {}
-        self._parent_reads = SingleFlight[int, _ParentSample]()
 
-    def release_finished_rounds(self) -> None:
-        backlog = {round_.number for round_ in list_backlog(self._store.snapshot)}
-        self._jobs = {number: job for number, job in self._jobs.items() if number in backlog}
-        self._releases = {n: release for n, release in self._releases.items() if n in backlog}
-        self._parent_samples = {n: s for n, s in self._parent_samples.items() if n in backlog}
+    async def start_own_tasks(self) -> None:
+        """Start this node's findings or shards of the oldest closed round, without waiting."""
+        snapshot = self._store.snapshot
+        if not (backlog := list_backlog(snapshot)) or snapshot.get(records.FORK) is not None:
+            return
+        number, parent_version = backlog[0].number, get_latest_version(snapshot)
+        statistics_sha256 = snapshot.get(records.STATISTICS, number)
+        workspace = await self._workspaces.open_workspace(number)
+        if statistics_sha256 is not None:
+            key = BuildKey(number, parent_version, statistics_sha256)
+            workspace.own_shard_runs.start(key, partial(self._combine_own_shards, workspace, key))
+            return
+        for index in self._list_own_tasks(workspace, workspace.plan.geometry.finding_count):
+            request = AnalysisRequest(number, parent_version, index)
+            workspace.analyses.start(request, partial(self._compute_analysis, workspace, request))
 
-    async def analyze_finding(self, task: RoundTask) -> bytes:
-        number = task.round_number
-        job = await self._get_job(number)
-        votes = await job.get_sample()
-        parent = self._parent_samples.get(number) or await self._parent_reads.run(
-            number, lambda: self._read_parent_sample(job)
+    async def analyze_finding(self, request: AnalysisRequest) -> bytes:
+        """Return the finding's encrypted analysis."""
+        workspace = await self._workspaces.open_workspace(request.round_number)
+        analyze = partial(self._compute_analysis, workspace, request)
+        return await workspace.analyses.run(request, analyze)
+
+    async def combine_shard(self, request: ShardRequest) -> methods.Empty:
+        """Send the shard's slice to every node; return once f + 1 have it."""
+        workspace = await self._workspaces.open_workspace(request.key.round_number)
+        deliveries = self._assembly.open_build(workspace, request.key).deliveries
+        if request.should_resend:
+            deliveries.forget_result(request.shard_index)
+        deliver = partial(self._deliver_slice, workspace, request.key, request.shard_index)
+        await deliveries.run(request.shard_index, deliver)
+        return methods.Empty()
+
+    def _list_own_tasks(self, workspace: RoundWorkspace, task_count: int) -> list[int]:
+        return workspace.plan.placement.list_shards(self._peers.node_index, task_count)
+
+    async def _compute_analysis(self, workspace: RoundWorkspace, request: AnalysisRequest) -> bytes:
+        index = request.finding_index
+        votes, parent = await asyncio.gather(
+            workspace.job.get_sample(), self._parents.load_state(request.parent_version)
         )
+        parent_sample = parent.cells[workspace.plan.sample_indices, index]
         analysis = await run_on_cpu(
             aggregation.analyze_finding,
             self._keyring.cluster_secret,
-            job.closed.inputs,
-            parent.version + 1,
-            task.index,
-            aggregation.FindingSample(votes[:, task.index], parent.state[:, task.index]),
+            workspace.closed.inputs,
+            request.parent_version + 1,
+            index,
+            aggregation.FindingSample(votes[:, index], parent_sample),
         )
-        return self._keyring.seal(get_sealing_purpose(task.round_number), analysis)
+        return self._keyring.seal(get_statistics_purpose(request.round_number), analysis)
 
-    async def combine_shard(self, task: RoundTask) -> methods.Empty:
-        """Compute a shard's state, and send it to every node; return once f + 1 have it."""
-        job = await self._get_job(task.round_number)
-        async with job.read_tile(task.index) as tile:
-            payload = await self._compute_slice(job, task.index, tile)
-        request = methods.StateSlice(task, len(payload[0]))
-        nodes = self._peers.list_operational_nodes()
+    async def _combine_own_shards(self, workspace: RoundWorkspace, key: BuildKey) -> None:
+        started_at = time.monotonic()
+        shards = iter(self._list_own_tasks(workspace, workspace.plan.geometry.shard_count))
+
+        async def combine_remaining_shards() -> None:
+            for shard_index in shards:
+                await self.combine_shard(ShardRequest(key, shard_index))
+
+        count = workspace.concurrent_shard_count
+        await asyncio.gather(*(combine_remaining_shards() for _ in range(count)))
+        seconds = round(time.monotonic() - started_at, 3)
+        logger.info("own shards combined", round=key.round_number, seconds=seconds)
+
+    async def _deliver_slice(self, workspace: RoundWorkspace, key: BuildKey, index: int) -> None:
+        """A slice that its previous owner has sent here is not computed again."""
+        build = self._assembly.open_build(workspace, key)
+        if index not in build.slices:
+            build.add_slice(index, await self._compute_slice(workspace, key, index))
+        header, payload = pack_slice(key, index, build.slices[index])
+        peers, copy_count = self._peers, workspace.closed.round.membership.copy_count
         sends = FanOut(
-            {i: self._peers.call(i, methods.STORE_STATE_SLICE, request, payload) for i in nodes}
+            {
+                node: peers.call(node, methods.STORE_TEACHER_SLICE, header, payload)
+                for node in peers.list_operational_nodes()
+            }
         )
-        copy_count = job.closed.round.membership.copy_count
         if not await sends.wait_until(lambda: len(sends.results) >= copy_count):
             raise NotDurableError(
-                f"{len(sends.results)} nodes accepted shard {task.index} of round "
-                f"{task.round_number}; expected at least {copy_count}"
+                f"{len(sends.results)} nodes accepted shard {index} of round {key.round_number}; "
+                f"expected at least {copy_count}",
             )
-        return methods.Empty()
 
-    async def _compute_slice(self, job: RoundJob, shard_index: int, votes: Codes) -> list[bytes]:
-        """Return the shard's state and, if it has a parent, its delta frame."""
-        number = job.closed.round.number
-        release = self._releases.get(number) or await self._preparations.run(
-            number, lambda: self._prepare_release(job)
+    async def _compute_slice(
+        self, workspace: RoundWorkspace, key: BuildKey, shard_index: int
+    ) -> TeacherSlice:
+        shared = await workspace.shard_inputs.run(key, partial(self._load_inputs, workspace, key))
+        images = workspace.plan.geometry.get_image_range(shard_index)
+        parent = shared.parent.cells[images.start : images.stop]
+        async with workspace.job.read_tile(shard_index) as votes:
+
+            def combine_votes() -> TeacherSlice:
+                state = aggregation.combine_shard(
+                    workspace.closed.inputs,
+                    shared.statistics,
+                    shared.noise_key,
+                    images.start,
+                    votes,
+                    parent,
+                )
+                return encode_slice(state, parent)
+
+            return await run_on_cpu(combine_votes)
+
+    async def _load_inputs(self, workspace: RoundWorkspace, key: BuildKey) -> ShardInputs:
+        parent = await self._parents.load_state(key.parent_version)
+        statistics = await read_statistics_blob(
+            key.round_number, key.statistics_sha256, self._blobs, self._keyring
         )
-        images = job.geometry.get_image_range(shard_index)
-        parent = await release.parent.read_range(images)
-
-        def compute_payload() -> list[bytes]:
-            state = aggregation.combine_shard(
-                job.closed.inputs,
-                release.statistics,
-                release.noise_key,
-                images.start,
-                votes,
-                parent,
-            )
-            payload = [state.astype(STATE_DTYPE, copy=False).tobytes()]
-            if release.parent.teacher is not None:
-                payload.append(compress_delta(*map(aggregation.get_teacher_codes, (state, parent))))
-            return payload
-
-        return await run_on_cpu(compute_payload)
-
-    async def _get_job(self, round_number: int) -> RoundJob:
-        """A closure never changes, so the mirror suffices once it has one."""
-        if self._store.snapshot.get(records.CLOSURES, round_number) is None:
-            await self._store.read_snapshot()
-        if round_number not in self._jobs:
-            closed = load_closed_round(self._store.snapshot, round_number, self._keyring)
-            self._jobs[round_number] = RoundJob(closed, self._planner, self._reader)
-        return self._jobs[round_number]
-
-    async def _read_parent_sample(self, job: RoundJob) -> _ParentSample:
-        round_, snapshot = job.closed.round, await self._store.read_snapshot()
-        parent = ParentState.from_snapshot(
-            snapshot, round_.number, self._blobs, job.geometry.finding_count
-        )
-        state = await parent.read_images(self._planner.get_plan(round_).sample_indices)
-        self._parent_samples[round_.number] = sample = _ParentSample(parent.version, state)
-        return sample
-
-    async def _prepare_release(self, job: RoundJob) -> _Release:
-        number = job.closed.round.number
-        snapshot = await self._store.read_snapshot()
-        parent = ParentState.from_snapshot(
-            snapshot, number, self._blobs, job.geometry.finding_count
-        )
-        statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
         noise_key = aggregation.derive_noise_key(
             self._keyring.cluster_secret,
-            job.closed.inputs,
+            workspace.closed.inputs,
             statistics,
-            [upload.vote_digest for upload in job.closed.uploads],
-            parent.teacher.state_sha256 if parent.teacher else None,
+            [upload.vote_digest for upload in workspace.closed.uploads],
+            parent.sha256,
         )
-        release = _Release(statistics, noise_key, parent)
-        self._releases[number] = release
-        return release
+        return ShardInputs(statistics, noise_key, parent)

@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import administration, records
-from petrel.metadata.publication import add_lost_privacy, get_latest_version
+from petrel.metadata.publication import add_lost_privacy, get_latest_teacher, get_latest_version
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.accounting import PrivacyReport, build_privacy_report
 from petrel.protocol.admin_messages import Ordinal
@@ -52,7 +52,7 @@ class HistoryHandlers:
     async def get_privacy_report(self) -> PrivacyReport | None:
         """The privacy loss of one value up to the latest version; null before the first."""
         snapshot = await self.store.read_snapshot()
-        if (latest := snapshot.get(records.LATEST_TEACHER)) is None:
+        if (latest := get_latest_teacher(snapshot)) is None:
             return None
         return build_privacy_report(add_lost_privacy(snapshot, latest.manifest.privacy))
 

@@ -14,6 +14,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records, rounds
 from petrel.metadata.membership import get_membership
+from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol.admin_messages import NodeReport
 from petrel.server.http.access import OBSERVERS
@@ -124,7 +125,7 @@ class _CollectedMetrics(Collector):
 
 
 def _collect_teacher_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
-    if (latest := snapshot.get(records.LATEST_TEACHER)) is None:
+    if (latest := get_latest_teacher(snapshot)) is None:
         return
     manifest = latest.manifest
     yield _create_gauge("teacher_version", "The latest version.", manifest.version)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.publication import get_latest_teacher
 from petrel.protocol.admin_messages import FindingReport
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -31,7 +32,7 @@ class PublicationReader:
     async def read_latest(self) -> Publication | None:
         """Describe the latest version in the store's snapshot. Raises ApiError."""
         snapshot = self._store.snapshot
-        latest = snapshot.get(records.LATEST_TEACHER)
+        latest = get_latest_teacher(snapshot)
         if latest is None:
             return None
         if self._cached is not None and self._cached.manifest == latest.manifest:
@@ -49,7 +50,7 @@ class PublicationReader:
         categories = reports.categorize_sites(closure, rows)
         self._cached = Publication(
             latest.manifest,
-            reports.describe_published_findings(round_, closure, categories),
+            reports.describe_published_findings(round_, latest.manifest, closure, categories),
             {names[index]: row for index, row in categories.items()},
         )
         return self._cached

@@ -23,6 +23,7 @@ from petrel.metadata.rounds import (
     has_screened_uploads,
 )
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
+from petrel.protocol.messages import Manifest
 
 ELIGIBLE = "eligible"
 COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group", "weak", "excluded")
@@ -50,15 +51,14 @@ def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, Sit
 
 
 def describe_archived_round(round_: Round, upload_count: int) -> RoundReport:
-    manifest = round_.manifest
     return RoundReport(
         round_.number,
         round_.state,
         round_.opened_at,
         round_.deadline,
         round_.closed_at,
-        manifest.published_at if manifest else None,
-        manifest.version if manifest else None,
+        round_.published_at,
+        round_.teacher_version,
         upload_count,
     )
 
@@ -113,18 +113,17 @@ def describe_unpublished_findings(
 
 
 def describe_published_findings(
-    round_: Round, closure: Closure, categories: dict[int, list[str]]
+    round_: Round, manifest: Manifest, closure: Closure, categories: dict[int, list[str]]
 ) -> list[FindingReport]:
-    assert round_.manifest is not None
     return [
         _describe_finding(
             finding,
-            round_.manifest.coverage[index],
+            manifest.coverage[index],
             Counter(row[index] for row in categories.values()),
             closure.fault_budgets[index],
             round_,
         )
-        for index, finding in enumerate(round_.manifest.findings)
+        for index, finding in enumerate(manifest.findings)
     ]
 
 

@@ -10,7 +10,7 @@ import pytest
 from petrel.placement.membership import create_first_membership, get_fault_tolerance
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.server.publishing.task_board import TaskBoard, distribute_tasks
+from petrel.server.publishing.task_scheduler import TaskScheduler, dispatch_tasks
 
 STEP_SECONDS = 1 / 16
 
@@ -24,25 +24,25 @@ def simulate_tasks(task_count, node_count, task_seconds, failure_times=None):
 
     `task_seconds` has the duration of one task on each live node.
     """
-    board = TaskBoard(range(task_count), task_seconds, create_placement(node_count), now=0)
+    scheduler = TaskScheduler(range(task_count), task_seconds, create_placement(node_count), now=0)
     starts, running, finished = [], {}, set()
     for now in (step * STEP_SECONDS for step in range(2000)):
-        for node in sorted(board.nodes):
+        for node in sorted(scheduler.nodes):
             if now >= (failure_times or {}).get(node, math.inf):
-                board.remove_node(node)
+                scheduler.remove_node(node)
                 continue
             if node in running and running[node][1] <= now:
                 task, _ = running.pop(node)
-                board.finish_task(node, task, now)
+                scheduler.finish_task(node, task, now)
                 finished.add(task)
-            if not board.unfinished:
+            if not scheduler.unfinished:
                 assert finished == set(range(task_count))
                 return starts, now
-            if node not in running and (task := board.start_task(node, now)) is not None:
+            if node not in running and (task := scheduler.start_task(node, now)) is not None:
                 assert task not in finished
                 starts.append((node, task))
                 running[node] = (task, now + task_seconds[node])
-    pytest.fail(f"tasks {board.unfinished} never finish")
+    pytest.fail(f"tasks {scheduler.unfinished} never finish")
 
 
 def test_equally_fast_owners_run_their_own_tasks_once_and_in_order():
@@ -110,9 +110,9 @@ async def test_results_are_complete_despite_a_failing_and_a_stalled_node():
                 cancelled_tasks.append(task)
         return task * task
 
-    results = await distribute_tasks(range(20), list(range(5)), create_placement(5), 2, run_task)
+    results = await dispatch_tasks(range(20), list(range(5)), create_placement(5), 2, run_task)
     assert results == {task: task * task for task in range(20)}
-    assert failed_tasks == [0]
+    assert failed_tasks == [0, 5]
     assert len(cancelled_tasks) == 2
 
 
@@ -122,4 +122,4 @@ async def test_last_error_is_raised_when_no_node_remains(nodes, detail):
         raise UnavailableError(f"node {node} failed")
 
     with pytest.raises(ApiError, match=detail):
-        await distribute_tasks(range(4), nodes, create_placement(3), 1, run_task)
+        await dispatch_tasks(range(4), nodes, create_placement(3), 1, run_task)
