@@ -137,7 +137,7 @@ def test_a_proof_authorizes_one_request_once(cluster):
 
 
 def test_commands_find_the_key_beside_the_admin_credentials(cluster, tmp_path):
-    arguments = ["config", "set", "aggregation.clip_radius_logits=3"]
+    arguments = ["config", "set", "aggregation.quorum_margin=3"]
     output = run_command(
         cluster.token_path, *arguments, "--cluster-directory", tmp_path, exit_code=1
     )
@@ -145,8 +145,8 @@ def test_commands_find_the_key_beside_the_admin_credentials(cluster, tmp_path):
 
     run_command(cluster.admin_credentials_path, *arguments)
 
-    assert cluster.operator.get_settings().values["aggregation.clip_radius_logits"] == 3
-    restoration = ["config", "set", "aggregation.clip_radius_logits=2"]
+    assert cluster.operator.get_settings().values["aggregation.quorum_margin"] == 3
+    restoration = ["config", "set", "aggregation.quorum_margin=2"]
     assert "needs the cluster key" in run_command(cluster.token_path, *restoration, exit_code=1)
     run_command(cluster.admin_credentials_path, *restoration)
     run_command(cluster.token_path, "config", "set", "aggregation.noise_sigma_logits=17")

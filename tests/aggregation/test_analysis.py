@@ -70,6 +70,19 @@ def test_colluders_lose_most_of_their_weight_and_still_count(
     assert statistics.weights.all()
 
 
+@pytest.mark.parametrize("subgroup_count", [2, 3, 5])
+def test_colluders_that_split_into_subgroups_lose_their_weight(subgroup_count):
+    signal, logits = generate_logits(600, 2000)
+    rng = np.random.default_rng(1)
+    noises = rng.normal(0, 0.5, (subgroup_count, 2000))
+    noises += rng.choice([-0.2, 0.2], 2000) - noises.mean(axis=0)
+    logits[:90] = signal + noises[np.arange(90) % subgroup_count] + rng.normal(0, 0.3, (90, 2000))
+
+    statistics = analyze(create_inputs(600), encode_logits(logits))
+
+    assert compute_weight_share(statistics, slice(90)) < 0.35
+
+
 def test_family_with_a_small_common_error_keeps_over_half_of_its_weight():
     _, logits = generate_logits(600, 2000)
     logits[:60] += np.random.default_rng(1).normal(0, 0.2, 2000)

@@ -70,6 +70,7 @@ def _select_uploads(select_rows):
             closed.inputs,
             site_indices=[closed.inputs.site_indices[row] for row in rows],
             may_vote=closed.inputs.may_vote[rows],
+            is_excluded=closed.inputs.is_excluded[rows],
         )
         uploads = [closed.uploads[row] for row in rows]
         return dataclasses.replace(closed, uploads=uploads, inputs=inputs)

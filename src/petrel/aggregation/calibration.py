@@ -1,4 +1,4 @@
-"""Gives every site the same level and the same scale."""
+"""Gives every site the same level, and a scale near the typical one."""
 
 from dataclasses import dataclass
 
@@ -10,6 +10,8 @@ from petrel.aggregation.levels import Doubles
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, get_decoding_table
 
 MAX_SHARPENING = 1.6
+MAX_SCALE_RATIO = 2
+"""A site keeps its scale within this factor of the median: a calibrated model's scale is its skill."""
 MIN_TEACHER_DEVIATION_LOGITS = 0.3
 """Keeps the ranking of sites whose scores span less than a teacher's codes can resolve."""
 MAX_IMPORTANCE = 1024
@@ -51,7 +53,8 @@ def fit_calibration(
         correlation = max(compute_quantile(fit.correlations, weights), 1 / 8)
         target_scale = scale * min(MAX_SHARPENING, 1 / correlation)
         min_scale = MIN_TEACHER_DEVIATION_LOGITS / max(fit.consensus.std(), 1) / correlation
-        gains = max(target_scale, min_scale) / fit.scales
+        ratios = (fit.scales / scale).clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO)
+        gains = max(target_scale, min_scale) * ratios / fit.scales
         offsets = compute_quantile(levels, weights) - gains * levels
     gains, offsets = gains * CODES_PER_LOGIT, (offsets - MIN_LOGIT) * CODES_PER_LOGIT
     unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))

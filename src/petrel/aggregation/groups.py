@@ -16,9 +16,12 @@ MIN_SEPARATION = 4
 """Distance of a group from the other sites, in standard deviations of those sites."""
 HARMLESS_PULL = 0.06
 """The root mean square of a group's mean clipped residual, in window widths."""
+SUBGROUP_COUNTS = (1, 2, 4)
+"""Colluders that split up, with noises that cancel, resemble no group of their full size."""
+MIN_SUBGROUP_SIZE = 6
 SITES_PER_RIDGE = 75
 REFINEMENT_COUNT = 2
-MAX_CANDIDATE_COUNT = 150
+MAX_CANDIDATE_COUNT = 100
 SIMILARITY_STEPS = 2**12
 MEMBERSHIP_STEPS = 16
 MAX_DIRECT_INVERSE_SIZE = 80
@@ -32,7 +35,10 @@ def compute_group_factors(products: Doubles, wide_products: Doubles, group_size:
     cosines = _compute_cosines(products)
     cosines += _compute_cosines(wide_products)
     cosines /= 2
-    memberships, separations = _find_groups(_whiten_cosines(cosines), group_size)
+    similarities = _whiten_cosines(cosines)
+    sizes = {max(group_size // n, min(group_size, MIN_SUBGROUP_SIZE)) for n in SUBGROUP_COUNTS}
+    searches = [_find_groups(similarities, size) for size in sizes]
+    memberships, separations = map(np.concatenate, zip(*searches, strict=True))
     members = np.rint(memberships * MEMBERSHIP_STEPS)
     squared_pulls = ((members @ products) * members).sum(axis=1) / members.sum(axis=1).clip(1) ** 2
     harms = squared_pulls / HARMLESS_PULL**2

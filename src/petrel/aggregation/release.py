@@ -150,7 +150,8 @@ def combine_shard(
             tile = replace(tile, votes=votes.take(images, axis=2))
         found = _search_centers(tile, replace(mechanism, images=images))
         centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
-    return np.ascontiguousarray(update_state(parent, centers, tiers, is_first_release).T)
+    is_exact = is_first_release | ~np.array([[finding.has_deadband] for finding in findings])
+    return np.ascontiguousarray(update_state(parent, centers, tiers, is_exact).T)
 
 
 @dataclass(frozen=True)

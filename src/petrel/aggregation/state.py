@@ -68,15 +68,17 @@ def select_released_cells(parent: State, tiers: Codes) -> tuple[Mask, Mask]:
     return (tiers >= min_update_tiers) & ~is_first_release, is_first_release
 
 
-def update_state(parent: State, centers: Integers, tiers: Codes, is_first_release: Mask) -> State:
-    """Return the state with the new `centers` and `tiers`. A first release has no deadband."""
+def update_state(parent: State, centers: Integers, tiers: Codes, is_exact: Mask) -> State:
+    """Return the state with the new `centers` and `tiers`. `is_exact` cells have no deadband."""
     codes = (parent >> _CODE_SHIFT).astype(np.int32)
     offsets = centers - (codes << CENTER_BITS)
-    is_changed = is_first_release | (offsets < -_DEADBAND) | (offsets >= _DEADBAND)
+    is_changed = is_exact | (offsets < -_DEADBAND) | (offsets >= _DEADBAND)
     codes += is_changed * (round_centers(centers) - codes)
     flags = parent & _TRUSTED_BEFORE_FLAG | tiers
     flags |= (tiers == Tier.TRUSTED.value) * np.uint16(_TRUSTED_BEFORE_FLAG)
-    state: State = _pack_fields(codes, centers, flags) * (is_first_release | (parent != 0))
+    state: State = _pack_fields(codes, centers, flags) * (
+        (tiers != Tier.WITHHELD.value) | (parent != 0)
+    )
     return state
 
 

@@ -54,6 +54,7 @@ class FindingParameters(msgspec.Struct, frozen=True):
     step: int = 0
     precision: int = 1
     """The factor by which this round's updates have less noise."""
+    has_deadband: bool = True
 
 
 class FindingVoters(NamedTuple):

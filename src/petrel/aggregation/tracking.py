@@ -27,8 +27,11 @@ FULL_STEP = UNIT_STEP * 5 // 2
 """The step that reaches the resting point, since about 40% of the votes are in the window."""
 MIN_STEP = UNIT_STEP // 8
 """Follows a change on images that the sample misses."""
-MAX_STEP = UNIT_STEP * 9 // 8
-"""Limits what an attack on such images achieves in the round before the audit stops it."""
+MAX_STEP = UNIT_STEP * 9 // 16
+"""Keeps an attack on such images below half of its effect on a median, in the one round before the
+collusion scan stops it."""
+MAX_CORRECTION_STEP = UNIT_STEP * 3 // 2
+"""Such an attack has its full effect on a first release, which the early versions must undo."""
 
 
 def choose_window(inputs: RoundInputs, voter_count: int, deviation: float) -> Window:
@@ -63,4 +66,7 @@ def choose_parameters(
     sensitivities = get_sensitivities(inputs.settings, precision).take(counts, mode="clip")
     noise_power = np.square(SIGMA / sensitivities[is_updated]).mean()
     step = round(FULL_STEP * signal_power / (signal_power + noise_power))
+    if precision > 1 and inputs.is_excluded.any():
+        step = min(2 * step, MAX_CORRECTION_STEP)
+        return FindingParameters(window, step, precision, has_deadband=False)
     return FindingParameters(window, min(max(step, MIN_STEP), MAX_STEP), precision)

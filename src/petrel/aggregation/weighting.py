@@ -16,7 +16,7 @@ from petrel.aggregation.levels import Doubles
 from petrel.aggregation.windows import Window, get_bounds
 from petrel.protocol.codes import NAN_CODE, Codes
 
-FULL_SKILL_SHARE = 0.4
+FULL_SKILL_SHARE = 0.25
 FULL_GROUP_SHARE = 0.8
 MIN_GROUP_CAP = 0.4
 """Where groups hold over a fifth of the sites, a lower cap would restore the colluders too."""
@@ -56,9 +56,9 @@ class Residuals:
 
 
 def compute_skill_weights(correlations: Doubles, priors: NDArray[np.int64]) -> Doubles:
-    """Return each site's ratio of the variance that the consensus explains to the rest."""
+    """Return each site's ratio of the deviation that the consensus explains to the rest."""
     squares = correlations.clip(*CORRELATION_RANGE) ** 2
-    ratios = squares / (1 - squares)
+    ratios = np.sqrt(squares / (1 - squares))
     return np.asarray(
         np.minimum(ratios / compute_quantile(ratios, priors, 1 - FULL_SKILL_SHARE), 1)
     )

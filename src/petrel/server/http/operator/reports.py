@@ -26,7 +26,7 @@ from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport
 from petrel.protocol.messages import Manifest
 
 ELIGIBLE = "eligible"
-COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group", "weak", "excluded")
+COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group", "excluded")
 ABSTAINED = "abstained"
 NOT_APPROVED = "not_approved"
 NO_UPLOAD = "no_upload"

@@ -1,0 +1,54 @@
+"""How a teacher follows changes of the votes over several rounds."""
+
+import numpy as np
+import pytest
+
+from petrel.aggregation import Aggregator
+from petrel.protocol.codes import CODES_PER_LOGIT, encode_by_finding
+from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
+
+SITE_COUNT, IMAGE_COUNT, COLLUDER_COUNT = 600, 3000, 90
+SETTINGS = {"enable_audit": False, "sample_image_count": 500}
+
+
+def create_aggregator():
+    return Aggregator(SITE_COUNT, IMAGE_COUNT, 1, settings=SETTINGS, secret=SECRET)
+
+
+def combine_logits(aggregator, logits, exclusions=()):
+    """Return the teacher in logits, up to a constant."""
+    votes = encode_logits(logits)[:, None]
+    labels = aggregator.combine_codes(list(range(SITE_COUNT)), votes, exclusions=list(exclusions))
+    return encode_by_finding(labels)[0] / CODES_PER_LOGIT
+
+
+def test_teacher_rests_while_the_votes_do_and_follows_a_new_consensus_in_a_few_rounds():
+    aggregator, (_, logits) = create_aggregator(), generate_logits(SITE_COUNT, IMAGE_COUNT)
+    *_, previous, resting = (combine_logits(aggregator, logits) for _ in range(5))
+    logits += np.random.default_rng(1).normal(0, 1, IMAGE_COUNT)
+    expected = combine_logits(create_aggregator(), logits)
+
+    *_, following = (combine_logits(aggregator, logits) for _ in range(8))
+
+    assert (resting != previous).mean() < 0.1
+    assert (following - expected).std() < 0.2 * (resting - expected).std()
+
+
+@pytest.mark.parametrize("first_round", [1, 2, 3, 4])
+@pytest.mark.parametrize("push", [-6, 6])
+def test_attack_on_few_images_has_half_the_medians_effect_two_rounds_later(first_round, push):
+    """The colluders are excluded from the round after their first, as the scan does."""
+    aggregator, (_, clean) = create_aggregator(), generate_logits(SITE_COUNT, IMAGE_COUNT)
+    attacked, targets = clean.copy(), slice(0, None, 100)
+    attacked[:COLLUDER_COUNT, targets] += push
+    expected = combine_logits(create_aggregator(), clean)
+
+    for number in range(1, first_round + 3):
+        exclusions = [(index, 0) for index in range(COLLUDER_COUNT) if number > first_round]
+        teacher = combine_logits(
+            aggregator, attacked if number >= first_round else clean, exclusions
+        )
+
+    median_shift = (np.median(attacked, axis=0) - np.median(clean, axis=0))[targets].mean()
+    shift = (teacher - expected)[targets].mean() - (teacher - expected).mean()
+    assert shift / median_shift < 0.5
