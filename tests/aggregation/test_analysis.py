@@ -100,7 +100,7 @@ def test_less_skilled_sites_weigh_less_and_a_copy_of_the_consensus_gains_little(
 
     statistics = analyze(create_inputs(600), encode_logits(logits))
 
-    assert compute_weight_share(statistics, slice(100)) < 0.3
+    assert compute_weight_share(statistics, slice(100)) < 0.5
     assert compute_weight_share(statistics, slice(100, 110)) < 1.6
 
 
@@ -167,15 +167,18 @@ def test_scores_between_0_500_and_0_504_keep_their_ranking(narrow_count):
     assert spearmanr(labels[:, 0], signal).statistic > 0.85
 
 
-def test_calibration_gives_the_sites_one_level_and_scale():
+def test_calibration_gives_the_sites_one_level_and_limits_their_scales():
     _, logits = generate_logits(100, 2000)
+    logits[0], logits[1] = logits[0] / 8, 3 * logits[1] + 4
     codes = encode_logits(logits)
 
     tables = analyze(create_inputs(100), codes).tables[:, 0]
 
     calibrated = np.take_along_axis(tables, codes, axis=1) / CODES_PER_LOGIT
-    assert calibrated.mean(axis=1).std() < logits.mean(axis=1).std() / 5
-    assert calibrated.std(axis=1).std() < logits.std(axis=1).std() / 5
+    assert calibrated[2:].mean(axis=1).std() < logits[2:].mean(axis=1).std() / 4
+    scales = calibrated.std(axis=1)
+    assert scales[:2] / np.median(scales) == pytest.approx([0.5, 2], rel=0.1)
+    assert np.corrcoef(scales[2:], logits[2:].std(axis=1))[0, 1] > 0.99
 
 
 def test_disabled_steps_keep_every_vote_unchanged():

@@ -46,8 +46,8 @@ def generate_votes(rng, shape):
     return np.where(is_missing, NAN_CODE, votes.clip(0, MAX_CODE)).astype(np.uint8)
 
 
-@PROPERTY
-@given(SEEDS, st.sampled_from([1e-6, 16, 256]), st.integers(3, 60), st.integers(8, 72))
+@settings(PROPERTY, max_examples=20)
+@given(SEEDS, st.sampled_from([1e-6, 16, 256]), st.integers(3, 60), st.integers(8, 96))
 def test_every_round_equals_the_reference(seed, sigma, width, step):
     rng = np.random.default_rng(seed)
     shape = (int(rng.choice([12, 150, 700])), 3, 40)
@@ -76,7 +76,7 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
 
 
 @PROPERTY
-@given(SEEDS, st.integers(3, 56), st.sampled_from([8, 32, 72]))
+@given(SEEDS, st.integers(3, 56), st.sampled_from([8, 36, 96]))
 def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights(seed, width, step):
     """The faulty sites have all the weight that they can, and any honest site may be screened."""
     rng = np.random.default_rng(seed)

@@ -11,7 +11,7 @@ from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, get_deco
 
 MAX_SHARPENING = 1.6
 MAX_SCALE_RATIO = 2
-"""A site keeps its scale within this factor of the median: a calibrated model's scale is its skill."""
+"""A site keeps its scale within this factor of the median, because it reflects its skill."""
 MIN_TEACHER_DEVIATION_LOGITS = 0.3
 """Keeps the ranking of sites whose scores span less than a teacher's codes can resolve."""
 MAX_IMPORTANCE = 1024

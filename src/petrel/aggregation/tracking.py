@@ -27,11 +27,10 @@ FULL_STEP = UNIT_STEP * 5 // 2
 """The step that reaches the resting point, since about 40% of the votes are in the window."""
 MIN_STEP = UNIT_STEP // 8
 """Follows a change on images that the sample misses."""
-MAX_STEP = UNIT_STEP * 9 // 16
+MAX_RESTING_STEP = UNIT_STEP * 9 // 16
 """Keeps an attack on such images below half of its effect on a median, in the one round before the
-collusion scan stops it."""
-MAX_CORRECTION_STEP = UNIT_STEP * 3 // 2
-"""Such an attack has its full effect on a first release, which the early versions must undo."""
+collusion scan stops it. The limit rises only with a move that faulty sites cannot cause."""
+MAX_STEP = UNIT_STEP * 3 // 2
 
 
 def choose_window(inputs: RoundInputs, voter_count: int, deviation: float) -> Window:
@@ -57,16 +56,17 @@ def choose_parameters(
     counts = sample.compute_pulls(parent_centers, [window], voters).vote_counts
     is_updated, _ = select_released_cells(parent_state[None], sample.get_tiers(counts))
     if not is_updated.any():
-        return FindingParameters(window, MAX_STEP, precision)
+        return FindingParameters(window, MAX_RESTING_STEP, precision)
 
-    distances = (centers - parent_centers)[is_updated] / (1 << CENTER_BITS)
-    window = choose_window(inputs, voter_count, sqrt(deviation**2 + np.square(distances).mean()))
+    squared_distance = np.square((centers - parent_centers)[is_updated] / (1 << CENTER_BITS)).mean()
+    window = choose_window(inputs, voter_count, sqrt(deviation**2 + squared_distance))
     pulls = sample.compute_pulls(parent_centers, [window], voters)
     signal_power = np.square((pulls.sums / pulls.max_changes)[is_updated]).mean()
     sensitivities = get_sensitivities(inputs.settings, precision).take(counts, mode="clip")
     noise_power = np.square(SIGMA / sensitivities[is_updated]).mean()
     step = round(FULL_STEP * signal_power / (signal_power + noise_power))
     if precision > 1 and inputs.is_excluded.any():
-        step = min(2 * step, MAX_CORRECTION_STEP)
-        return FindingParameters(window, step, precision, has_deadband=False)
-    return FindingParameters(window, min(max(step, MIN_STEP), MAX_STEP), precision)
+        # An attack has its full effect on a first release, so the early versions must undo it.
+        return FindingParameters(window, min(2 * step, MAX_STEP), precision, has_deadband=False)
+    max_step = round(MAX_RESTING_STEP * (1 + 2 * squared_distance / (deviation**2 + 1)))
+    return FindingParameters(window, min(max(step, MIN_STEP), max_step, MAX_STEP), precision)
