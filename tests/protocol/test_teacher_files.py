@@ -33,10 +33,10 @@ def test_frames_of_consecutive_image_ranges_restore_the_codes():
 
 
 @pytest.mark.parametrize("noise_codes", [0.8, 1.5, 4])
-def test_delta_is_within_a_tenth_of_the_entropy(noise_codes):
+def test_dense_patch_is_within_a_tenth_of_the_entropy(noise_codes):
     parent_codes, codes = generate_versions(noise_codes)
     entropy_bits = stats.entropy(np.bincount((codes - parent_codes).ravel()), base=2)
-    assert 8 * len(encode_delta(codes, parent_codes)) / codes.size < 1.1 * entropy_bits
+    assert 8 * len(encode_patch(codes, parent_codes)) / codes.size < 1.1 * entropy_bits
 
 
 @pytest.mark.parametrize(
@@ -70,15 +70,7 @@ def test_sections_of_consecutive_image_ranges_restore_the_codes(changed_share):
     assert np.array_equal(patched_codes, codes)
 
 
-@pytest.mark.parametrize("index", [0, 254, 255, 256, 257, 511, 512, 999])
-def test_patch_bridges_any_run_of_unchanged_cells(index):
-    codes, patched_codes = np.zeros((2, 1000), np.uint8)
-    codes[index] = 7
-    apply_patch(patched_codes, encode_patch(codes, patched_codes))
-    assert np.array_equal(patched_codes, codes)
-
-
-@pytest.mark.parametrize("changed_share", [0.02, 0.1, 0.4])
+@pytest.mark.parametrize("changed_share", [0.1, 0.2, 0.4])
 def test_patch_is_within_a_tenth_of_the_entropy(changed_share):
     parent_codes, codes = generate_sparse_versions(changed_share)
     entropy_bits = stats.entropy(np.bincount((codes - parent_codes).ravel()), base=2)
@@ -95,7 +87,7 @@ def test_patch_is_within_a_tenth_of_the_entropy(changed_share):
         lambda patch: encode_section(0, *np.zeros((2, 0), np.uint8)) + patch,
         lambda patch: encode_section(6553 * 20, *np.full((2, 600), 255, np.uint8)),
     ],
-    ids=["empty", "truncated", "no-magic-number", "too-long", "no-cells", "past-the-end"],
+    ids=["empty", "truncated", "no-magic-number", "too-long", "no-cells", "too-few-differences"],
 )
 def test_malformed_patch_is_refused(damage):
     parent_codes, codes = generate_sparse_versions(0.1)

@@ -3,12 +3,12 @@
 - `codes`: one code per cell, [image, finding], without a header. Only trusted labels are in it.
 - `labels.npy`: the same cells as float16 probabilities.
 - `delta`: Zstandard frames of (codes - parent codes) modulo 256.
-- `patch`: the same differences, as a list of the changed cells, in 60% of the bytes.
+- `patch`: the same differences, in little more than their entropy.
 - `provisional`: the patch that adds the provisional labels to `codes`.
 
 A patch is a Zstandard stream of *sections*, which cover consecutive cells. A section is
-SECTION_HEADER and two byte arrays of one length: the number of unchanged cells before each entry,
-and its difference modulo 256. An entry with difference 0 bridges a longer run of unchanged cells.
+SECTION_HEADER and two byte arrays: one bit per cell, most significant first, that is set if the
+cell changes, and the differences of those cells modulo 256.
 """
 
 import struct
@@ -21,9 +21,8 @@ from numpy.lib import format as npy_format
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import VerificationError
 
-SECTION_HEADER = struct.Struct("<II")
-"""The number of cells that the section covers, and the length of each of its arrays."""
-MAX_SKIP_COUNT = 255
+SECTION_HEADER = struct.Struct("<III")
+"""The number of cells that the section covers, and the lengths of its two arrays."""
 
 # The arrays are mostly noise, where a match costs more bits than Huffman codes do.
 _COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
@@ -58,32 +57,28 @@ def apply_delta(parent_codes: Codes, delta: bytes) -> Codes:
 
 def encode_patch(codes: Codes, base_codes: Codes) -> bytes:
     """Return one section. Those of consecutive image ranges concatenate to a patch."""
-    cell_differences = (codes - base_codes).reshape(-1)
-    indices = np.flatnonzero(cell_differences != 0)
-    skip_counts = np.diff(indices, prepend=-1) - 1
-    entry_indices = np.cumsum((skip_counts >> 8) + 1) - 1
-    skips = np.full(entry_indices[-1] + 1 if len(indices) else 0, MAX_SKIP_COUNT, np.uint8)
-    differences = np.zeros_like(skips)
-    skips[entry_indices] = skip_counts.astype(np.uint8)
-    differences[entry_indices] = cell_differences.take(indices)
-    return encode_section(codes.size, skips, differences)
+    differences = (codes - base_codes).reshape(-1)
+    is_changed = differences != 0
+    changes = differences.take(np.flatnonzero(is_changed))
+    return encode_section(codes.size, np.packbits(is_changed), changes)
 
 
 def apply_patch(codes: Codes, patch: bytes | memoryview) -> None:
     """Change the C-contiguous `codes` in place; raise VerificationError if `patch` is malformed."""
-    cells = codes.reshape(-1, copy=False)
-    for cell_range, skips, differences in read_sections(patch, cells.size):
-        indices = np.cumsum(np.add(skips, 1, dtype=np.intp)) + (cell_range.start - 1)
-        if len(indices) and indices[-1] >= cell_range.stop:
+    for cell_range, bitmap, changes in read_sections(patch, codes.size):
+        cells = codes.reshape(-1, copy=False)[cell_range]
+        indices = np.flatnonzero(np.unpackbits(bitmap)[: len(cells)].view(np.bool_))
+        if len(indices) != len(changes):
             raise VerificationError(
-                f"a patch changes cell {indices[-1]}; expected one below {cell_range.stop}"
+                f"the section at cell {cell_range.start} has {len(changes)} differences; "
+                f"expected {len(indices)}"
             )
-        cells[indices] = cells.take(indices) + differences
+        cells[indices] = cells.take(indices) + changes
 
 
 def encode_section(cell_count: int, first_array: Codes, second_array: Codes) -> bytes:
     """Each array gets its own frame, and so its own Huffman table."""
-    header = SECTION_HEADER.pack(cell_count, first_array.size)
+    header = SECTION_HEADER.pack(cell_count, first_array.size, second_array.size)
     return _compress_frames(header + first_array.tobytes(), second_array.tobytes())
 
 
@@ -95,14 +90,14 @@ def read_sections(
     start = 0
     try:
         while header := reader.read(SECTION_HEADER.size):
-            section_cell_count, length = SECTION_HEADER.unpack(header)
-            if not max(length, 1) <= section_cell_count <= cell_count - start:
+            section_cell_count, *lengths = SECTION_HEADER.unpack(header)
+            if not max(*lengths, 1) <= section_cell_count <= cell_count - start:
                 raise VerificationError(
-                    f"a section has {section_cell_count} cells and {length} entries; "
+                    f"a section has {section_cell_count} cells and arrays of {lengths} bytes; "
                     f"{cell_count - start} cells remain"
                 )
-            arrays = np.frombuffer(reader.read(2 * length), np.uint8).reshape(2, length)
-            yield slice(start, start + section_cell_count), arrays[0], arrays[1]
+            first, second = (np.frombuffer(reader.read(n), np.uint8, n) for n in lengths)
+            yield slice(start, start + section_cell_count), first, second
             start += section_cell_count
     except (zstandard.ZstdError, struct.error, ValueError) as error:
         raise VerificationError(f"the section at cell {start} is corrupt: {error}") from error
