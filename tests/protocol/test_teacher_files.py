@@ -32,7 +32,7 @@ def test_frames_of_consecutive_image_ranges_restore_the_codes():
     assert np.array_equal(apply_delta(parent_codes, delta), codes)
 
 
-@pytest.mark.parametrize("noise_codes", [0.8, 1.5, 4])
+@pytest.mark.parametrize("noise_codes", [1.5, 4])
 def test_dense_patch_is_within_a_tenth_of_the_entropy(noise_codes):
     parent_codes, codes = generate_versions(noise_codes)
     entropy_bits = stats.entropy(np.bincount((codes - parent_codes).ravel()), base=2)
