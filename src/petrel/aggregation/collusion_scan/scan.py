@@ -16,7 +16,7 @@ from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.levels import Mask
 from petrel.protocol.codes import Codes
 
-PANEL_SITE_COUNT = 300
+PANEL_SITE_COUNT = 256
 """The pass over all images scores the votes of this many sites, drawn secretly in every round."""
 MIN_GROUP_SIZE = 4
 """A few honest sites with one architecture often err together."""
@@ -36,7 +36,7 @@ class GroupTest(NamedTuple):
 
 
 TESTS = {
-    SIZE_BOUND: [GroupTest(20, 5, MIN_GROUP_SIZE), GroupTest(5, 6, 12)],
+    SIZE_BOUND: [GroupTest(20, 5, MIN_GROUP_SIZE), GroupTest(5, 14, 12)],
     SIGN_BOUND: [GroupTest(20, 7, 12)],
 }
 """By the patterns' bound. Small groups share signs, or a few images, by chance."""

@@ -12,7 +12,7 @@ from petrel.aggregation.collusion_scan.selection import Selection
 from petrel.aggregation.levels import Floats, Mask
 
 MAX_GROUP_COUNT = 3
-SEED_IMAGES_PER_CRITERION = 96
+SEED_IMAGES_PER_CRITERION = 48
 CANDIDATE_COUNTS = (128, 48, 16, 16)
 """The best candidates that continue after each step."""
 UNWHITENED_SHARE = 0.7
@@ -24,6 +24,8 @@ DISTANCE_MARGIN = 0.3
 MAX_EXCESS_DISTANCE = 4
 CHANCE_SEPARATION = 4
 MAX_EXCESS_SEPARATION = 7
+MIN_FAMILY_DEVIATION = 0.5
+MAX_FAMILY_DISTANCE = 2.6
 MIN_MEMBER_LOADING = 3.5
 MAX_RANKED_EXCESS_DISTANCE = 1.5
 """Beyond it only the separation ranks a candidate, or honest outliers would displace groups."""
@@ -41,7 +43,7 @@ class GroupSearch:
     def __init__(self, model: ScanModel, selection: Selection) -> None:
         self._model, self._scores = model, selection.scores
         self._image_count = selection.image_count
-        ordinary = model.whiten_votes(model.sample)[1]
+        self._ordinary_patterns, ordinary = model.whiten_votes(model.sample)
         typical_norm = float(np.median(np.sqrt(sum_squares(ordinary)))) + EPSILON
         self._ordinary = _limit_norms(ordinary, typical_norm)
         patterns, whitened = model.whiten_votes(selection.votes.T[model.rows])
@@ -69,7 +71,9 @@ class GroupSearch:
             self._whitened[:, is_explained] = 0
             self._scores = self._scores * ~is_explained
             member_count = self._mark_members(loadings[best, None], MIN_MEMBER_LOADING).sum()
-            yield np.argsort(-loadings[best])[:member_count]
+            members = np.argsort(-loadings[best])[:member_count]
+            if member_count and not self._is_family(members, evidence_count):
+                yield members
 
     def _refine_directions(self, evidence_count: int, chance_distance: float) -> Floats:
         """Start from the sample's groups and the highest-scoring images; return the best groups."""
@@ -90,8 +94,7 @@ class GroupSearch:
         projections = directions.T @ self._whitened
         sizes = np.abs(projections)
         ordered = np.sort(sizes, axis=1)
-        deviations = np.quantile(np.abs(directions.T @ self._ordinary), ORDINARY_QUANTILE, axis=1)
-        deviations /= NormalDist().inv_cdf((1 + ORDINARY_QUANTILE) / 2)
+        deviations = _estimate_deviations(directions.T @ self._ordinary)
         distances = ordered[:, -count] / deviations.clip(min=MIN_ORDINARY_DEVIATION)
 
         weights = np.square(np.minimum(sizes, ordered[:, -count // 2, None]))
@@ -103,6 +106,15 @@ class GroupSearch:
         loadings /= np.sort(loadings, axis=1)[:, :-group_size].std(axis=1, keepdims=True) + EPSILON
         return distances, self._compute_cores(loadings), loadings
 
+    def _is_family(self, members: NDArray[np.intp], evidence_count: int) -> bool:
+        """Return whether the members' mean is often nearly as far out as on the evidence.
+
+        Whitening can hide that. An exclusion would cost such a group many ordinary cells.
+        """
+        [deviation] = _estimate_deviations(self._ordinary_patterns[members].mean(axis=0)[None])
+        extreme = np.sort(np.abs(self._deviations[:, members].mean(axis=1)))[-evidence_count]
+        return bool(deviation > max(MIN_FAMILY_DEVIATION, extreme / MAX_FAMILY_DISTANCE))
+
     def _compute_cores(self, loadings: Floats) -> Floats:
         """Return the mean of each row's largest loadings, for half of the largest group."""
         count = self._model.group_size // 2
@@ -112,6 +124,12 @@ class GroupSearch:
         largest_others = np.sort(loadings, axis=1)[:, -self._model.group_size - 1]
         thresholds = np.maximum(self._compute_cores(loadings) / 3, largest_others)
         return np.asarray(loadings > thresholds.clip(min=min_loading)[:, None])
+
+
+def _estimate_deviations(values: Floats) -> Floats:
+    """Return each row's standard deviation, from its ORDINARY_QUANTILE."""
+    sizes = np.sort(np.abs(values), axis=1)[:, int(ORDINARY_QUANTILE * values.shape[1])]
+    return np.asarray(sizes / NormalDist().inv_cdf((1 + ORDINARY_QUANTILE) / 2))
 
 
 def _limit_norms(vectors: Floats, max_norm: float) -> Floats:
