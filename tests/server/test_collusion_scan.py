@@ -43,10 +43,10 @@ class SelectingPeers:
         return list(range(self.node_count))
 
     async def call(self, node_index, method, task):
-        self.run_counts[task.index] += 1
+        self.run_counts[task.owner_index] += 1
         if node_index == 2:
             await self._is_taken_over.wait()
-        elif task.index == 2:
+        elif task.owner_index == 2:
             self._is_taken_over.set()
             await asyncio.sleep(0)
 
@@ -57,7 +57,10 @@ class SelectingPeers:
         self.max_transfer_count = max(self.max_transfer_count, self.transfer_count)
         await asyncio.sleep(0)
         self.transfer_count -= 1
-        scores, votes = np.full((4, 1), task.index), np.full((1, 3), task.index, np.uint8)
+        scores, votes = (
+            np.full((4, 1), task.owner_index),
+            np.full((1, 3), task.owner_index, np.uint8),
+        )
         selections = [Selection(image_count, scores, votes) for image_count in (1, 2)]
         parts = [KEYRING.seal(get_statistics_purpose(5), part.to_bytes()) for part in selections]
         return list(map(len, parts)), memoryview(b"".join(parts))
