@@ -23,6 +23,7 @@ None of the changes below is for speed, and none was timed by itself.
 | Typed errors, carried across peer calls | No caller in a node compares a code. The collusion scan compared a message's text to recognise a postponement |
 | One `BatchQueue` | Replaces the queues of commits, fragment writes and disk steps. An unexpected exception now fails its batch; in the outbox it left the callers waiting |
 | `files/` | One atomic replacement instead of three, and one lock instead of five |
+| Deleted `Round.key_id` and three fields of a peer's status | Nothing read them. Stored rounds that have `key_id` still decode |
 | Log events are lowercase words | 21 events of the etcd packages changed. The other style would have changed as many, and two documented events instead of one |
 
 **Wrong guess.** The review expected the router to remove about 150 lines. The HTTP package grew by
@@ -45,8 +46,7 @@ routes answer HEAD.
 | Internal errors without HTTP codes, mapped by a table in the middleware | Partly. Each type names its stable code, and only the public port produces a status. Refusals such as `round_closed` stay plain `ApiError`: they are the protocol's own outcomes, and no caller in a node distinguishes them. A second hierarchy would repeat 30 codes, and change the class that SDK users catch |
 | An incompatible error is not retryable | It is retried, and logged as an error every minute. The cure is an upgrade of another node or an abandoned round, after which the step must succeed without a restart. Its public code stays `unavailable` |
 | Rename `seal` to `encrypt_record` | `seal` is the usual name of authenticated encryption, and `sealed_exclusions` is a stored field. It keeps that meaning only |
-| One meaning for `release`, `quorum` and `audit` | Public names keep theirs: `first_release_epsilon` (the term of differential privacy), `quorum_margin` and `enable_audit`. Renaming them would break settings files and reports |
-| Use `key_id` in key derivation, or delete it | Neither changes behaviour, and a stored round of 039d992 has it. The architecture page no longer says that it versions the keys |
+| One meaning for `release`, `quorum` and `audit` | Public names keep theirs: `first_release_epsilon` (the term of differential privacy), `quorum_margin` and `enable_audit`; the stored field `is_audit_finished` does too. Renaming them would break settings files and reports |
 | Merge `audit_log`, `bootstrap`, `retention` and `assignments` into their neighbours | No. Each has one job, and several importers or its own tests |
 | Delete `query=` from the client's transport | It has a caller now |
 | Mirror every package in `tests/` | No. Most tests cross packages, and the directories name what a user relies on |

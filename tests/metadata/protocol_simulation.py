@@ -269,10 +269,8 @@ class Simulation:
 
     async def archive_round(self, node):
         for round_ in rounds.list_rounds(await node.store.read_snapshot()):
-            if round_.state == "published" and not round_.is_audit_finished:
-                await node.store.run_transaction(
-                    publication.finish_audit, round_.number, None, None
-                )
+            if round_.state == "published" and not round_.is_scan_finished:
+                await node.store.run_transaction(publication.finish_scan, round_.number, None, None)
         snapshot = await node.store.read_snapshot()
         if round_ := publication.find_archivable_round(snapshot):
             audit_names = set(snapshot.get_all(records.AUDIT_LOG))

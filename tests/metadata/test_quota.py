@@ -33,7 +33,7 @@ async def test_full_database_refuses_writes_until_the_node_frees_it(tmp_path, mo
         cluster.start(0)
         await cluster.wait_until_serving()
 
-        keeper = quota.QuotaKeeper(cluster.clients[0])
+        keeper = quota.QuotaMonitor(cluster.clients[0])
         await keeper.check_quota()
         assert "NOSPACE" in keeper.alarm_reason
         async with asyncio.timeout(60):

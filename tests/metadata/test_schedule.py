@@ -28,7 +28,7 @@ def get_time(minutes):
 
 def create_round(start_minutes=0):
     start, opened_at = get_time(start_minutes), get_time(start_minutes - 50)
-    return Round(2, opened_at, Settings(), 1, 1, 1, start + timedelta(minutes=10), start)
+    return Round(2, opened_at, Settings(), 1, 1, start + timedelta(minutes=10), start)
 
 
 @pytest.mark.parametrize(

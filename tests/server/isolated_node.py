@@ -20,7 +20,9 @@ def create_isolated_peers(directory, node_count):
 async def run_metadata_store():
     etcd = SimulatedEtcd(check_commit=lambda changes: None)
     store = MetadataStore(ReliableClient(etcd), lambda: True)
-    async with asyncio.TaskGroup() as group:
-        task = group.create_task(store.run())
+    task = asyncio.create_task(store.run())
+    try:
         yield store
+    finally:
         task.cancel()
+        await asyncio.wait([task])

@@ -25,7 +25,7 @@ async def raise_error():
     raise KeyError("seeded defect")
 
 node.SHUTDOWN_TIMEOUT_SECONDS = 1
-node._list_loops = lambda context: [ignore_cancellation(), raise_error()]
+node._list_loops = lambda services: [ignore_cancellation(), raise_error()]
 node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 """
 
@@ -53,18 +53,18 @@ from petrel.server import node
 
 list_loops = node._list_loops
 
-def add_stalled_upload(context):
-    context.gateway.sessions["stalled"] = types.SimpleNamespace(is_busy=True)
-    return list_loops(context)
+def add_stalled_upload(services):
+    services.gateway.sessions["stalled"] = types.SimpleNamespace(is_busy=True)
+    return list_loops(services)
 
 def report_trim():
     print(gc.get_stats()[2]["collections"] > initial_collection_count, flush=True)
     os.kill(os.getpid(), signal.SIGTERM)
-    node.release_free_memory = lambda: None
+    node.trim_heap = lambda: None
 
 gc.disable()
 initial_collection_count = gc.get_stats()[2]["collections"]
-node._list_loops, node.release_free_memory = add_stalled_upload, report_trim
+node._list_loops, node.trim_heap = add_stalled_upload, report_trim
 node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 """
 

@@ -30,8 +30,8 @@ def certificates(tmp_path):
 
 
 def create_status(node_index, **fields):
-    healthy = {"is_operational": True, "reason": "", "epoch": 1, "usable_bytes": 1}
-    return NodeStatus(node_index, stored_version=0, repair_backlog=0, **healthy | fields)
+    healthy = {"is_operational": True, "reason": "", "usable_bytes": 1}
+    return NodeStatus(node_index, **healthy | fields)
 
 
 async def test_bulk_connection_that_stalls_alone_is_replaced(certificates, monkeypatch):

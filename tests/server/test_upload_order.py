@@ -67,7 +67,7 @@ def send_body(body, round_record):
 
 @pytest.fixture
 def round_record():
-    return Round(1, None, Settings(), 1, 1, 1, None, membership=create_first_membership(5))
+    return Round(1, None, Settings(), 1, 1, None, membership=create_first_membership(5))
 
 
 async def test_simultaneous_uploads_finish_one_after_another(tmp_path, body, send_body):

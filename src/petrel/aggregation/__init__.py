@@ -7,7 +7,7 @@ from petrel.aggregation.inputs import (
     COMPATIBLE_ALGORITHM_VERSIONS,
     RoundInputs,
     compute_fault_budgets,
-    get_quorum,
+    get_min_vote_count,
     get_shard_image_count,
     get_trusted_vote_count,
 )
@@ -42,7 +42,7 @@ __all__ = [
     "create_vote_hasher",
     "derive_noise_key",
     "describe_privacy",
-    "get_quorum",
+    "get_min_vote_count",
     "get_shard_image_count",
     "get_teacher_codes",
     "get_trusted_vote_count",

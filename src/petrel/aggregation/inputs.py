@@ -56,7 +56,7 @@ class RoundInputs:
         )
 
 
-def get_quorum(fault_budget: int, settings: AggregationSettings) -> int:
+def get_min_vote_count(fault_budget: int, settings: AggregationSettings) -> int:
     """Return the fewest votes among which `fault_budget` faulty ones are a minority."""
     return max(settings.min_contributors, 2 * fault_budget + settings.quorum_margin)
 
@@ -70,7 +70,9 @@ def get_trusted_vote_count(
     margin. Without a roster the two are equal, and a bare majority would not be safe.
     """
     group_size = get_group_size(permitted_count, fault_budget, settings)
-    return max(get_quorum(fault_budget, settings), ceil(VOTES_PER_LIKELY_FAULT * group_size))
+    return max(
+        get_min_vote_count(fault_budget, settings), ceil(VOTES_PER_LIKELY_FAULT * group_size)
+    )
 
 
 def compute_fault_budgets(rosters: NDArray[np.bool_], settings: AggregationSettings) -> list[int]:

@@ -20,7 +20,7 @@ MAX_BLOCKED_FRACTION = 0.1
 logger = structlog.get_logger()
 
 
-class QuotaKeeper:
+class QuotaMonitor:
     def __init__(self, client: EtcdClient) -> None:
         self.alarm_reason: str | None = None
         """Why etcd refuses writes, and the remedy; None without an alarm."""

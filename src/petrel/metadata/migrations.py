@@ -28,9 +28,9 @@ class Format1Round(msgspec.Struct):
     manifest: msgspec.Raw = msgspec.Raw(b"null")
 
     def get_version(self) -> Version | None:
-        if (members := msgspec.json.decode(self.manifest)) is None:
+        if (fields := msgspec.json.decode(self.manifest)) is None:
             return None
-        return Version(self.manifest, None, members["parent_version"], "state")
+        return Version(self.manifest, None, fields["parent_version"], "state")
 
 
 class Format1Teacher(msgspec.Struct):
@@ -41,7 +41,7 @@ class Format1Teacher(msgspec.Struct):
 KEY_HISTORIES = Table("key-histories", dict[str, int])
 LATEST_TEACHER = Table("latest-teacher", Format1Teacher)
 
-Members = dict[str, Any]
+Fields = dict[str, Any]
 
 
 def is_current(snapshot: Snapshot) -> bool:
@@ -51,7 +51,7 @@ def is_current(snapshot: Snapshot) -> bool:
 
 
 def convert_records(
-    transaction: Transaction, table: Table[Any], convert: Callable[[Members], Members]
+    transaction: Transaction, table: Table[Any], convert: Callable[[Fields], Fields]
 ) -> bool:
     """Rewrite a batch of the records that `convert` changes; return whether there was one."""
     stored = {
@@ -59,9 +59,9 @@ def convert_records(
         for name, value in transaction.snapshot.get_all_encoded(table).items()
     }
     changes = ((name, new) for name, old in stored.items() if (new := convert(old)) != old)
-    for name, members in islice(changes, BATCH_RECORD_COUNT):
+    for name, fields in islice(changes, BATCH_RECORD_COUNT):
         transaction.require_unchanged(table, name)
-        transaction.put(table, name, members)
+        transaction.put(table, name, fields)
     return transaction.has_writes
 
 

@@ -142,18 +142,18 @@ def publish_teacher(
     )
 
 
-def finish_audit(
+def finish_scan(
     transaction: Transaction, round_number: int, previous: bytes | None, exclusions: bytes | None
 ) -> None:
     """Replace the sealed exclusions `previous`, and release the round's fragments. Idempotent."""
     round_ = transaction.get(records.ROUNDS, round_number)
-    if round_ is None or not round_.awaits_audit:
+    if round_ is None or not round_.awaits_scan:
         return
     if transaction.get(records.EXCLUSIONS) != previous:
         raise ConflictError("another audit changed the exclusions")
     if exclusions is not None:
         transaction.put(records.EXCLUSIONS, "", exclusions)
-    transaction.put(records.ROUNDS, round_number, replace(round_, is_audit_finished=True))
+    transaction.put(records.ROUNDS, round_number, replace(round_, is_scan_finished=True))
 
 
 def find_archivable_round(snapshot: Snapshot) -> Round | None:

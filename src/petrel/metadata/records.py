@@ -85,7 +85,6 @@ class Round(Struct, frozen=True):
     number: int
     opened_at: datetime
     settings: Settings
-    key_id: int
     code_table_version: int
     algorithm_version: int
     deadline: datetime
@@ -96,7 +95,7 @@ class Round(Struct, frozen=True):
     teacher_version: int | None = None
     published_at: datetime | None = None
     parent_state_sha256: str | None = None
-    is_audit_finished: bool = False
+    is_scan_finished: bool = field(default=False, name="is_audit_finished")
     membership: Membership = UNRECORDED_MEMBERSHIP
 
     @property
@@ -125,12 +124,12 @@ class Round(Struct, frozen=True):
         return not ROUND_TRANSITIONS[self.state]
 
     @property
-    def awaits_audit(self) -> bool:
-        return self.is_published and not self.is_audit_finished
+    def awaits_scan(self) -> bool:
+        return self.is_published and not self.is_scan_finished
 
     @property
     def needs_fragments(self) -> bool:
-        return not self.is_finished or self.awaits_audit
+        return not self.is_finished or self.awaits_scan
 
     def has_window_begun(self, now: datetime) -> bool:
         return self.window_start <= max(now, self.opened_at)
@@ -257,7 +256,7 @@ EPOCHS = Table("epochs", int)
 ROUNDS = Table("rounds", Round)
 """By round number, until the round is archived. The newest round is always present."""
 SCREENING = Table("screening", Screening)
-"""Not a member of Round, where writing it would conflict with every upload's commit."""
+"""Not a field of Round, where writing it would conflict with every upload's commit."""
 CLOSURES = Table("closures", Closure)
 """By round number."""
 ATTEMPTS = Table("attempts", list[Attempt])

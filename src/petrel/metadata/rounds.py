@@ -22,8 +22,6 @@ from petrel.protocol.codes import CODE_TABLE_VERSION
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.settings import LimitSettings, Settings
 
-KEY_ID = 1
-
 
 @dataclass(frozen=True)
 class RoundRule:
@@ -114,7 +112,6 @@ def create_round(
         number,
         now,
         settings,
-        KEY_ID,
         CODE_TABLE_VERSION,
         rule.algorithm_version,
         deadline,

@@ -29,7 +29,7 @@ def configure_allocator() -> None:
             _glibc.mallopt(parameter, value)
 
 
-def release_free_memory() -> None:
+def trim_heap() -> None:
     """Return free pages in the middle of the heap to the operating system. Blocks."""
     if _glibc is not None:
         _glibc.malloc_trim(0)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from petrel.etcd.quota import QuotaKeeper
+from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import migrations, records
@@ -32,7 +32,7 @@ class NodeHealth:
         peers: Peers,
         store: MetadataStore,
         supervisor: MemberSupervisor,
-        quota: QuotaKeeper,
+        quota: QuotaMonitor,
         epoch: StorageEpoch,
         blob_reconciler: BlobReconciler,
         fragment_reconciler: FragmentReconciler,
@@ -122,10 +122,7 @@ class NodeHealth:
             self._peers.node_index,
             self._get_outage_reason() is None,
             self.get_unready_reason() or "",
-            self._epoch.value,
             self._usable_bytes,
-            self._blob_reconciler.stored_version,
-            self.repair_backlog,
             self._supervisor.has_slow_disk,
             self._supervisor.is_diverged,
         )

@@ -10,7 +10,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata import migrations, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.membership import record_first_membership
-from petrel.metadata.migrations import Members
+from petrel.metadata.migrations import Fields
 from petrel.metadata.records import ArchivedRound, ArchivePointer, Version
 from petrel.placement.membership import Membership
 from petrel.protocol.messages import Receipt
@@ -72,7 +72,7 @@ class Migration:
         await store.run_transaction(migrations.finish_migration)
         logger.info("migration finished", format_version=records.FORMAT_VERSION)
 
-    def _convert_upload(self, upload: Members) -> Members:
+    def _convert_upload(self, upload: Fields) -> Fields:
         if "receipt" not in upload:
             return upload
         key_digest, encrypted = self._convert_receipt(msgspec.json.encode(upload["receipt"]))

@@ -19,7 +19,7 @@ from petrel.etcd.compaction import compact_history
 from petrel.metadata import migrations
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.errors import PetrelError
-from petrel.server.allocator import configure_allocator, release_free_memory
+from petrel.server.allocator import configure_allocator, trim_heap
 from petrel.server.concurrency import repeat_step, run_on_cpu
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.http.application import create_application
@@ -96,7 +96,7 @@ def _register_peer_methods(services: Services) -> None:
 
     peers.register_call(methods.GET_STATUS, services.health.get_status)
     peers.register_call(methods.DESCRIBE_NODE, lambda _: services.node_reporter.describe_own_node())
-    peers.register_call(methods.ASK_MEMBER, supervisor.handle_message)
+    peers.register_call(methods.CALL_SUPERVISOR, supervisor.handle_message)
     peers.register_call(methods.DECLARE_LOST, declare_lost)
     peers.register_exchange(methods.WRITE_BLOB, services.blobs.handle_write)
     peers.register_exchange(methods.READ_BLOB, services.blobs.handle_read)
@@ -111,7 +111,7 @@ def _register_peer_methods(services: Services) -> None:
     peers.register_call(methods.ANALYZE_FINDING, services.worker.analyze_finding)
     peers.register_call(methods.COMBINE_SHARD, services.worker.combine_shard)
     peers.register_call(methods.GET_SCHEDULE_REPORT, services.schedule_monitor.create_report)
-    peers.register_exchange(methods.RESUME_UPLOAD, services.resumption.handle_resume)
+    peers.register_exchange(methods.RESUME_UPLOAD, services.resume_router.handle_resume)
 
 
 def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
@@ -125,15 +125,15 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         wait = store.wait_for_change if follows_changes else asyncio.sleep
         await repeat_step(step, partial(wait, interval_seconds))
 
-    async def release_memory_if_idle() -> None:
+    async def trim_heap_if_idle() -> None:
         if not services.gateway.sessions and not list_backlog(store.snapshot):
-            await run_on_cpu(release_free_memory)
+            await run_on_cpu(trim_heap)
 
     async def collect_garbage() -> None:
         """A node with a stalled upload is never idle, and a quiet one rarely collects cycles."""
         if not list_backlog(store.snapshot):
             gc.collect()
-            await run_on_cpu(release_free_memory)
+            await run_on_cpu(trim_heap)
 
     async def supervise_etcd() -> None:
         await services.peers.wait_for_upgrade()
@@ -173,6 +173,6 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         repeat_once_joined(services.blob_reconciler.scrub_blobs, 10),
         repeat_once_joined(services.parents.preload_latest, 1),
         repeat_once_joined(services.workspaces.evict_finished_rounds, 0.5),
-        repeat_once_joined(release_memory_if_idle, 5),
+        repeat_once_joined(trim_heap_if_idle, 5),
         repeat_once_joined(collect_garbage, 30),
     ]

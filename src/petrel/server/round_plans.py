@@ -115,4 +115,4 @@ def build_roster_matrix(rosters: list[list[int]], finding_count: int) -> NDArray
 @lru_cache(maxsize=8)
 def _compute_default_min_uploads(site_count: int, settings: AggregationSettings) -> int:
     [fault_budget] = aggregation.compute_fault_budgets(np.ones((site_count, 1), np.bool_), settings)
-    return aggregation.get_quorum(fault_budget, settings)
+    return aggregation.get_min_vote_count(fault_budget, settings)

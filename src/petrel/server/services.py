@@ -6,7 +6,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.etcd.client import EtcdClient
-from petrel.etcd.quota import QuotaKeeper
+from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import records
@@ -43,7 +43,7 @@ from petrel.server.scheduling.scheduler import Scheduler
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.pipeline import PipelineResources
-from petrel.server.upload.resumption import Resumption
+from petrel.server.upload.resumption import ResumeRouter
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.encryption import Keyring
 
@@ -74,14 +74,14 @@ class Services:
             data_path,
             directory.path / BOOTSTRAP_TOKEN_FILE,
             config.etcd_binary,
-            lambda node_index, message: peers.call(node_index, methods.ASK_MEMBER, message),
+            lambda node_index, message: peers.call(node_index, methods.CALL_SUPERVISOR, message),
         )
         self.etcd = EtcdClient(
             config.nodes[index].etcd_client_url,
             certificates.create_context(ssl.Purpose.SERVER_AUTH),
             is_single_voter=lambda: self.get_membership().node_count == 1,
         )
-        self.quota = QuotaKeeper(self.etcd)
+        self.quota = QuotaMonitor(self.etcd)
         self.store = store = MetadataStore(self.etcd, lambda: self.supervisor.is_serving)
         self.planner = planner = RoundPlanner(config.proxy_set, keyring)
         self.epoch = epoch = StorageEpoch(index, store)
@@ -112,7 +112,7 @@ class Services:
         )
         cell_count = config.proxy_set.image_count * len(config.proxy_set.findings)
         self.attempt_budget = AttemptBudget(store, cell_count)
-        self.resumption = Resumption(peers, self.gateway, keyring)
+        self.resume_router = ResumeRouter(peers, self.gateway, keyring)
         self.workspaces = workspaces = Workspaces(store, planner, reader, keyring)
         self.parents = parents = ParentStateCache(
             store, blobs, config.proxy_set.image_count, len(config.proxy_set.findings)

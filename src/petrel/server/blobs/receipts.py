@@ -29,12 +29,12 @@ class StoredReceipt:
     round: Round
 
     def encode_with_state(self) -> bytes:
-        """Return the document with the unsigned members that describe its round."""
-        members = {"round_state": self.round.state} | (
+        """Return the document with the unsigned fields that describe its round."""
+        fields = {"round_state": self.round.state} | (
             {"teacher_version": self.round.teacher_version} if self.round.is_published else {}
         )
-        signed_members = msgspec.json.decode(self.document, type=dict[str, msgspec.Raw])
-        return msgspec.json.encode({**signed_members, **members})
+        signed_fields = msgspec.json.decode(self.document, type=dict[str, msgspec.Raw])
+        return msgspec.json.encode({**signed_fields, **fields})
 
     def encode_for_retry(self) -> bytes:
         """Return the original document; if the upload counts in no round, also say so."""

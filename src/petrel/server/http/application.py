@@ -54,7 +54,7 @@ def _create_handlers(services: Services) -> list[object]:
             config.proxy_set.id,
             store,
             services.gateway,
-            services.resumption,
+            services.resume_router,
             services.receipts,
             services.attempt_budget,
             keyring,

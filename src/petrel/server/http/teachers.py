@@ -61,7 +61,7 @@ class TeacherHandlers:
         self,
         request: web.Request,
         caller: Caller,
-        after: Annotated[int | None, "Wait for a version above this one."] = None,
+        after: Annotated[Version | None, "Wait for a version above this one."] = None,
         wait: Annotated[float, Meta(ge=0), "Seconds, up to 60."] = 0,
         include_patch: Annotated[
             bool,
@@ -101,7 +101,7 @@ class TeacherHandlers:
         self,
         request: web.Request,
         version: Version,
-        base: Annotated[int | None, "The version to start from; by default the parent."] = None,
+        base: Annotated[Version | None, "The version to start from; by default the parent."] = None,
     ) -> web.StreamResponse:
         """The cells in which the codes differ from those of another version."""
         if base is None:

@@ -30,7 +30,7 @@ from petrel.server.http.routes import Header, route
 from petrel.server.peer.methods import ResumeRequest, UploadOutcome
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
-from petrel.server.upload.resumption import Resumption
+from petrel.server.upload.resumption import ResumeRouter
 from petrel.server.upload.session import BodyDescription, UploadSession
 from petrel.server.upload.states import VerifyingRetry
 from petrel.storage.encryption import Keyring
@@ -77,7 +77,7 @@ class UploadHandlers:
     proxy_set_id: str
     store: MetadataStore
     gateway: Gateway
-    resumption: Resumption
+    resume_router: ResumeRouter
     receipts: Receipts
     attempt_budget: AttemptBudget
     keyring: Keyring
@@ -150,7 +150,7 @@ class UploadHandlers:
         """The offset at which an interrupted upload continues."""
         gateway_index = self._find_gateway(caller, round, upload_id)
         query = ResumeRequest(caller.name, upload_id, None)
-        return (await self.resumption.resume_upload(gateway_index, query)).progress
+        return (await self.resume_router.resume_upload(gateway_index, query)).progress
 
     @route(
         "PATCH",
@@ -176,7 +176,7 @@ class UploadHandlers:
                 f"{digests.REPR_DIGEST} belongs on the POST; a PATCH takes {digests.CONTENT_DIGEST}"
             )
         gateway_index = self._find_gateway(caller, round, upload_id)
-        outcome = await self.resumption.resume_upload(
+        outcome = await self.resume_router.resume_upload(
             gateway_index, ResumeRequest(caller.name, upload_id, None)
         )
         length = outcome.progress.length
@@ -203,7 +203,7 @@ class UploadHandlers:
                 break
             step = ResumeRequest(caller.name, upload_id, offset, content_id, is_complete)
             outcome = await _shield_from_disconnect(
-                self.resumption.resume_upload(gateway_index, step, chunk)
+                self.resume_router.resume_upload(gateway_index, step, chunk)
             )
             offset += len(chunk)
         return _create_outcome_response(outcome)
@@ -246,7 +246,7 @@ class UploadHandlers:
 
     def _find_gateway(self, caller: Caller, round_number: int, upload_id: str) -> int:
         snapshot = self.store.snapshot
-        return self.resumption.find_gateway(snapshot, round_number, caller.name, upload_id)
+        return self.resume_router.find_gateway(snapshot, round_number, caller.name, upload_id)
 
     async def _read_chunk(self, request: web.Request) -> bytes:
         """Return the next bytes of the body, or none at its end."""

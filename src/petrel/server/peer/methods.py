@@ -36,10 +36,7 @@ class NodeStatus(Struct, frozen=True):
     node_index: int
     is_operational: bool
     reason: str
-    epoch: int
     usable_bytes: int
-    stored_version: int
-    repair_backlog: int
     has_slow_disk: bool = False
     is_diverged: bool = False
 
@@ -133,7 +130,7 @@ FragmentList = list[tuple[FileName, Extent]]
 
 GET_STATUS = Method(2, Empty, NodeStatus, 2)
 PROBE_BULK_CONNECTION = Method(GET_STATUS.id, Empty, NodeStatus, 10, is_bulk=True)
-ASK_MEMBER = Method(3, bytes, bytes, 2)
+CALL_SUPERVISOR = Method(3, bytes, bytes, 2)
 WRITE_FRAGMENTS = Method(4, FragmentList, Empty, 30, is_bulk=True)
 SYNC_FRAGMENTS = Method(5, SyncRequest, int, 60)
 """Replies with the storage epoch."""

@@ -83,11 +83,11 @@ class ScanCoordinator:
         pending = {
             round_.number: round_
             for round_ in list_rounds(self._store.snapshot)
-            if round_.awaits_audit
+            if round_.awaits_scan
         }
         for number, round_ in list(pending.items()):
             if not round_.settings.aggregation.enable_audit:
-                await self._release_round(pending.pop(number).number, [])
+                await self._finish_scan(pending.pop(number).number, [])
         for number in list_skipped_rounds(list(pending)):
             await self._skip_round(pending.pop(number).number, "rounds outpace scans")
         for round_ in pending.values():
@@ -112,7 +112,7 @@ class ScanCoordinator:
             else:
                 await self._handle_failure(progress, "failed", error.detail)
             return False
-        await self._release_round(round_.number, progress.exclusions)
+        await self._finish_scan(round_.number, progress.exclusions)
         SCANS.labels("completed").inc()
         return True
 
@@ -157,15 +157,15 @@ class ScanCoordinator:
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _skip_round(self, number: int, reason: str) -> None:
-        await self._release_round(number, None)
+        await self._finish_scan(number, None)
         SCANS.labels("skipped").inc()
         logger.warning("collusion scan skipped", round=number, reason=reason)
 
-    async def _release_round(self, number: int, found: list[Exclusion] | None) -> None:
+    async def _finish_scan(self, number: int, found: list[Exclusion] | None) -> None:
         """Let the nodes delete the round's uploads. `found` is None if no scan has completed."""
         previous = (await self._store.read_snapshot()).get(records.EXCLUSIONS)
         sealed = None if found is None else add_exclusions(self._keyring, previous, number, found)
-        await self._store.run_transaction(publication.finish_audit, number, previous, sealed)
+        await self._store.run_transaction(publication.finish_scan, number, previous, sealed)
 
 
 async def collect_selections(

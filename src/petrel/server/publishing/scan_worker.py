@@ -56,7 +56,7 @@ class ScanWorker:
             shards = placement.list_shards(owner, geometry.shard_count)
             progress = ScanProgress(await run_on_cpu(ImageSelector, scan), shards)
             workspace.scans[request.owner_index] = progress
-        while progress.remaining_shards and not workspace.is_released:
+        while progress.remaining_shards and not workspace.is_evicted:
             self.yield_to_publication()
             async with workspace.job.read_tile(progress.remaining_shards[0]) as tile:
                 await run_on_cpu(progress.selector.add_tile, tile)

@@ -34,7 +34,7 @@ class TeacherAssembly:
 
     def open_build(self, workspace: RoundWorkspace, key: BuildKey) -> TeacherBuild:
         """Raises ApiError if the round is finished."""
-        if workspace.is_released:
+        if workspace.is_evicted:
             raise ConflictError(f"round {key.round_number} is finished")
         if key not in workspace.builds:
             workspace.builds[key] = TeacherBuild(

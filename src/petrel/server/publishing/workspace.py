@@ -1,4 +1,4 @@
-"""All that a node keeps in memory for a closed round, and the one place that releases it."""
+"""All that a node keeps in memory for a closed round, and the one place that evicts it."""
 
 from dataclasses import dataclass, field
 
@@ -47,7 +47,7 @@ class RoundWorkspace:
     builds: dict[BuildKey, TeacherBuild] = field(default_factory=dict)
     scans: dict[int, ScanProgress] = field(default_factory=dict)
     """By the owner of the scanned shards."""
-    is_released: bool = False
+    is_evicted: bool = False
 
     @property
     def concurrent_shard_count(self) -> int:
@@ -86,7 +86,7 @@ class Workspaces:
     async def evict_finished_rounds(self) -> None:
         for key in [key for key in self._workspaces if not self._is_needed(*key)]:
             workspace = self._workspaces.pop(key)
-            workspace.is_released = True
+            workspace.is_evicted = True
             for build in workspace.builds.values():
                 build.close()
 

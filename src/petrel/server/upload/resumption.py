@@ -14,7 +14,7 @@ from petrel.server.upload.session import create_missing_upload_error
 from petrel.storage.encryption import Keyring
 
 
-class Resumption:
+class ResumeRouter:
     def __init__(self, peers: Peers, gateway: Gateway, keyring: Keyring) -> None:
         self._peers = peers
         self._gateway = gateway

@@ -9,7 +9,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, 
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from petrel.etcd.quota import QuotaKeeper
+from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records, rounds
@@ -30,7 +30,7 @@ from petrel.server.peer.peers import Peers
 class MetricsHandlers:
     store: MetadataStore
     peers: Peers
-    quota: QuotaKeeper
+    quota: QuotaMonitor
     rule: RoundRule
     node_reporter: NodeReporter
     get_time: Callable[[], datetime]
