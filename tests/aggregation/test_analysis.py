@@ -83,13 +83,13 @@ def test_colluders_that_split_into_subgroups_lose_their_weight(subgroup_count):
     assert compute_weight_share(statistics, slice(90)) < 0.35
 
 
-def test_family_with_a_small_common_error_keeps_over_half_of_its_weight():
+def test_family_that_is_larger_than_the_fault_budget_keeps_its_weight():
     _, logits = generate_logits(600, 2000)
-    logits[:60] += np.random.default_rng(1).normal(0, 0.2, 2000)
+    logits[:200] += np.random.default_rng(1).normal(0, 0.5, 2000)
 
     statistics = analyze(create_inputs(600), encode_logits(logits))
 
-    assert compute_weight_share(statistics, slice(60)) > 0.5
+    assert compute_weight_share(statistics, slice(200)) > 0.8
 
 
 def test_less_skilled_sites_weigh_less_and_a_copy_of_the_consensus_gains_little():

@@ -96,6 +96,22 @@ def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
         assert distances[is_trusted].max() <= 2 * width + 2
 
 
+@pytest.mark.parametrize("honest_weight", [1, 8, MAX_WEIGHT])
+@pytest.mark.parametrize(("old_code", "new_code"), [(200, 150), (50, 100)])
+def test_faulty_sites_cannot_hold_a_trusted_label_where_the_honest_votes_were(
+    honest_weight, old_code, new_code
+):
+    votes = np.full((600, 1, 1), old_code, np.uint8)
+    weights = np.where(np.arange(600) < 90, MAX_WEIGHT, honest_weight)[:, None]
+    statistics, state = create_statistics(weights), release(votes, **NOISELESS)
+    votes[:90], votes[90:] = MAX_CODE * (old_code > new_code), new_code
+
+    for _ in range(30):
+        state = release(votes, state, statistics, **NOISELESS)
+
+    assert get_teacher_codes(state).item() == pytest.approx(new_code, abs=12 + 2)
+
+
 @PROPERTY
 @given(SEEDS, st.integers(3, 192))
 def test_one_vote_changes_a_pull_by_at_most_the_sensitivity(seed, width):

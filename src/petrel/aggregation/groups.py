@@ -2,8 +2,8 @@
 
 Honest sites differ from each other along many directions, but along each one they form a
 continuum. Colluders, and honest sites with a shared model, form a cluster apart from the rest.
-The two kinds cannot be told apart, so a group is not removed: it keeps as much weight as leaves
-its pull harmless.
+The two kinds cannot be told apart, so a group is never removed, and a lower weight is no evidence
+of misconduct.
 """
 
 from math import sqrt
@@ -14,8 +14,6 @@ from petrel.aggregation.levels import Doubles, Floats
 
 MIN_SEPARATION = 4
 """Distance of a group from the other sites, in standard deviations of those sites."""
-HARMLESS_PULL = 0.06
-"""The root mean square of a group's mean clipped residual, in window widths."""
 SUBGROUP_COUNTS = (1, 2, 4)
 """Colluders that split up, with noises that cancel, resemble no group of their full size."""
 MIN_SUBGROUP_SIZE = 6
@@ -23,34 +21,24 @@ SITES_PER_RIDGE = 75
 REFINEMENT_COUNT = 2
 MAX_CANDIDATE_COUNT = 60
 SIMILARITY_STEPS = 2**12
-MEMBERSHIP_STEPS = 16
 MAX_DIRECT_INVERSE_SIZE = 80
 
 
-def compute_group_factors(products: Doubles, wide_products: Doubles, group_size: int) -> Doubles:
+def compute_group_factors(cosines: Doubles, group_size: int) -> Doubles:
     """Return a factor up to 1 for each site. `group_size` is the likely number of colluders.
 
-    The products [site, site] are of residuals in the rule's window, and in a wider one.
+    `cosines` [site, site] are those of the sites' residuals; they are overwritten. A smaller
+    group does less harm, so it must be further apart to lose weight.
     """
-    cosines = _compute_cosines(products)
-    cosines += _compute_cosines(wide_products)
-    cosines /= 2
     similarities = _whiten_cosines(cosines)
-    sizes = {max(group_size // n, min(group_size, MIN_SUBGROUP_SIZE)) for n in SUBGROUP_COUNTS}
-    searches = [_find_groups(similarities, size) for size in sizes]
-    memberships, separations = map(np.concatenate, zip(*searches, strict=True))
-    members = np.rint(memberships * MEMBERSHIP_STEPS)
-    squared_pulls = ((members @ products) * members).sum(axis=1) / members.sum(axis=1).clip(1) ** 2
-    harms = squared_pulls / HARMLESS_PULL**2
-    evidence = np.square(memberships * (separations[:, None] / MIN_SEPARATION))
-    return np.asarray(1 / np.minimum(evidence, harms[:, None]).max(axis=0).clip(min=1))
-
-
-def _compute_cosines(products: Doubles) -> Doubles:
-    scales = 1 / np.sqrt(np.maximum(products.diagonal(), 1e-9))
-    cosines = products * scales
-    cosines *= scales[:, None]
-    return cosines
+    evidence = np.ones(len(cosines))
+    for size in {max(group_size // n, min(group_size, MIN_SUBGROUP_SIZE)) for n in SUBGROUP_COUNTS}:
+        memberships, separations = _find_groups(similarities, size)
+        site_separations = (memberships * separations[:, None]).max(axis=0)
+        evidence = np.maximum(
+            evidence, (site_separations / MIN_SEPARATION) ** 2 * size / group_size
+        )
+    return 1 / evidence
 
 
 def _whiten_cosines(cosines: Doubles) -> Floats:

@@ -37,10 +37,9 @@ def build_tables(
 
 def apply_tables(tables: Codes, votes: Codes) -> Codes:
     """Map each row of `votes` [site, image] through its row of `tables` [site, 256]."""
-    output = np.empty(votes.shape, np.uint8)
-    for output_row, table, row in zip(output, tables, votes, strict=True):
-        table.take(row, out=output_row, mode="wrap")
-    return output
+    # bytes.translate is faster than np.take, which first widens the indices.
+    rows = map(bytes.translate, map(np.ndarray.tobytes, votes), map(np.ndarray.tobytes, tables))
+    return np.frombuffer(bytearray().join(rows), np.uint8).reshape(votes.shape)
 
 
 def convert_to_codes(votes: Codes, levels: Floats | None) -> Codes:

@@ -37,8 +37,8 @@ class Residuals:
     window: Window
     importances: Doubles
 
-    def compute_products(self, rows: NDArray[np.intp], window: Window) -> Doubles:
-        """Return [row, row]: the weighted mean product of the clipped residuals, in widths.
+    def compute_cosines(self, rows: NDArray[np.intp], window: Window) -> Doubles:
+        """Return [row, row]: the cosines of the clipped residuals, weighted by importance.
 
         The scale keeps each partial sum an integer that float32 represents, so every CPU agrees.
         """
@@ -46,13 +46,17 @@ class Residuals:
         amplitudes = np.sqrt(weights * (MAX_EXACT_FLOAT32 / weights.sum())) / window.width
         votes = self.votes[rows]
         lower_bounds, upper_bounds = get_bounds(self.center_codes, *window)
-        distances = np.minimum(np.maximum(votes, lower_bounds), upper_bounds).astype(np.int16)
-        distances -= self.center_codes.astype(np.int16)
+        clipped = np.minimum(np.maximum(votes, lower_bounds), upper_bounds)
+        distances = clipped - self.center_codes.astype(np.int16)
         distances *= votes != NAN_CODE
         values = distances.astype(np.float32)
         values *= amplitudes.astype(np.float32)
         np.rint(values, out=values)
-        return np.asarray(values @ values.T / MAX_EXACT_FLOAT32, np.float64)
+        cosines: Doubles = (values @ values.T).astype(np.float64)
+        scales = 1 / np.sqrt(np.maximum(cosines.diagonal(), 1))
+        cosines *= scales
+        cosines *= scales[:, None]
+        return cosines
 
 
 def compute_skill_weights(correlations: Doubles, priors: NDArray[np.int64]) -> Doubles:
@@ -80,8 +84,8 @@ def compute_group_weights(
     for block in np.array_split(rows, -(-len(rows) // MAX_BLOCK_SITE_COUNT)):
         block_group_size = round(group_size * len(block) / len(rows))
         if 2 <= block_group_size <= len(block) // 3:
-            products = residuals.compute_products(block, residuals.window)
-            wide_products = residuals.compute_products(block, wide_window)
-            factors[block] = compute_group_factors(products, wide_products, block_group_size)
+            cosines = residuals.compute_cosines(block, residuals.window)
+            cosines += residuals.compute_cosines(block, wide_window)
+            factors[block] = compute_group_factors(cosines / 2, block_group_size)
     cap = max(compute_quantile(factors, priors, 1 - FULL_GROUP_SHARE), MIN_GROUP_CAP)
     return np.minimum(factors / cap, 1)
