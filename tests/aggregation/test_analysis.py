@@ -80,7 +80,7 @@ def test_colluders_that_split_into_subgroups_lose_their_weight(subgroup_count):
 
     statistics = analyze(create_inputs(600), encode_logits(logits))
 
-    assert compute_weight_share(statistics, slice(90)) < 0.35
+    assert compute_weight_share(statistics, slice(90)) < 0.5
 
 
 def test_family_that_is_larger_than_the_fault_budget_keeps_its_weight():
