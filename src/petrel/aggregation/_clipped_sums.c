@@ -10,7 +10,7 @@
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 
 enum { NAN_CODE = 255, TABLE_SIZE = 256, BLOCK_IMAGE_COUNT = 2048, MAX_RUN_LENGTH = 255 };
-enum { CACHE_LINE_SIZE = 64, PREFETCH_DISTANCE = 2 };
+enum { PREFETCH_DISTANCE = 2 };
 enum { VOTES, TABLES, ROWS, WEIGHTS, LOWER_BOUNDS, UPPER_BOUNDS, OUTPUT, BUFFER_COUNT };
 enum { WEIGHTED_SUMS, TOTAL_WEIGHTS, VOTE_COUNTS, BELOW_COUNTS, ABOVE_COUNTS, OUTPUT_COUNT };
 
@@ -27,10 +27,14 @@ typedef struct {
     uint8_t abstentions[BLOCK_IMAGE_COUNT], below[BLOCK_IMAGE_COUNT], above[BLOCK_IMAGE_COUNT];
 } Run;
 
-typedef void Lookup(const uint8_t *table, const uint8_t *codes, uint8_t *output, Py_ssize_t count);
+/* Maps `count` codes through `table`, and may write up to the end of the last cache line. Rows are
+ * far apart and in no order, so it also prefetches `later_codes`, spread out to overlap the work. */
+typedef void Lookup(const uint8_t *table, const uint8_t *codes, const uint8_t *later_codes,
+                    uint8_t *output, Py_ssize_t count);
 
-INLINE void look_up_scalar(const uint8_t *table, const uint8_t *codes, uint8_t *output,
-                           Py_ssize_t count) {
+INLINE void look_up_scalar(const uint8_t *table, const uint8_t *codes, const uint8_t *later_codes,
+                           uint8_t *output, Py_ssize_t count) {
+    __builtin_prefetch(later_codes);
     for (Py_ssize_t i = 0; i < count; i++) output[i] = table[codes[i]];
 }
 
@@ -64,11 +68,8 @@ INLINE void add_run(const Job *job, const Run *restrict run, Py_ssize_t start, P
     }
 }
 
-/* Rows are far apart and in no order, which the hardware prefetcher cannot predict. */
-INLINE void prefetch_row(const Job *job, Py_ssize_t index, Py_ssize_t start, Py_ssize_t count) {
-    if (index >= job->row_count) return;
-    const uint8_t *codes = job->votes + job->rows[index] * job->site_stride + start;
-    for (Py_ssize_t i = 0; i < count; i += CACHE_LINE_SIZE) __builtin_prefetch(codes + i, 0, 2);
+INLINE const uint8_t *get_codes(const Job *job, Py_ssize_t index, Py_ssize_t start) {
+    return job->votes + job->rows[MIN(index, job->row_count - 1)] * job->site_stride + start;
 }
 
 INLINE void run_job(const Job *job, Lookup look_up) {
@@ -80,10 +81,9 @@ INLINE void run_job(const Job *job, Lookup look_up) {
             int32_t weight = job->weights[index], length = 0;
             memset(&run, 0, sizeof(run));
             do {
-                prefetch_row(job, index + PREFETCH_DISTANCE, start, count);
-                Py_ssize_t row = job->rows[index++];
-                const uint8_t *codes = job->votes + row * job->site_stride + start;
-                look_up(job->tables + row * TABLE_SIZE, codes, votes, count);
+                look_up(job->tables + job->rows[index] * TABLE_SIZE, get_codes(job, index, start),
+                        get_codes(job, index + PREFETCH_DISTANCE, start), votes, count);
+                index++;
                 add_row(&run, votes, job->lower_bounds + start, job->upper_bounds + start, count);
             } while (++length < MAX_RUN_LENGTH && index < job->row_count &&
                      job->weights[index] == weight);
@@ -96,13 +96,15 @@ static void run_portable(const Job *job) { run_job(job, look_up_scalar); }
 
 #if defined(__x86_64__)
 #include <immintrin.h>
+#define AVX2 __attribute__((target("avx2")))
 #define AVX512 __attribute__((target("avx512bw,avx512vl,avx512vbmi")))
 
-AVX512 INLINE void look_up_avx512(const uint8_t *table, const uint8_t *codes, uint8_t *output,
-                                  Py_ssize_t count) {
+AVX512 INLINE void look_up_avx512(const uint8_t *table, const uint8_t *codes,
+                                  const uint8_t *later_codes, uint8_t *output, Py_ssize_t count) {
     __m512i parts[4];
     memcpy(parts, table, sizeof(parts));
     for (Py_ssize_t i = 0; i < count; i += 64) {
+        __builtin_prefetch(later_codes + i, 0, 2);
         __mmask64 is_valid = ~0ULL >> MAX(i + 64 - count, 0);
         __m512i indices = _mm512_maskz_loadu_epi8(is_valid, codes + i);
         __m512i low = _mm512_permutex2var_epi8(parts[0], indices, parts[1]);
@@ -114,9 +116,26 @@ AVX512 INLINE void look_up_avx512(const uint8_t *table, const uint8_t *codes, ui
 
 AVX512 static void run_avx512(const Job *job) { run_job(job, look_up_avx512); }
 
-__attribute__((target("avx2"))) static void run_avx2(const Job *job) {
-    run_job(job, look_up_scalar);
+/* A shuffle reads 16 entries, and gives 0 for an index with its top bit set. */
+AVX2 INLINE void look_up_avx2(const uint8_t *table, const uint8_t *codes,
+                              const uint8_t *later_codes, uint8_t *output, Py_ssize_t count) {
+    Py_ssize_t i = 0;
+    for (; i + 32 <= count; i += 32) {
+        __builtin_prefetch(later_codes + i, 0, 2);
+        __m256i indices = _mm256_loadu_si256((const __m256i *)(codes + i));
+        __m256i values = _mm256_setzero_si256();
+        for (int part = 0; part < TABLE_SIZE; part += 16) {
+            __m128i entries = _mm_loadu_si128((const __m128i *)(table + part));
+            __m256i selectors = _mm256_adds_epu8(indices, _mm256_set1_epi8(128 - 16));
+            values |= _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(entries), selectors);
+            indices = _mm256_sub_epi8(indices, _mm256_set1_epi8(16));
+        }
+        _mm256_storeu_si256((__m256i *)(output + i), values);
+    }
+    look_up_scalar(table, codes + i, later_codes + i, output + i, count - i);
 }
+
+AVX2 static void run_avx2(const Job *job) { run_job(job, look_up_avx2); }
 #endif
 
 typedef struct {
