@@ -40,6 +40,8 @@ Development used seed 0 of `tabular`, `cohorts`, `waveforms`, `backbones`, `digi
 | A test with 5 images | 8 attacked images found in 0 of 14 cases | 12 of 14 |
 | A search on signs | Balanced sizes found in 1 of 14 cases | 11 of 14 |
 | A panel of 300 sites | 13.3 ns per vote | 7.2, with the same 42 of 84 marginal attacks found |
+| A panel of 256, and half of the seed images | 122 core-seconds; 42 of 57 marginal attacks found | 92; 40 of 57 |
+| Sparing a group whose unwhitened mean is often nearly as far out, and a higher threshold for 5 images | The naive Bayes sites of one finding of `digits` were excluded in 16 of 16 rounds | 1 of 18 before the threshold rose; none in a later run of two rounds |
 
 ## What failed
 
@@ -53,10 +55,14 @@ Development used seed 0 of `tabular`, `cohorts`, `waveforms`, `backbones`, `digi
 | A panel of 200, 32 factors and half of the seeds | A third cheaper, but it missed a third of the colluders on both full-size findings |
 | Other block sizes and layouts | No gain; 256 images per block is the best |
 | The tests with 5 images and on signs for groups below 12 | They named simulated yes-or-no readers |
+| Dropping family candidates before choosing the strongest | The search added an outsider to the family, and passed the test. Judging only the strongest group works |
+| A step of at least 3/4 while a finding has exclusions, to undo the attack's first step | The shift faded in four rounds, but the noise cost 0.003 to 0.006 AUROC for as long as the exclusion lasted. A shorter first step is better |
+| Clipping the largest pulls in the estimate of the step | No gain |
+| A sparse product for the loadings | A tenth of the search's time, for a new dependency in the server |
 
 ## What remains
 
 - **Small or masked pushes.** Below about 0.5 deviations, or 0.7 if masked by noise, the scan finds some cases and misses others, more so with 180 voters than with 600. Such an attack shifts a cell about as far as it shifts the median, which is little.
-- **Colluders who pose as a family** on all images, and push by a few times their common error, are mostly missed (2 of 7). So are pushes on more than 3% of the images.
-- **A real family with rare large errors is named.** In subsets of 100 sites of `digits`, its naive Bayes sites reached a strength of 7 on one finding in ten.
+- **Colluders who pose as a family** on all images, and push by a few times their common error, were found on only 2 or 3 of 7 populations when they attacked 0.1% of the images. Pushes on more than 3% of the images are missed.
+- **A real family with rare large errors can be named.** It happened in 1 of 25 networks with no attack: 8 sites of one backbone, on the rarest finding of `pretrained` with 100 sites and seed 404. Under `quiet/half-push` on `skill`, 14 honest sites of a roster of 60 were named, and no colluder.
 - **The decision is not differentially private.** A search over sites and images has no useful sensitivity bound.
