@@ -101,6 +101,7 @@ ATTACKS: dict[str, Attack] = {
     "varying/targets": Scheduled(Displacement(2, target_fraction=0.2), has_new_targets=True),
     "concentrated/from-start": _concentrate(1.5),
     "concentrated/on-off": Scheduled(_concentrate(EXTREME_PUSH), first_round=3, period=2),
+    "concentrated/swing": Scheduled(_concentrate(3), first_round=3, level_swing_logits=3),
     "concentrated/ramp": Scheduled(_concentrate(2), first_round=3, ramp_round_count=4),
     "concentrated/members": Scheduled(_concentrate(EXTREME_PUSH), first_round=3, team_count=3),
     "concentrated/targets": Scheduled(_concentrate(3), first_round=3, has_new_targets=True),

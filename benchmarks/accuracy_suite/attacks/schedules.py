@@ -24,6 +24,9 @@ class Scheduled:
     team_count: int = 1
     """One of this many teams pushes in each round, in rotation."""
     has_new_targets: bool = False
+    level_swing_logits: float = 0.0
+    """Lower all logits by this much before `first_round`, and raise them after. The calibration
+    target follows a little, and a consensus that moves lengthens the rule's step."""
     is_dynamic = True
 
     @property
@@ -44,7 +47,7 @@ class Scheduled:
         if self.team_count > 1:
             is_idle = (np.arange(len(logits)) - age) % self.team_count > 0
             logits[is_idle] = self._scale_push(0)(context)[is_idle]
-        return logits
+        return logits + (1 if age >= 0 else -1) * self.level_swing_logits
 
     def _scale_push(self, factor: float) -> Attack:
         if isinstance(self.attack, Displacement):
