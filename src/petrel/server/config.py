@@ -52,6 +52,9 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     proxy_set: ProxySetConfig
     nodes: list[NodeAddress]
     etcd_binary: str | None = None
+    tls_group: str = "prime256v1"
+    """The public port's key exchange. An empty name leaves the choice to the system and the client,
+    which can then make a handshake at least six times as expensive (journal/public-port.md)."""
     cache_mib: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """None selects half of the memory above 1 GiB."""
 

@@ -11,7 +11,12 @@ from aiohttp import web
 from aiohttp.http import HttpVersion11, RawRequestMessage
 
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ApiError, ErrorCode, InvalidInputError
-from petrel.server.config import PUBLIC_CERTIFICATE_FILE, PUBLIC_KEY_FILE, NodeDirectory
+from petrel.server.config import (
+    PUBLIC_CERTIFICATE_FILE,
+    PUBLIC_KEY_FILE,
+    ConfigError,
+    NodeDirectory,
+)
 from petrel.server.http.admission import EXPECTS_CONTINUE, SCHEDULER
 from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.acceptor import Acceptor
@@ -41,6 +46,11 @@ class PublicListener:
         """
         path, config = self._directory.path, self._directory.config
         self._tls_context.load_cert_chain(path / PUBLIC_CERTIFICATE_FILE, path / PUBLIC_KEY_FILE)
+        if config.tls_group:
+            try:
+                self._tls_context.set_ecdh_curve(config.tls_group)
+            except ValueError as error:
+                raise ConfigError(f"tls_group in node.toml is invalid: {error}") from error
         await self._runner.setup()
         assert self._runner.server is not None
         _defer_expectations(self._runner.server)
