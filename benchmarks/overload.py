@@ -177,6 +177,8 @@ def main(**values) -> None:
         cluster = LocalCluster(path, options.nodes, *shape, SETTINGS, python=options.python)
         try:
             for index in range(options.nodes):
+                config_path = cluster.get_node_directory(index) / "node.toml"
+                config_path.write_text(f"cache_mib = 0\n{config_path.read_text()}")
                 with set_affinity(set(cores[CORES_PER_NODE * index :][:CORES_PER_NODE])):
                     cluster.start_node(index)
             os.sched_setaffinity(0, os.sched_getaffinity(0) - set(cores))

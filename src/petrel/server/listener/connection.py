@@ -189,6 +189,8 @@ class PublicConnection(asyncio.BufferedProtocol):
         if is_head and self.request_count == 0 and self._state is not State.DISCARD:
             self._handshake.add_cpu_time(time.thread_time() - self._read_started_at)
             return
+        if self._state is State.HOLD and self.is_idle:
+            return  # Reading is paused, and the request's client is not known yet.
         self._check_input_size()
         account = self._charge_read(byte_count, 0 if is_head else READ_SECONDS)
         if not is_head and account.is_in_debt and self._repayment is None:

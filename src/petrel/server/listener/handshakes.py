@@ -8,12 +8,13 @@ from petrel.server.listener.token_bucket import TokenBucket
 
 # For handshakes that lead to no valid token. The others are refunded.
 HANDSHAKE_CPU_FRACTION = 0.15
-HANDSHAKE_BURST_SECONDS = 0.5
+# Sites wait behind a flood of new connections, so a short one is served, not queued.
+HANDSHAKE_BURST_SECONDS = 3.0
 # Below this use of the event loop there is nothing to protect, and sites may just be slow.
 IDLE_CPU_FRACTION = 0.6
 IDLE_INTERVAL_SECONDS = 0.5
 # Charged in advance. The true cost depends on the key, OpenSSL and the client's choice of group.
-DEPOSIT_SECONDS = 2e-3
+DEPOSIT_SECONDS = 1e-3
 
 
 class HandshakeBudget(TokenBucket):
