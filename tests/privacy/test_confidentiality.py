@@ -15,7 +15,8 @@ import urllib3
 import zstandard
 from scipy.special import expit
 
-from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, encode_by_finding
+from petrel.aggregation import Aggregator
+from petrel.protocol.codes import NAN_CODE, encode_by_finding
 from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
@@ -251,10 +252,20 @@ def test_site_learns_nothing_about_another_site(observer):
             assert exchange.status >= 400
 
 
+def compute_error(labels):
+    codes = encode_by_finding(labels)
+    assert (codes != NAN_CODE).all()
+    return (codes - encode_by_finding(expit(CONSENSUS_LOGITS)).astype(float)).std()
+
+
+def compute_expected_error(noise_sigma_logits):
+    settings = {"min_contributors": 4, "noise_sigma_logits": noise_sigma_logits}
+    aggregator = Aggregator(len(SITE_NAMES), *SHAPE, settings=settings, secret=bytes(32))
+    return compute_error(aggregator.combine_round(dict(enumerate(PREDICTIONS))))
+
+
 def test_cluster_adds_noise_by_default(observer):
     response = observer.send("operator", "GET", "/v1/teachers/1/labels.npy")
-    codes = encode_by_finding(np.load(io.BytesIO(response.data)))
-    errors = codes - encode_by_finding(expit(CONSENSUS_LOGITS)).astype(float)
-    assert (codes != NAN_CODE).all()
-    # 16 sites have a fault budget of 3, so at most 10 votes are kept.
-    assert errors.std() / CODES_PER_LOGIT > 0.95 * 16 / 10
+    error = compute_error(np.load(io.BytesIO(response.data)))
+    # The error varies by 2% with the secret, and grows faster than the noise.
+    assert error > compute_expected_error(0.9 * 16) > 1.5 * compute_expected_error(1e-6)
