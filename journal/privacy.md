@@ -2,7 +2,8 @@
 
 A trimmed mean hides little. Readers see every version, up to 90 sites collude, and the smoothing can be
 undone. The question was which noise to add, where, and what can honestly be claimed for it.
-`docs/privacy.md` has the current guarantee and figures.
+`docs/privacy.md` has the current guarantee and figures. The sections up to [Version 3](#version-3-the-guarantee)
+describe versions 1 and 2 of the rule.
 
 ## What the prototype showed
 
@@ -84,3 +85,103 @@ jitter, but which sites it names also depends on the values, so the guarantee is
 its result. One extreme value changed that result in up to 33% of the trials on attacked images (15% and 19%
 for two earlier revisions of the audit, on another seed). A reader
 would see such a change only as a departure of some unnamed sites, but it is a real gap in the proof.
+
+## Version 3: the guarantee
+
+The weighted mean has no trim, so its sensitivity is the largest weight times the window. The rule
+rescales each sum to an integer sensitivity and keeps one noise table, which makes a pass's cost exact.
+Epsilon of one value for a year of hourly versions, with each part added in turn:
+
+| Part | 480 counted votes | Any label |
+|---|---|---|
+| Version 2 | 46 | 390 |
+| Noise on the mean constant up to 480 votes; updates only | 11.1 | 394 |
+| Two first releases of ten passes | 11.4 | 395 |
+| Less noise in versions 1 to 3 | 11.5 | 395 |
+
+Small rosters gained little: 201 at 60 votes. The noise is relative to the window, which is now much
+narrower; on those rosters that gain went to accuracy, not to privacy.
+
+**The ledger stores discounts.** The first draft kept one total per vote count. A fork adds its lost
+versions to the worst-case total only, so the other totals would have stayed too low. Each count now
+stores how much less than the worst case it has spent, and any loss from outside counts for all. The
+same review found that a fork undercharged: first releases are prepaid once, but a cell can make them
+in both histories. The lost history now pays again.
+
+**Auditing ten passes.** The black-box audit measures one pass's shift in noise deviations. For a first
+release it is useless: the published center shows little of the early passes, so an uncharged pass would
+go unseen. The ledger audit runs two neighbouring histories and shifts the second one's noise to repeat
+the first one's integers. The shifts give the exact loss, which reaches over 95% of the claim, and any
+difference between the states is a vote that bypassed the noise.
+
+**Not built.** A gate that releases a finding only after its consensus has moved cut the prototype's
+spent rho 2.5 to 5.6 times. Colluders can hold it open, so the bound stays, and a closed gate would
+also freeze a concentrated attack's shift. Credit for the muting was not taken either: a site can stay
+unmuted for months.
+
+## Version 3: hiding an absence
+
+One missed upload at 36 sites gave a regression on image features an R² of 0.70 above chance under
+version 2, and 0.90 with the noise of a network of that size (`tests/privacy/test_missed_upload.py`).
+
+### The reader
+
+| Change | Reason |
+|---|---|
+| A filter over versions, fitted to other trials | The step now varies, so the smoothing cannot be undone by formula. The fit works for any rule |
+| 128 shadow models in the basis, and as a prior | The basis holds 70% to 85% of a site's deviation |
+| A second reader that learns the span of the deviations | It beats the filter from about 64 versions at 40 sites |
+| Chance is the same site's score in the same run without the event | With other sites as the chance level, 12 events at 600 sites gave 0.12 ± 0.05, mostly from which sites were drawn. The paired errors are a third as large |
+
+### The factors
+
+Development runs: `tabular`, 40 sites, 100,000 images with the noise scaled to match 1,000,000, 24 events,
+other sites as the chance level. Each figure is the best window up to 64 versions, ± 0.02 to 0.05.
+
+| Factors | Mean | Missed upload | Departure | The 36-site test |
+|---|---|---|---|---|
+| None | 1 | 0.26 | 0.32 | 0.34 |
+| Graded from 0.1 to 1, eight time scales | 0.55 | 0.14 | 0.17 | 0.12 |
+| 40% muted, six time scales | 0.61 | 0.08 | 0.10 | 0.06 |
+| 50% muted, with a ramp between the two values | 0.51 | 0.08 | 0.10 | |
+| **50% muted** | 0.51 | 0.08 | 0.10 | 0.04 |
+
+The filter alone got 0.08 of a departure in the last two rows; the span reader got the 0.10.
+
+The noise is set by the largest weight, so accuracy pays for a low mean, while masking comes from the
+variance. Two values have the most variance for their mean. To mask as much at any size, the odds of
+being muted are 40 over the number of sites. The count is fixed, by rank, so that chance cannot mute
+nearly all of a small roster. In a linear model of the reader, a share under 8% masked long windows
+poorly, hence the floor of an eighth. Each time scale takes variance from the others: eight left 16% more
+than six at 256 versions. Six in steps of four failed the 720-round test at 600 sites, so the steps are five.
+
+The cost in AUROC, against no factors, on `skill`, `pretrained` and `backbones`
+(`python benchmarks/accuracy.py goals --quick`, one secret, so ± 0.001 or more):
+
+| Network | No attack | `quiet/half-push` |
+|---|---|---|
+| 600 sites with rosters of 60 or more | 0.0002, 0.0017, 0.0013 | 0.0002, -0.0008, 0.0011 |
+| 40 sites | 0.0057, 0.0003, 0.0071 | 0.0058, 0.0085, 0.0080 |
+
+The graded factors cost 0.0005 to 0.0024 in the first case, on an earlier revision of the rule. Muting
+more than half would hide more at 40 sites, but version 1 is already up to 0.014 below the plain mean
+there, with a goal of 0.015.
+
+### What failed, and wrong guesses
+
+- **"No window averages the slow factors away" was wrong.** A step has power at every frequency, so the
+  best reader gains from each time scale that it sees. Bounded weights can only make that growth
+  logarithmic: 0.04 after one version, 0.10 after 24 and 0.14 after 64 or 256, at 40 sites.
+- **The span reader defeats any reweighting.** After a departure, no weights can move the teacher along
+  the departed site's own direction, so that direction stands out once the others are learned. It got
+  0.31 at 40 sites from 256 versions, and nothing without factors, which are what it learns from. Only
+  keeping the departed upload would hide it, and an upload must count in one round only. Retraining
+  changes the span and should slow this reader; that was not measured.
+- **Factors keyed by the uploads' digests** would be constant while nothing changes, and so perfect in
+  this benchmark. One colluder who changes a bit per round makes them fresh, and averages them away.
+  Rejected by that argument.
+- **A fixed mask per absent site** would survive any window and repeated misses. All absent sites share
+  its variance, so by calculation it beats the time scales only below about nine absentees, departed
+  sites included. It does nothing for a join, a new model or the span reader. Not built.
+- **Version 2 leaked little at 200 sites** (0.01 to 0.07 in 8 versions). The likely cause is its filter,
+  which removed a different part of the honest sites with every sample: an accidental, costly muting.
