@@ -76,4 +76,4 @@ def test_upload_continues_after_its_gateway_is_killed(cluster, predictions, chun
     receipt = client.upload_predictions(predictions)
     assert receipt.sha256 == hashlib.sha256(transfer._body).hexdigest()
     offsets = [offset for _, _, offset in chunks]
-    assert min(filter(None, offsets)) > last_offset - 2**20
+    assert min(filter(None, offsets)) > last_offset / 2

@@ -21,7 +21,7 @@ from petrel.server.upload.pipeline import Pipeline, PipelineResources
 from petrel.server.upload.priority import PrioritySemaphore, get_priority
 from petrel.storage.encryption import Keyring
 
-IMAGE_COUNT, FINDINGS, CHUNK_BYTES = 300_000, [str(index) for index in range(10)], 2**18
+IMAGE_COUNT, FINDINGS, CHUNK_BYTES = 200_000, [str(index) for index in range(10)], 2**18
 PLANNER = RoundPlanner(ProxySetConfig("id", IMAGE_COUNT, FINDINGS), Keyring("id", bytes(32)))
 
 
@@ -78,7 +78,7 @@ async def test_simultaneous_uploads_finish_one_after_another(tmp_path, body, sen
         await send_body(resources, str(index), lambda: chunks.append(index))
         finished_at.append(len(chunks))
 
-    await asyncio.gather(*map(upload, range(16)))
+    await asyncio.gather(*map(upload, range(32)))
     assert np.median(finished_at) <= 0.65 * len(chunks)
 
 
@@ -91,7 +91,7 @@ async def test_stalled_uploads_stay_within_the_budget_and_change_no_other(
     resources = PipelineResources(RecordingPeers(), ResourceBudget(core_count, 0, 0), tmp_path)
     resources.free_buffer_bytes = 2**20
     for index in range(8):
-        await send_body(resources, str(index), stop_offset=6 * CHUNK_BYTES)
+        await send_body(resources, str(index), stop_offset=10 * CHUNK_BYTES)
     # Only the incomplete shard of each upload cannot move to disk.
     assert -8 * CHUNK_BYTES <= resources.free_buffer_bytes < 0
     await send_body(resources, "complete")

@@ -27,12 +27,12 @@ class ResourceBudget:
     @property
     def buffer_bytes(self) -> int:
         """For the parts of uploads that wait for their sender or for their turn."""
-        return self._scale_budget(64 * MEBIBYTE)
+        return self._scale_budget(96 * MEBIBYTE)
 
     @property
     def transfer_bytes(self) -> int:
         """For fragments that wait for their holders."""
-        return self._scale_budget(16 * MEBIBYTE)
+        return self._scale_budget(32 * MEBIBYTE)
 
     @property
     def tile_bytes(self) -> int:

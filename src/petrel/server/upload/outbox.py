@@ -10,7 +10,7 @@ from petrel.server.peer import methods
 from petrel.server.peer.peers import Peers
 from petrel.storage.fragment_store import Extent, FileName
 
-MAX_BATCH_BYTES = 2 * 2**20
+MAX_BATCH_BYTES = 4 * 2**20
 CONCURRENT_BATCH_COUNT = 2
 
 

@@ -23,10 +23,12 @@ from petrel.server.upload.stripe_writer import StripeWriter
 Result = TypeVar("Result")
 
 # Per iteration of the event loop, which would otherwise serve every connection equally.
-INPUT_BYTES_PER_ITERATION = 2**18
+# Less orders the uploads more strictly, but costs CPU time (journal/upload-path.md).
+INPUT_BYTES_PER_ITERATION = 2**20
 # Batches of one upload in transfer. With one, each batch would cost a round trip to the holders.
 MAX_TRANSFER_COUNT = 3
-THREAD_STEP_SHARD_COUNT = 4
+# Encoding shards one at a time, between other work, finds the CPU caches cold.
+STEP_SHARD_COUNT = 8
 
 
 class PipelineResources:
@@ -89,8 +91,8 @@ class Pipeline:
 
     async def _process_buffered_shards(self, priority: Priority) -> None:
         resources, encoder = self._resources, self._encoder
-        may_accumulate = resources.has_spare_cores and resources.free_buffer_bytes > 0
-        while self.reader.has_shards(THREAD_STEP_SHARD_COUNT if may_accumulate else 1):
+        may_accumulate = resources.free_buffer_bytes > 0
+        while self.reader.has_shards(STEP_SHARD_COUNT if may_accumulate else 1):
             await self._run_step(self._encrypt_buffered_shards)
             if encoder.is_batch_complete:
                 await self._limit_memory()

@@ -12,7 +12,7 @@ from petrel.storage.disk import translate_disk_errors
 from petrel.storage.layout import Stripe
 
 # Of slices. A batch costs one request and one write per holder, whatever its size.
-BATCH_BYTES = 2**20
+BATCH_BYTES = 2**21
 
 EncodedStripe = tuple[Stripe, list[bytes]]
 """A stripe and its fragments, by position."""
