@@ -1,12 +1,14 @@
-"""An upload whose gateway is killed continues on another node from the stored stripes."""
+"""An upload whose gateway stops continues on another node from the stored stripes."""
 
 import hashlib
+import os
+import signal
 import time
 
 import pytest
 
 from petrel import Client
-from petrel.client import upload_transfer
+from petrel.client import transport, upload_transfer
 from petrel.protocol.messages import UploadProgress
 from petrel.simulation.local_cluster import LocalCluster
 from tests.client.network import FINDING_COUNT, SETTINGS, create_predictions
@@ -47,6 +49,10 @@ def chunks(monkeypatch):
     return sent
 
 
+def get_node_index(cluster, endpoint):
+    return [address.endpoint for address in cluster.addresses].index(endpoint.url)
+
+
 def upload_most(client, predictions):
     def interrupt_upload(offset, length):
         if offset > 0.8 * length:
@@ -67,11 +73,36 @@ def test_another_body_adopts_nothing(cluster, predictions, chunks):
     assert transfer._send_chunk(endpoint, 2**16).decode(UploadProgress).offset == 2**16
 
 
+def test_another_node_reports_a_silent_gateway(cluster, predictions, chunks, monkeypatch):
+    monkeypatch.setattr(transport, "MIN_STALL_SECONDS", 1)
+    monkeypatch.setattr(upload_transfer, "UPLOAD_PROBE_FACTOR", 60)
+    process_ids, errors, record_failure = [], [], transport.Transport.record_failure
+
+    def pause_gateway(offset, length):
+        if offset > 0.8 * length and not process_ids:
+            process_ids.append(cluster.get_process_id(get_node_index(cluster, chunks[-1][1])))
+            os.kill(process_ids[0], signal.SIGSTOP)
+
+    def record_error(self, endpoint, error):
+        errors.append(str(error))
+        record_failure(self, endpoint, error)
+
+    monkeypatch.setattr(transport.Transport, "record_failure", record_error)
+    client = Client(cluster.add_sites(["paused"])[0])
+    try:
+        receipt = client.upload_predictions(predictions, on_progress=pause_gateway)
+    finally:
+        os.kill(process_ids[0], signal.SIGCONT)
+    assert receipt.sha256 == hashlib.sha256(chunks[-1][0]._body).hexdigest()
+    assert "cannot find its upload" in errors[0]
+    cluster.wait_until_ready()
+
+
 def test_upload_continues_after_its_gateway_is_killed(cluster, predictions, chunks):
     client = Client(cluster.add_sites(["interrupted"])[0])
     upload_most(client, predictions)
     transfer, endpoint, last_offset = chunks[-1]
-    cluster.kill_node([address.endpoint for address in cluster.addresses].index(endpoint.url))
+    cluster.kill_node(get_node_index(cluster, endpoint))
     chunks.clear()
     receipt = client.upload_predictions(predictions)
     assert receipt.sha256 == hashlib.sha256(transfer._body).hexdigest()

@@ -1,14 +1,17 @@
 """The body of one PATCH, and the probe that tells a slow link or node from a dead connection."""
 
 from collections.abc import Iterator
+from concurrent.futures import wait
+from functools import partial
 
-from petrel.client.endpoint import Endpoint
+from petrel.client.endpoint import Endpoint, run_in_background
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.transport import SILENT_PROBE_COUNT
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import UploadProgress
 
 BLOCK_BYTES = 2**16
+FALLBACK_PROBE_INTERVAL_SECONDS = 1.0
 
 
 class ChunkStalledError(TransportError):
@@ -18,8 +21,11 @@ class ChunkStalledError(TransportError):
 class ChunkSender:
     """A chunk makes progress while the socket accepts it, or the node receives or stores it."""
 
-    def __init__(self, endpoint: Endpoint, upload_path: str, chunk: memoryview) -> None:
+    def __init__(
+        self, endpoint: Endpoint, fallback: Endpoint | None, upload_path: str, chunk: memoryview
+    ) -> None:
         self._endpoint = endpoint
+        self._fallback = fallback
         self._upload_path = upload_path
         self._chunk = chunk
         self._sent_byte_count = 0
@@ -39,15 +45,19 @@ class ChunkSender:
         self._is_stopped = True
 
     def check_progress(self, timeout_seconds: float) -> None:
-        """Ask the node. Raises ChunkStalledError, or TransportError if the node is silent too."""
+        """Ask the node. Raises ChunkStalledError, or TransportError if the node is silent too.
+
+        The other nodes detect a dead one long before `timeout_seconds`, which allows for overload.
+        """
+        probe = run_in_background(partial(self._fetch_progress, self._endpoint, timeout_seconds))
+        while not wait([probe], FALLBACK_PROBE_INTERVAL_SECONDS).done:
+            if self._fallback and self._is_upload_missing(self._fallback) and not probe.done():
+                raise TransportError(
+                    f"{self._endpoint.url} is silent; {self._fallback.url} cannot find its upload"
+                )
         offset, is_busy = None, False
         try:
-            progress = self._endpoint.fetch_response(
-                "GET",
-                self._upload_path,
-                connect_timeout_seconds=timeout_seconds,
-                read_timeout_seconds=timeout_seconds,
-            ).decode(UploadProgress)
+            progress = probe.result()
             offset, is_busy = progress.offset, progress.is_busy
         except ProblemError as error:
             is_busy = error.code is not ErrorCode.UPLOAD_NOT_FOUND
@@ -57,3 +67,18 @@ class ChunkSender:
         self._silent_probe_count = self._silent_probe_count + 1 if is_silent else 0
         if self._silent_probe_count >= SILENT_PROBE_COUNT:
             raise ChunkStalledError(f"{self._endpoint.url}: the connection stopped carrying data")
+
+    def _fetch_progress(self, endpoint: Endpoint, timeout_seconds: float) -> UploadProgress:
+        return endpoint.fetch_response(
+            "GET",
+            self._upload_path,
+            connect_timeout_seconds=timeout_seconds,
+            read_timeout_seconds=timeout_seconds,
+        ).decode(UploadProgress)
+
+    def _is_upload_missing(self, endpoint: Endpoint) -> bool:
+        try:
+            self._fetch_progress(endpoint, FALLBACK_PROBE_INTERVAL_SECONDS)
+        except (ProblemError, TransportError) as error:
+            return isinstance(error, ProblemError) and error.code is ErrorCode.UPLOAD_NOT_FOUND
+        return False

@@ -137,7 +137,10 @@ class UploadTransfer:
 
     def _send_chunk(self, endpoint: Endpoint, chunk_size: int) -> Response:
         chunk = memoryview(self._body)[self._offset : self._offset + chunk_size]
-        sender = ChunkSender(endpoint, self._get_upload_path(), chunk)
+        fallback = next(
+            (other for other in self._transport.endpoints if other is not endpoint), None
+        )
+        sender = ChunkSender(endpoint, fallback, self._get_upload_path(), chunk)
         headers = {
             messages.UPLOAD_OFFSET_HEADER: str(self._offset),
             "Content-Type": "application/octet-stream",

@@ -106,6 +106,7 @@ class Gateway:
         With `may_advance`, adopted stripes may move the offset past the chunk.
         """
         async with session.continue_at(offset):
+            await self._abort_if_round_closed(session)
             await session.add_chunk(chunk)
             if not is_last:
                 if may_advance:
@@ -208,6 +209,13 @@ class Gateway:
             return None
         declaration = f"{request.key_digest}/{body.sha256}/{body.length}/{body.media_type}"
         return self._keyring.compute_digest("body", declaration)[:16].hex()
+
+    async def _abort_if_round_closed(self, session: UploadSession) -> None:
+        """Under overload a session is always busy, so `expire_attempts` never ends it."""
+        round_ = self._store.snapshot.get(records.ROUNDS, session.request.round_number)
+        if session.is_storing and round_ is not None and not round_.is_open:
+            session.change_state(Aborted())
+            await self._resolve_aborted_attempt(session.request)
 
     async def _adopt_stripes(self, session: UploadSession) -> None:
         state = session.state
