@@ -91,7 +91,7 @@ class Services:
         self.migration = Migration(store, blobs, archive, keyring, config.first_membership)
         self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
         self.fragments = fragments = LocalFragments(data.fragments, epoch, budget)
-        cache = SliceCache(budget.cache_bytes, data.temporary_path)
+        self.slice_cache = cache = SliceCache(budget.cache_bytes, data.temporary_path)
         reader = FragmentReader(peers, fragments, cache, budget)
         self.fragment_reconciler = FragmentReconciler(
             index, store, planner, epoch, fragments, reader

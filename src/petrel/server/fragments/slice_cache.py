@@ -19,6 +19,7 @@ class SliceCache:
     """One task adds slices. The methods that block may run in any thread."""
 
     def __init__(self, max_memory_bytes: int, temporary_directory: Path) -> None:
+        self.peak_memory_bytes = 0
         self._max_memory_bytes = max_memory_bytes
         self._temporary_directory = temporary_directory
         self._tiles: dict[int, TileCache] = {}
@@ -57,6 +58,7 @@ class SliceCache:
         return self._tiles[number].reserve_slice(attempt_id, slice_index, free_bytes)
 
     def confirm_slice(self, upload: StoredUpload, slice_index: int) -> None:
+        self.peak_memory_bytes = max(self.peak_memory_bytes, self.memory_bytes)
         self._tiles[upload.name.round_number].confirm_slice(upload.name.attempt_id, slice_index)
 
     def copy_slices(

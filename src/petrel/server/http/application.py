@@ -67,6 +67,8 @@ def _create_handlers(services: Services) -> list[object]:
         AdministrationHandlers(store, findings, actions),
         HistoryHandlers(store, archive, actions),
         ForkHandlers(store, archive, rule, actions),
-        MetricsHandlers(store, services.peers, services.quota, rule, reporter, get_time),
+        MetricsHandlers(
+            store, services.peers, services.quota, rule, reporter, services.slice_cache, get_time
+        ),
         DashboardHandlers(),
     ]

@@ -17,6 +17,7 @@ from petrel.metadata.membership import get_membership
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol.admin_messages import NodeReport
+from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.http.access import OBSERVERS
 from petrel.server.http.openapi import Content
 from petrel.server.http.operator import reports
@@ -33,6 +34,7 @@ class MetricsHandlers:
     quota: QuotaMonitor
     rule: RoundRule
     node_reporter: NodeReporter
+    slice_cache: SliceCache
     get_time: Callable[[], datetime]
 
     @route(
@@ -80,6 +82,10 @@ class MetricsHandlers:
         yield _create_gauge("etcd_space_alarms", "Those since the start.", quota.alarm_count)
         yield _create_gauge("stored_version", "Newest version on disk.", report.latest_version)
         yield _create_gauge("pending_repairs", "Files to rebuild.", report.pending_repair_count)
+        yield _create_gauge("cache_bytes", "Votes in memory.", self.slice_cache.memory_bytes)
+        yield _create_gauge(
+            "cache_peak_bytes", "Their maximum.", self.slice_cache.peak_memory_bytes
+        )
         yield _create_gauge("disk_free_bytes", "Free on the data volume.", report.disk_free_bytes)
         yield _create_gauge("disk_total_bytes", "Size of the volume.", report.disk_total_bytes)
         yield _create_labelled_gauge(
