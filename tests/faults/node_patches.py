@@ -123,6 +123,70 @@ def fail_statistics_writes():
     replace_attribute(aggregation, "combine_shard", combine_shard)
 
 
+def stall_first_coordinator():
+    """Not a defect: node 0 never asks for the sync. Each combined shard prints a line."""
+    from petrel.server.publishing.publisher import Publisher
+
+    original_sync, original_combine = Publisher._sync_teacher, aggregation.combine_shard
+
+    async def sync_teacher(publisher, *arguments):
+        if publisher._peers.node_index == 0:
+            await asyncio.Future()
+        return await original_sync(publisher, *arguments)
+
+    def combine_shard(*arguments):
+        print("shard combined", flush=True)
+        return original_combine(*arguments)
+
+    replace_attribute(Publisher, "_sync_teacher", sync_teacher)
+    replace_attribute(aggregation, "combine_shard", combine_shard)
+
+
+def encode_slice_unequally():
+    """Not a defect: each node's first copy of shard 3 ends in its own skippable Zstandard frame."""
+    from petrel.server.publishing.teacher_build import TeacherBuild
+
+    original, counter = TeacherBuild.add_slice, itertools.count()
+
+    def add_slice(build, shard_index, teacher_slice):
+        if shard_index == 3 and next(counter) == 0:
+            print("fault injected", flush=True)
+            frame = bytes.fromhex("502a4d1808000000") + os.urandom(8)
+            # The owner's copy is what the other nodes receive, so theirs have both frames.
+            teacher_slice.parts["residuals"] = bytes(teacher_slice.parts["residuals"]) + frame
+        original(build, shard_index, teacher_slice)
+
+    replace_attribute(TeacherBuild, "add_slice", add_slice)
+
+
+def lose_accepted_slice():
+    """Not a defect: each node accepts shard 3 once without keeping it, as if it had restarted."""
+    from petrel.server.publishing import teacher_assembly
+
+    original, counter = teacher_assembly.TeacherAssembly.store_slice, itertools.count()
+
+    async def store_slice(assembly, header, payload):
+        if header.shard_index == 3 and next(counter) == 0:
+            print("fault injected", flush=True)
+            return teacher_assembly.Empty(), ()
+        return await original(assembly, header, payload)
+
+    replace_attribute(teacher_assembly.TeacherAssembly, "store_slice", store_slice)
+
+
+def fail_first_teacher_syncs():
+    """Not a defect: each node fails to sync the codes twice."""
+    original, counter = BlobStore.commit, itertools.count()
+
+    def commit(store, writer, kind, round_number):
+        if kind == "codes" and next(counter) < 2:
+            print("fault injected", flush=True)
+            raise StorageFullError("the disk is full")
+        return original(store, writer, kind, round_number)
+
+    replace_attribute(BlobStore, "commit", commit)
+
+
 def lose_transaction_replies():
     """Not a defect: a third of the transactions report a timeout, and commit before or after it."""
     original = EtcdClient.call

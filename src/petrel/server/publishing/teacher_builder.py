@@ -7,7 +7,7 @@ import numpy as np
 from petrel.aggregation import get_teacher_codes
 from petrel.placement.geometry import Geometry
 from petrel.protocol.codes import decode_codes
-from petrel.protocol.teacher_files import apply_patch, build_labels_header
+from petrel.protocol.teacher_files import apply_delta, build_labels_header
 from petrel.server.peer.methods import TeacherDigests
 from petrel.server.publishing.parent_state import ParentState
 from petrel.server.publishing.teacher_slices import TeacherSlice
@@ -15,7 +15,7 @@ from petrel.storage.blob_store import BlobKind, BlobStore
 
 
 class TeacherBuilder:
-    """The codes are not sent between nodes: each node applies the patch to the parent's.
+    """The codes are not sent between nodes: each node applies the delta to the parent's.
 
     Methods block, and calls must not overlap. After an ApiError the builder is unusable.
     """
@@ -37,8 +37,7 @@ class TeacherBuilder:
         start = self._geometry.get_image_range(self.shard_count).start
         stop = self._geometry.get_image_range(self.shard_count + len(slices) - 1).stop
         parts = {kind: b"".join(item.parts[kind] for item in slices) for kind in slices[0].parts}
-        codes = get_teacher_codes(self._parent.cells[start:stop])
-        apply_patch(codes, parts["patch"])
+        codes = apply_delta(get_teacher_codes(self._parent.cells[start:stop]), parts["delta"])
         for kind, writer in self.writers.items():
             writer.append(codes.reshape(-1).data if kind == "codes" else parts[kind])
         self._labels_sha256.update(decode_codes(codes).data)
