@@ -3,6 +3,7 @@
 They count towards no promise, and end with the process.
 """
 
+import math
 from collections.abc import Callable
 from pathlib import Path
 
@@ -53,7 +54,11 @@ class SliceCache:
         """Return the memory for the plaintext, if there is any; `confirm_slice` must follow."""
         number, attempt_id = upload.name
         if number not in self._tiles:
-            self._tiles[number] = TileCache(upload.layout.geometry, max_upload_count)
+            # More rows would only reserve address space, which a strict overcommit policy counts.
+            geometry, membership = upload.layout.geometry, upload.layout.placement.membership
+            owned_bytes = geometry.shard_count * geometry.max_slice_size / membership.node_count
+            row_count = min(max_upload_count, math.ceil(self._max_memory_bytes / owned_bytes))
+            self._tiles[number] = TileCache(geometry, row_count)
         free_bytes = self._max_memory_bytes - self.memory_bytes
         return self._tiles[number].reserve_slice(attempt_id, slice_index, free_bytes)
 
