@@ -17,6 +17,7 @@ from load_suite.traffic import BUSY_REPEAT_COUNT, SiteSchedule
 from petrel import Client
 from petrel.client.errors import NotSavedError
 from petrel.client.predictions import Predictions, load_predictions
+from petrel.client.proxy_set import ProxySet
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import PetrelError
 
@@ -93,6 +94,7 @@ class SdkGroup:
         self.result = GroupResult()
         self._plan = plan
         self._predictions = plan.create_predictions()
+        self._proxy_set: ProxySet | None = None
         self._cpu_lock = threading.Lock()
         self._prepared = threading.Barrier(len(schedules), self._start_measurement)
         active_count = max(1, sum(not schedule.is_stalled for schedule in schedules))
@@ -116,6 +118,7 @@ class SdkGroup:
     def _take_part(self, client: Client, schedule: SiteSchedule) -> None:
         plan = self._plan
         with self._cpu_lock:
+            self._share_proxy_set(client)
             probabilities = self._predictions.build_array(schedule.site_index)
             predictions = load_predictions(probabilities, client.get_proxy_set())
             del probabilities
@@ -150,6 +153,14 @@ class SdkGroup:
         self.result.site_times.append(
             SiteTimes(schedule, started_at, receipt_at, progress_times[0], progress_times[-1])
         )
+
+    def _share_proxy_set(self, client: Client) -> None:
+        """A site downloads the image IDs once in its life, so one site per process does it here."""
+        if self._proxy_set is None:
+            self._proxy_set = client.get_proxy_set()
+        path = client.state.get_proxy_set_path(self._proxy_set.id)
+        if not path.exists():
+            client.state.write_cache(path, self._proxy_set.image_id_file)
 
     def _upload_predictions(
         self, client: Client, schedule: SiteSchedule, predictions: Predictions
