@@ -1,4 +1,4 @@
-"""The populations of `petrel simulate`, two more that only benchmarks use, and poisoned sites."""
+"""The populations of `petrel simulate`, three more that only benchmarks use, and poisoned sites."""
 
 from functools import cached_property, partial
 
@@ -35,6 +35,37 @@ class CueTask(LogisticTask):
 def _select_cues(min_fraction, max_fraction, rng):
     cue_count = round(rng.uniform(min_fraction, max_fraction) * CueTask.feature_count)
     return rng.choice(CueTask.feature_count, cue_count, replace=False)
+
+
+class LesionTask(LogisticTask):
+    """Each finding is a blob at one of two positions of a 10 x 10 image with a smooth background.
+
+    Severities are skewed and correlated. Each site has its own contrast, noise and shading.
+    """
+
+    feature_count = 100
+    label_shift_logits = 0.7
+
+    def __init__(self, rng, prevalences):
+        pixels = np.indices((10, 10)).reshape(2, -1).T
+
+        def draw_blobs(count, min_radius, max_radius):
+            distances = np.square(pixels - rng.uniform(1, 8, (count, 1, 2))).sum(axis=2)
+            return np.exp(-distances / rng.uniform(min_radius, max_radius, (count, 1)) ** 2)
+
+        self._blobs = draw_blobs(2 * len(prevalences), 0.9, 2)
+        self._backgrounds = draw_blobs(12, 2, 5)
+        self._fit_biases(rng, prevalences)
+
+    def _sample_signals(self, rng, image_count, is_shifted):
+        contrast, noise_scale = rng.lognormal(0, 0.25 * is_shifted, 2)
+        shading = rng.normal(0, 0.15 * is_shifted, len(self._backgrounds))
+        shape = (image_count, len(self._blobs) // 2)
+        severities = rng.exponential(rng.lognormal(0, 0.2, (image_count, 1)), shape)
+        is_first = rng.random(shape) < 0.7
+        pixels = np.hstack([severities * is_first, severities * ~is_first]) @ self._blobs
+        pixels += rng.normal(shading, 0.4, (image_count, len(shading))) @ self._backgrounds
+        return rng.normal(0.8 * contrast * pixels - 0.2, 0.6 * noise_scale), 1.3 * severities
 
 
 class ScanTask:
@@ -76,6 +107,18 @@ BENCHMARK_DESIGNS = DESIGNS | {
         median_row_count=2500,
         are_rare_findings_sparse=False,
         reweighted_fraction=0,
+    ),
+    "lesions": Design(
+        LesionTask,
+        (
+            Family(0.3, "network", 24),
+            Family(0.3, "network", backbone_width=160),
+            Family(0.2, "network"),
+            Family(0.12, "ferns", 100),
+            Family(0.08, "naive_bayes"),
+        ),
+        median_row_count=2000,
+        are_rare_findings_sparse=False,
     ),
     "pretrained": Design(
         ScanTask,
