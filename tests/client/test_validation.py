@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from petrel.client.validation import FindingComparison, compare_with_teacher, describe_results
 from petrel.protocol.codes import encode_by_finding
@@ -19,7 +20,8 @@ def compare(change, seed=0, noise=1.5):
     teacher = random.normal(size=(3000, 4)) + random.normal(size=(3000, 1)) - 2
     site = teacher + noise * random.normal(size=teacher.shape)
     teacher[::7, 1] = np.nan
-    results = compare_with_teacher(encode_logits(change(site)), encode_logits(teacher).T, FINDINGS)
+    probabilities = expit(change(site)).astype(np.float16).T
+    results = compare_with_teacher(probabilities, encode_logits(teacher).T, FINDINGS)
     return [result.verdict for result in results], describe_results(results)[0]
 
 
@@ -27,6 +29,10 @@ def compare(change, seed=0, noise=1.5):
 @pytest.mark.parametrize("noise", [0.5, 6])
 def test_honest_model_agrees(seed, noise):
     assert compare(lambda logits: logits, seed, noise) == (["agrees"] * 4, [])
+
+
+def test_scores_between_0_500_and_0_504_agree():
+    assert compare(lambda logits: 0.016 * expit(logits + 2)) == (["agrees"] * 4, [])
 
 
 def test_shuffled_rows_are_found():

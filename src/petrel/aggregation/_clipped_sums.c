@@ -10,7 +10,7 @@
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 
 enum { NAN_CODE = 255, TABLE_SIZE = 256, BLOCK_IMAGE_COUNT = 2048, MAX_RUN_LENGTH = 255 };
-enum { PREFETCH_DISTANCE = 2 };
+enum { PACKED_TABLE_SIZE = 16, PREFETCH_DISTANCE = 2 };
 enum { VOTES, TABLES, ROWS, WEIGHTS, LOWER_BOUNDS, UPPER_BOUNDS, OUTPUT, BUFFER_COUNT };
 enum { WEIGHTED_SUMS, TOTAL_WEIGHTS, VOTE_COUNTS, BELOW_COUNTS, ABOVE_COUNTS, OUTPUT_COUNT };
 
@@ -19,6 +19,7 @@ typedef struct {
     const int32_t *rows, *weights;
     int32_t *output;
     Py_ssize_t site_stride, row_count, image_count;
+    int is_packed; /* Two votes per byte, the first in the low bits. */
 } Job;
 
 /* Unweighted totals of consecutive rows with one weight; narrow lanes make them fast. */
@@ -36,6 +37,16 @@ INLINE void look_up_scalar(const uint8_t *table, const uint8_t *codes, const uin
                            uint8_t *output, Py_ssize_t count) {
     __builtin_prefetch(later_codes);
     for (Py_ssize_t i = 0; i < count; i++) output[i] = table[codes[i]];
+}
+
+INLINE void unpack_scalar(const uint8_t *table, const uint8_t *pairs, const uint8_t *later_pairs,
+                          uint8_t *output, Py_ssize_t count) {
+    __builtin_prefetch(later_pairs);
+    for (Py_ssize_t i = 0; i < count / 2; i++) {
+        output[2 * i] = table[pairs[i] & 15];
+        output[2 * i + 1] = table[pairs[i] >> 4];
+    }
+    if (count % 2) output[count - 1] = table[pairs[count / 2] & 15];
 }
 
 INLINE void add_row(Run *restrict run, const uint8_t *restrict votes, const uint8_t *restrict lower,
@@ -69,10 +80,11 @@ INLINE void add_run(const Job *job, const Run *restrict run, Py_ssize_t start, P
 }
 
 INLINE const uint8_t *get_codes(const Job *job, Py_ssize_t index, Py_ssize_t start) {
-    return job->votes + job->rows[MIN(index, job->row_count - 1)] * job->site_stride + start;
+    Py_ssize_t row = job->rows[MIN(index, job->row_count - 1)];
+    return job->votes + row * job->site_stride + (start >> job->is_packed);
 }
 
-INLINE void run_job(const Job *job, Lookup look_up) {
+INLINE void sum_rows(const Job *job, Lookup look_up, Py_ssize_t table_size) {
     _Alignas(64) uint8_t votes[BLOCK_IMAGE_COUNT];
     _Alignas(64) Run run;
     for (Py_ssize_t start = 0; start < job->image_count; start += BLOCK_IMAGE_COUNT) {
@@ -81,7 +93,7 @@ INLINE void run_job(const Job *job, Lookup look_up) {
             int32_t weight = job->weights[index], length = 0;
             memset(&run, 0, sizeof(run));
             do {
-                look_up(job->tables + job->rows[index] * TABLE_SIZE, get_codes(job, index, start),
+                look_up(job->tables + job->rows[index] * table_size, get_codes(job, index, start),
                         get_codes(job, index + PREFETCH_DISTANCE, start), votes, count);
                 index++;
                 add_row(&run, votes, job->lower_bounds + start, job->upper_bounds + start, count);
@@ -92,7 +104,12 @@ INLINE void run_job(const Job *job, Lookup look_up) {
     }
 }
 
-static void run_portable(const Job *job) { run_job(job, look_up_scalar); }
+INLINE void run_job(const Job *job, Lookup look_up, Lookup unpack) {
+    if (job->is_packed) sum_rows(job, unpack, PACKED_TABLE_SIZE);
+    else sum_rows(job, look_up, TABLE_SIZE);
+}
+
+static void run_portable(const Job *job) { run_job(job, look_up_scalar, unpack_scalar); }
 
 #if defined(__x86_64__)
 #include <immintrin.h>
@@ -114,7 +131,20 @@ AVX512 INLINE void look_up_avx512(const uint8_t *table, const uint8_t *codes,
     }
 }
 
-AVX512 static void run_avx512(const Job *job) { run_job(job, look_up_avx512); }
+AVX512 INLINE void unpack_avx512(const uint8_t *table, const uint8_t *pairs,
+                                 const uint8_t *later_pairs, uint8_t *output, Py_ssize_t count) {
+    __m512i entries = _mm512_broadcast_i32x4(_mm_loadu_si128((const __m128i *)table));
+    Py_ssize_t i = 0;
+    for (; i + 64 <= count; i += 64) {
+        __builtin_prefetch(later_pairs + i / 2, 0, 2);
+        __m512i words = _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)(pairs + i / 2)));
+        __m512i indices = (words | _mm512_slli_epi16(words, 4)) & _mm512_set1_epi8(15);
+        _mm512_storeu_si512(output + i, _mm512_shuffle_epi8(entries, indices));
+    }
+    unpack_scalar(table, pairs + i / 2, later_pairs, output + i, count - i);
+}
+
+AVX512 static void run_avx512(const Job *job) { run_job(job, look_up_avx512, unpack_avx512); }
 
 /* A shuffle reads 16 entries, and gives 0 for an index with its top bit set. */
 AVX2 INLINE void look_up_avx2(const uint8_t *table, const uint8_t *codes,
@@ -135,12 +165,26 @@ AVX2 INLINE void look_up_avx2(const uint8_t *table, const uint8_t *codes,
     look_up_scalar(table, codes + i, later_codes + i, output + i, count - i);
 }
 
-AVX2 static void run_avx2(const Job *job) { run_job(job, look_up_avx2); }
+AVX2 INLINE void unpack_avx2(const uint8_t *table, const uint8_t *pairs, const uint8_t *later_pairs,
+                             uint8_t *output, Py_ssize_t count) {
+    __m256i entries = _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)table));
+    Py_ssize_t i = 0;
+    for (; i + 32 <= count; i += 32) {
+        __builtin_prefetch(later_pairs + i / 2, 0, 2);
+        __m256i words = _mm256_cvtepu8_epi16(_mm_loadu_si128((const __m128i *)(pairs + i / 2)));
+        __m256i indices = (words | _mm256_slli_epi16(words, 4)) & _mm256_set1_epi8(15);
+        _mm256_storeu_si256((__m256i *)(output + i), _mm256_shuffle_epi8(entries, indices));
+    }
+    unpack_scalar(table, pairs + i / 2, later_pairs, output + i, count - i);
+}
+
+AVX2 static void run_avx2(const Job *job) { run_job(job, look_up_avx2, unpack_avx2); }
 #endif
 
 typedef struct {
     const char *name;
     void (*run)(const Job *job);
+    Lookup *unpack;
 } Variant;
 
 static Variant variants[3]; /* Those that this CPU supports, fastest first. */
@@ -151,11 +195,13 @@ static void detect_variants(void) {
 #if defined(__x86_64__)
     if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
         __builtin_cpu_supports("avx512vbmi")) {
-        variants[variant_count++] = (Variant){"avx512", run_avx512};
+        variants[variant_count++] = (Variant){"avx512", run_avx512, unpack_avx512};
     }
-    if (__builtin_cpu_supports("avx2")) variants[variant_count++] = (Variant){"avx2", run_avx2};
+    if (__builtin_cpu_supports("avx2")) {
+        variants[variant_count++] = (Variant){"avx2", run_avx2, unpack_avx2};
+    }
 #endif
-    variants[variant_count++] = (Variant){"portable", run_portable};
+    variants[variant_count++] = (Variant){"portable", run_portable, unpack_scalar};
 }
 
 static PyObject *list_variants(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(arguments)) {
@@ -167,18 +213,25 @@ static PyObject *list_variants(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(
     return names;
 }
 
-static int has_valid_sizes(const Py_buffer *buffers) {
-    const Py_buffer *votes = &buffers[VOTES];
+static int has_valid_rows(const Py_buffer *votes, const Py_buffer *tables, Py_ssize_t image_count) {
     if (votes->ndim != 2 || votes->itemsize != 1) return 0;
-    Py_ssize_t site_count = votes->shape[0], image_count = votes->shape[1];
+    int is_packed = tables->len == votes->shape[0] * PACKED_TABLE_SIZE;
+    return (votes->strides[1] == 1 || votes->shape[1] <= 1) &&
+           (tables->len == 0 ? votes->shape[0] == 0
+            : is_packed      ? votes->shape[1] == (image_count + 1) / 2
+                             : votes->shape[1] == image_count &&
+                                   tables->len == votes->shape[0] * TABLE_SIZE);
+}
+
+static int has_valid_sizes(const Py_buffer *buffers) {
+    Py_ssize_t image_count = buffers[LOWER_BOUNDS].len;
+    if (!has_valid_rows(&buffers[VOTES], &buffers[TABLES], image_count)) return 0;
+    Py_ssize_t site_count = buffers[VOTES].shape[0];
     const int32_t *rows = buffers[ROWS].buf;
     for (size_t index = 0; index < buffers[ROWS].len / sizeof(int32_t); index++) {
         if (rows[index] < 0 || rows[index] >= site_count) return 0;
     }
-    return (votes->strides[1] == 1 || image_count <= 1) &&
-           buffers[TABLES].len == site_count * TABLE_SIZE &&
-           buffers[WEIGHTS].len == buffers[ROWS].len && buffers[LOWER_BOUNDS].len == image_count &&
-           buffers[UPPER_BOUNDS].len == image_count &&
+    return buffers[WEIGHTS].len == buffers[ROWS].len && buffers[UPPER_BOUNDS].len == image_count &&
            buffers[OUTPUT].len == OUTPUT_COUNT * image_count * (Py_ssize_t)sizeof(int32_t);
 }
 
@@ -199,7 +252,8 @@ static PyObject *run_variant(Py_ssize_t variant_index, const Py_buffer *buffers)
         .output = buffers[OUTPUT].buf,
         .site_stride = buffers[VOTES].strides[0],
         .row_count = buffers[ROWS].len / sizeof(int32_t),
-        .image_count = buffers[VOTES].shape[1],
+        .image_count = buffers[LOWER_BOUNDS].len,
+        .is_packed = buffers[TABLES].len == buffers[VOTES].shape[0] * PACKED_TABLE_SIZE,
     };
     Py_BEGIN_ALLOW_THREADS
     variants[variant_index].run(&job);
@@ -223,7 +277,36 @@ static PyObject *add_clipped_sums(PyObject *Py_UNUSED(module), PyObject *argumen
     return result;
 }
 
+static PyObject *fill_unpacked(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_ssize_t image_count;
+    PyObject *source, *result = NULL;
+    Py_buffer pairs = {0}, tables, output;
+    if (!PyArg_ParseTuple(arguments, "Oy*nw*", &source, &tables, &image_count, &output)) return NULL;
+    if (PyObject_GetBuffer(source, &pairs, PyBUF_STRIDES) == 0) {
+        if (has_valid_rows(&pairs, &tables, image_count) &&
+            tables.len == pairs.shape[0] * PACKED_TABLE_SIZE &&
+            output.len == pairs.shape[0] * image_count) {
+            Py_BEGIN_ALLOW_THREADS
+            for (Py_ssize_t row = 0; row < pairs.shape[0]; row++) {
+                const uint8_t *votes = (uint8_t *)pairs.buf + row * pairs.strides[0];
+                variants[0].unpack((uint8_t *)tables.buf + row * PACKED_TABLE_SIZE, votes, votes,
+                                   (uint8_t *)output.buf + row * image_count, image_count);
+            }
+            Py_END_ALLOW_THREADS
+            result = Py_NewRef(Py_None);
+        } else {
+            PyErr_Format(PyExc_ValueError, "expected uint8 pairs [row, pair], 16 table entries per "
+                                           "row, and image_count output bytes per row");
+        }
+    }
+    PyBuffer_Release(&pairs);
+    PyBuffer_Release(&tables);
+    PyBuffer_Release(&output);
+    return result;
+}
+
 static PyMethodDef methods[] = {
+    {"fill_unpacked", fill_unpacked, METH_VARARGS, NULL},
     {"list_variants", list_variants, METH_NOARGS, NULL},
     {"add_clipped_sums", add_clipped_sums, METH_VARARGS, NULL},
     {0},

@@ -13,3 +13,10 @@ def add_clipped_sums(
     output: NDArray[np.int32],
     /,
 ) -> None: ...
+def fill_unpacked(
+    pairs: NDArray[np.uint8],
+    tables: NDArray[np.uint8],
+    image_count: int,
+    output: NDArray[np.uint8],
+    /,
+) -> None: ...

@@ -2,7 +2,8 @@
 
 import hashlib
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
 from numbers import Integral
 
 import numpy as np
@@ -11,17 +12,20 @@ from threadpoolctl import threadpool_limits
 
 from petrel.aggregation import analysis, keys
 from petrel.aggregation.collusion_scan import RoundScan
-from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets, get_shard_image_count
-from petrel.aggregation.levels import Floats, convert_to_codes
+from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets
+from petrel.aggregation.levels import Floats
 from petrel.aggregation.release import combine_shard
 from petrel.aggregation.state import get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
+from petrel.aggregation.vote_formats import VOTE_FORMATS, Indices, SliceCutter
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import Codes, decode_codes, encode_by_finding
+from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
 from petrel.protocol.errors import ApiError
 from petrel.protocol.settings import Settings, override_settings
+from petrel.protocol.votes import Probabilities, Rows, get_block_image_count
 
 MIN_SECRET_BYTES = 16
+SITES_PER_BATCH = 32
 
 
 class Aggregator:
@@ -31,7 +35,8 @@ class Aggregator:
     is an AggregationSettings, or overrides such as {"min_contributors": 5}. With a cluster's
     `secret`, settings and uploads, the teachers equal the cluster's bit for bit. The default
     secret is random. `reference_labels` is an array [image, finding] of trusted labels: 0, 1, or
-    NaN for none. `rosters`, `settings` and `reference_labels` may be reassigned between rounds.
+    NaN for none. `code_table_version` is 2 for 4-bit votes, and 1 for the 8-bit codes of a round
+    that an earlier release opened. All but the counts and `secret` may be reassigned between rounds.
     """
 
     def __init__(
@@ -44,6 +49,7 @@ class Aggregator:
         settings: AggregationSettings | Mapping[str, object] | None = None,
         secret: bytes | None = None,
         reference_labels: ArrayLike | None = None,
+        code_table_version: int = CODE_TABLE_VERSION,
     ) -> None:
         counts = {"site": site_count, "image": image_count, "finding": finding_count}
         for name, count in counts.items():
@@ -54,6 +60,9 @@ class Aggregator:
         self.rosters = _convert_rosters(rosters, (site_count, finding_count))
         self.settings = _convert_settings(settings or {})
         self.reference_labels = reference_labels
+        if code_table_version not in VOTE_FORMATS:
+            raise ValueError(f"code_table_version is {code_table_version!r}; expected 1 or 2")
+        self.code_table_version = code_table_version
         self.version = 0
         """The number of teachers so far."""
         self.round_number = 0
@@ -90,31 +99,22 @@ class Aggregator:
         for site_index in predictions:
             _check_index("site", site_index, len(self.rosters))
         site_indices = sorted(map(int, predictions))
-        votes = np.empty((len(site_indices), *self._state.shape[::-1]), dtype=np.uint8)
-        for row, site_index in zip(votes, site_indices, strict=True):
-            row[...] = _encode_predictions(site_index, predictions[site_index], self._state.shape)
-        return self.combine_codes(
-            site_indices,
-            votes,
-            round_number=round_number,
-            exclusions=exclusions,
-            include_provisional=include_provisional,
-        )
+        inputs = self._build_inputs(site_indices, round_number, exclusions)
+        shape = self._state.shape
+        uploads = (_convert_predictions(i, predictions[i], shape).T[None] for i in site_indices)
+        self._run_round(inputs, uploads)
+        return self.get_labels(include_provisional)
 
     def combine_codes(
         self,
         site_indices: list[int],
         votes: Codes,
         *,
-        levels: Floats | None = None,
         round_number: int | None = None,
         exclusions: list[tuple[int, int]] | None = None,
         include_provisional: bool = False,
     ) -> NDArray[np.float16]:
-        """Like `combine_round`, for codes [site, finding, image] by ascending site index.
-
-        `levels` [site, finding, level] are the codes' logits; None is the 8-bit logit code.
-        """
+        """Like `combine_round`, for 8-bit codes [site, finding, image] by ascending site index."""
         image_count, finding_count = self._state.shape
         expected_shape = (len(site_indices), finding_count, image_count)
         if votes.dtype != np.uint8 or votes.shape != expected_shape:
@@ -122,64 +122,94 @@ class Aggregator:
                 f"votes is {votes.dtype} with shape {votes.shape}; expected uint8 {expected_shape}"
             )
         inputs = self._build_inputs(site_indices, round_number, exclusions)
-        # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
-        with threadpool_limits(1, user_api="blas"):
-            self._run_round(inputs, votes, levels)
+        starts = range(0, len(votes), SITES_PER_BATCH)
+        self._run_round(inputs, (votes[start : start + SITES_PER_BATCH] for start in starts))
         return self.get_labels(include_provisional)
 
     def get_labels(self, include_provisional: bool = False) -> NDArray[np.float16]:
         """Return the last teacher [image, finding]."""
         return decode_codes(get_teacher_codes(self._state, include_provisional))
 
-    def _run_round(self, inputs: RoundInputs, votes: Codes, levels: Floats | None) -> None:
-        image_count, finding_count = self._state.shape
+    def _encode_slices(self, values: Probabilities | Codes) -> list[Rows]:
+        """Return what a cluster stores of `values` [site, finding, image], by shard."""
+        vote_format = VOTE_FORMATS[self.code_table_version]
+        cutter = SliceCutter(vote_format, len(self._state), len(self._list_shards()[0]))
+        step = get_block_image_count(*self._state.shape)
+        for start in range(0, len(self._state), step):
+            block = values[..., start : start + step]
+            rows = vote_format.encode_block(block.reshape(-1, block.shape[-1]))
+            cutter.add_block(rows.reshape(*block.shape[:2], -1), block.shape[-1])
+        return list(cutter.slices)
+
+    def _list_shards(self) -> list[range]:
+        vote_format, images = VOTE_FORMATS[self.code_table_version], range(len(self._state))
+        step = vote_format.get_shard_image_count(*self._state.shape, self.settings)
+        return [images[start : start + step] for start in images[::step]]
+
+    def _run_round(self, inputs: RoundInputs, batches: Iterable[Probabilities | Codes]) -> None:
+        """`batches` hold the uploads [site, finding, image] of consecutive sites."""
+        slices = [
+            np.concatenate(parts) for parts in zip(*map(self._encode_slices, batches), strict=True)
+        ]
+        # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
+        with threadpool_limits(1, user_api="blas"):
+            self._combine_slices(inputs, slices)
+
+    def _combine_slices(self, inputs: RoundInputs, slices: list[Rows]) -> None:
+        vote_format, shards = VOTE_FORMATS[self.code_table_version], self._list_shards()
         sample_indices = keys.select_sample_indices(
-            self._secret, inputs.round_number, image_count, self.settings
+            self._secret, inputs.round_number, len(self._state), self.settings
         )
-        labels = _convert_reference_labels(self.reference_labels, self._state.shape)
-        analyses = []
-        for index in range(finding_count):
-            labelled_indices = np.flatnonzero(~np.isnan(labels[:, index]))
-            sample = analysis.FindingSample(
-                votes[:, index].take(sample_indices, axis=1),
-                self._state[sample_indices, index],
-                None if levels is None else levels[:, index],
-                votes[:, index].take(labelled_indices, axis=1),
-                labels[labelled_indices, index] == 1,
-            )
-            analyses.append(
-                analysis.analyze_finding(self._secret, inputs, self.version + 1, index, sample)
-            )
-        statistics = analysis.merge_analyses(inputs, analyses)
-        step = get_shard_image_count(finding_count, self.settings)
-        shards = [slice(start, start + step) for start in range(0, image_count, step)]
+        sample = vote_format.sample_slices(slices, len(shards[0]), sample_indices)
+        statistics = self._analyze_sample(inputs, slices, sample, sample_indices)
         parent_sha256 = hashlib.sha256(self._state.astype("<u2").data).hexdigest()
         noise_key = keys.derive_noise_key(
             self._secret,
             inputs,
             statistics,
-            [self._compute_vote_digest(upload, shards) for upload in votes],
+            [self._compute_vote_digest(slices, row) for row in range(len(sample))],
             parent_sha256 if self.round_number else None,
         )
         state = np.empty_like(self._state)
-        for shard in shards:
+        for images, rows in zip(shards, slices, strict=True):
+            (votes, levels), shard = vote_format.read_tile(rows), slice(images.start, images.stop)
             state[shard] = combine_shard(
-                inputs,
-                statistics,
-                noise_key,
-                shard.start,
-                votes[:, :, shard],
-                self._state[shard],
-                levels,
+                inputs, statistics, noise_key, images.start, votes, self._state[shard], levels
             )
         if self.settings.enable_audit:
-            sample_votes = convert_to_codes(votes.take(sample_indices, axis=2), levels)
+            sample_votes = vote_format.expand_sample(sample, statistics)
             scan = RoundScan(self._secret, inputs, statistics.is_eligible, sample_votes)
-            pairs = scan.find_exclusions(convert_to_codes(votes[..., s], levels) for s in shards)
+            pairs = scan.find_exclusions(
+                vote_format.expand_tile(rows, len(images), statistics)
+                for images, rows in zip(shards, slices, strict=True)
+            )
             last_round = inputs.round_number + self.settings.exclusion_round_count
             self.excluded_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
         self.version += 1
+
+    def _analyze_sample(
+        self, inputs: RoundInputs, slices: list[Rows], sample: Rows, sample_indices: Indices
+    ) -> SiteStatistics:
+        vote_format, step = VOTE_FORMATS[self.code_table_version], len(self._list_shards()[0])
+        labels = _convert_reference_labels(self.reference_labels, self._state.shape)
+        analyses = []
+        for index in range(self._state.shape[1]):
+            votes, levels = vote_format.read_sample(sample[:, index])
+            finding = analysis.FindingSample(votes, self._state[sample_indices, index], levels)
+            if len(labelled_indices := np.flatnonzero(~np.isnan(labels[:, index]))):
+                reference = vote_format.sample_slices(
+                    [rows[:, index] for rows in slices], step, labelled_indices, sample[:, index]
+                )
+                finding = replace(
+                    finding,
+                    reference_votes=vote_format.read_sample(reference)[0],
+                    reference_labels=labels[labelled_indices, index] == 1,
+                )
+            analyses.append(
+                analysis.analyze_finding(self._secret, inputs, self.version + 1, index, finding)
+            )
+        return analysis.merge_analyses(inputs, analyses)
 
     def _build_inputs(
         self,
@@ -213,10 +243,10 @@ class Aggregator:
             is_excluded[site_indices],
         )
 
-    def _compute_vote_digest(self, upload: Codes, shards: list[slice]) -> str:
+    def _compute_vote_digest(self, slices: list[Rows], row_index: int) -> str:
         hasher = keys.create_vote_hasher(self._secret)
-        for shard in shards:
-            hasher.update(upload[:, shard].tobytes())
+        for rows in slices:
+            hasher.update(rows[row_index].tobytes())
         return hasher.hexdigest()
 
 
@@ -261,7 +291,9 @@ def _convert_settings(settings: AggregationSettings | Mapping[str, object]) -> A
         raise ValueError(str(error)) from error
 
 
-def _encode_predictions(site_index: int, predictions: ArrayLike, shape: tuple[int, ...]) -> Codes:
+def _convert_predictions(
+    site_index: int, predictions: ArrayLike, shape: tuple[int, ...]
+) -> Probabilities:
     array = np.asarray(predictions)
     if array.dtype.kind != "f" or array.shape != shape:
         raise ValueError(
@@ -269,6 +301,6 @@ def _encode_predictions(site_index: int, predictions: ArrayLike, shape: tuple[in
             f"expected floating-point probabilities [image, finding] = {shape}"
         )
     try:
-        return encode_by_finding(array)
+        return convert_to_float16(array)
     except ApiError as error:
         raise ValueError(f"the predictions of site {site_index} are invalid: {error}") from error

@@ -6,7 +6,7 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation._clipped_sums import add_clipped_sums, list_variants
+from petrel.aggregation._clipped_sums import add_clipped_sums, fill_unpacked, list_variants
 from petrel.protocol.codes import Codes
 
 Integers = NDArray[np.int32]
@@ -54,8 +54,9 @@ def compute_clipped_sums(
 
     Each voter's codes are mapped through its row of `tables` [site, 256], where a result of
     NAN_CODE is an abstention, and then clipped to the image's bounds, which are below NAN_CODE.
+    With `tables` [site, 16], `votes` is [site, pair]: two 4-bit votes per byte.
     """
-    output = np.zeros((len(ClippedSums._fields), votes.shape[1]), np.int32)
+    output = np.zeros((len(ClippedSums._fields), len(lower_bounds)), np.int32)
     add_clipped_sums(
         VARIANTS.index(variant),
         votes if votes.strides[1] == 1 else np.ascontiguousarray(votes),
@@ -66,4 +67,12 @@ def compute_clipped_sums(
         upper_bounds,
         output,
     )
+    return output
+
+
+def unpack_votes(pairs: Codes, tables: Codes, image_count: int) -> Codes:
+    """Map 4-bit votes [..., pair] through `tables` [..., 16] to [..., image]. Releases the GIL."""
+    output = np.empty((*pairs.shape[:-1], image_count), np.uint8)
+    rows = pairs.reshape(-1, pairs.shape[-1])
+    fill_unpacked(rows, np.ascontiguousarray(tables), image_count, output)
     return output

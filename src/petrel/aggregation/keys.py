@@ -52,7 +52,7 @@ def select_sample_indices(
 
 
 def create_vote_hasher(secret: bytes) -> blake3:
-    """Return the hasher of one upload; update it with each shard's codes [finding, image]."""
+    """Return the hasher of one upload; update it with each of its slices."""
     return create_keyed_hasher(secret, "votes")
 
 

@@ -13,7 +13,6 @@ Doubles = NDArray[np.float64]
 Floats = NDArray[np.float32]
 Mask = NDArray[np.bool_]
 
-TABLE_SIZE = 256
 CODE_LEVELS: Floats = np.append(
     MIN_LOGIT + np.arange(MAX_CODE + 1) / CODES_PER_LOGIT, np.nan
 ).astype(np.float32)
@@ -23,16 +22,14 @@ CODE_LEVELS: Floats = np.append(
 def build_tables(
     levels: Floats, gains: NDArray[np.floating], offsets: NDArray[np.floating]
 ) -> Codes:
-    """Return [..., 256]: gain * level + offset as a code, for `levels` [..., level].
+    """Return gain * level + offset as a code, for `levels` [..., 16 or 256].
 
     Each step is one IEEE operation per element, so every CPU gets the same tables.
     """
     values = levels * gains[..., None].astype(np.float32)
     values += offsets[..., None].astype(np.float32)
     np.rint(values.clip(0, MAX_CODE, out=values), out=values)
-    tables = np.full((*values.shape[:-1], TABLE_SIZE), NAN_CODE, np.uint8)
-    tables[..., : values.shape[-1]] = np.fmin(values, NAN_CODE, out=values)
-    return tables
+    return np.fmin(values, NAN_CODE, out=values).astype(np.uint8)
 
 
 def apply_tables(tables: Codes, votes: Codes) -> Codes:
@@ -40,12 +37,3 @@ def apply_tables(tables: Codes, votes: Codes) -> Codes:
     # bytes.translate is faster than np.take, which first widens the indices.
     rows = map(bytes.translate, map(np.ndarray.tobytes, votes), map(np.ndarray.tobytes, tables))
     return np.frombuffer(bytearray().join(rows), np.uint8).reshape(votes.shape)
-
-
-def convert_to_codes(votes: Codes, levels: Floats | None) -> Codes:
-    """Return `votes` [site, finding, image] as 8-bit logit codes, which None says they are."""
-    if levels is None:
-        return votes
-    gains = np.full(votes.shape[:2], CODES_PER_LOGIT)
-    tables = build_tables(levels, gains, -MIN_LOGIT * gains)
-    return np.stack([apply_tables(*site) for site in zip(tables, votes, strict=True)])

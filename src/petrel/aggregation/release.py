@@ -30,6 +30,7 @@ from petrel.aggregation.windows import Window
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import Codes
 from petrel.protocol.noise_schedule import FIRST_RELEASE_PRECISION
+from petrel.protocol.votes import ABSTENTION, get_votes
 
 GUARD_DIVISOR = 8
 
@@ -51,7 +52,7 @@ class Pulls:
 
 @dataclass(frozen=True)
 class Tile:
-    """Votes [site, finding, image], and the tables [site, finding, 256] that calibrate them."""
+    """Votes [site, finding, byte], and the tables [site, finding, level] that calibrate them."""
 
     inputs: RoundInputs
     statistics: SiteStatistics
@@ -84,6 +85,13 @@ class Tile:
         max_changes = MAX_WEIGHT * (lower_radii + upper_radii)
         sums = self._guard_pulls(sums, totals, max_changes)
         return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)
+
+    def select_images(self, images: NDArray[np.intp]) -> "Tile":
+        if self.tables.shape[-1] > ABSTENTION + 1:
+            return replace(self, votes=self.votes.take(images, axis=2))
+        first = get_votes(self.votes, images[::2])
+        first[..., : len(images) // 2] |= get_votes(self.votes, images[1::2]) << 4
+        return replace(self, votes=first)
 
     def get_tiers(self, vote_counts: Integers) -> Codes:
         tiers = np.full(vote_counts.shape, Tier.WITHHELD, np.uint8)
@@ -126,9 +134,9 @@ def combine_shard(
     parent_state: State,
     levels: Floats | None = None,
 ) -> State:
-    """Return the state [image, finding] that follows from `votes` [site, finding, image].
+    """Return the state [image, finding] that follows from `votes` [site, finding, byte].
 
-    `levels` [site, finding, level] are the logits of the codes; None is the 8-bit logit code.
+    `levels` [site, finding, 16] are the logits of 4-bit votes; None means 8-bit logit codes.
     `noise_key` (32 bytes) must change whenever any other argument of any shard changes: two
     results with the same noise can be subtracted to remove it. Safe to call from threads.
     """
@@ -146,9 +154,9 @@ def combine_shard(
     centers = np.where(is_updated, windows.move_centers(centers, shifts, steps), centers)
     if is_first_release.any():
         images = np.flatnonzero(is_first_release.any(axis=0))
-        if len(images) < votes.shape[2]:
-            tile = replace(tile, votes=votes.take(images, axis=2))
-        found = _search_centers(tile, replace(mechanism, images=images))
+        if len(images) < len(parent_state):
+            tile = tile.select_images(images)
+        found = _search_centers(tile, replace(mechanism, images=images), len(images))
         centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
     is_exact = is_first_release | ~np.array([[finding.has_deadband] for finding in findings])
     return np.ascontiguousarray(update_state(parent, centers, tiers, is_exact).T)
@@ -190,7 +198,7 @@ class _Mechanism:
         return released, shifts.clip(-widths, widths).astype(np.int32)
 
 
-def _search_centers(tile: Tile, mechanism: _Mechanism) -> Integers:
+def _search_centers(tile: Tile, mechanism: _Mechanism, image_count: int) -> Integers:
     """Return the centers of a first release: bisect for the median, then refine in the window.
 
     The bisection uses the prior weights, which are larger and so make a wrong turn rarer.
@@ -200,7 +208,7 @@ def _search_centers(tile: Tile, mechanism: _Mechanism) -> Integers:
     sign_windows = [windows.SIGN_WINDOW] * finding_count
     precisions = [FIRST_RELEASE_PRECISION] * finding_count
     pass_indices = count(1)
-    centers = np.full(tile.votes.shape[1:], windows.START_CENTER, np.int32)
+    centers = np.full((finding_count, image_count), windows.START_CENTER, np.int32)
     for stride in windows.BISECTION_STRIDES:
         pulls = tile.compute_pulls(centers, sign_windows, statistics.prior_voters)
         released, _ = mechanism.add_noise(pulls, next(pass_indices), precisions)

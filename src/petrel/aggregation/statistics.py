@@ -114,7 +114,7 @@ class SiteStatistics:
         return self.build_tables(CODE_LEVELS)
 
     def build_tables(self, levels: Floats) -> Codes:
-        """Return the calibrated codes [site, finding, 256] of `levels` [site, finding, level]."""
+        """Return the calibrated code of each of `levels` [site, finding, level]."""
         by_finding = np.broadcast_to(levels, (*self.sites.shape, levels.shape[-1])).swapaxes(0, 1)
         tables = [
             build_tables(finding_levels, sites["gain"], sites["offset"])

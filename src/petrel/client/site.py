@@ -30,13 +30,12 @@ from petrel.client.teacher import Teacher
 from petrel.client.teacher_store import TeacherStore
 from petrel.client.teacher_wait import ManifestWaiter, ServedManifest
 from petrel.client.transport import Transport
-from petrel.client.upload import upload_body
+from petrel.client.upload import build_body, upload_body
 from petrel.client.validation import ValidationReport, build_report
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt, RoundInfo, SiteInfo
 from petrel.protocol.signatures import decode_signed
-from petrel.protocol.upload_body import build_codes_body
 
 StrPath = str | os.PathLike[str]
 
@@ -170,7 +169,7 @@ class Client:
             self.state,
             enrolment.site,
             predictions.proxy_set.id,
-            build_codes_body(predictions.codes),
+            build_body(self.state, enrolment.site, predictions),
             round_number=round_number,
             wait_seconds=wait_seconds,
             on_progress=on_progress,

@@ -12,6 +12,7 @@ import msgspec
 
 from petrel.client.download import ProgressCallback
 from petrel.client.errors import NotSavedError, OutcomeUnknownError, ProblemError, StateError
+from petrel.client.predictions import Predictions
 from petrel.client.receipts import look_up_receipt
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
@@ -19,12 +20,34 @@ from petrel.client.upload_transfer import UploadRecord, UploadTransfer
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Receipt, RoundInfo, SiteInfo
 from petrel.protocol.signatures import decode_signed
+from petrel.protocol.upload_body import build_codes_body, build_votes_body
 
 MAX_RECORD_COUNT = 64
 MIN_ROUND_POLL_SECONDS = 0.2
 MAX_ROUND_POLL_SECONDS = 30
 
 logger = logging.getLogger(__name__)
+
+
+def build_body(state: StateDirectory, site: SiteInfo, predictions: Predictions) -> bytes:
+    """Return 4-bit votes, unless an earlier release left these predictions' upload unresolved.
+
+    Its record is named after its 8-bit body. Another body would get a new idempotency key, and
+    could count a second time.
+    """
+    directory = state.get_upload_directory(site)
+    pending_digests = set()
+    for path in directory.glob("[!.]*"):
+        with suppress(StateError):
+            record = state.read_record(path, UploadRecord)
+            if record is None or record.receipt is not None:
+                continue
+        pending_digests.add(path.name)
+    if pending_digests:
+        body = build_codes_body(predictions.codes)
+        if hashlib.sha256(body).hexdigest() in pending_digests:
+            return body
+    return build_votes_body(predictions.probabilities)
 
 
 def upload_body(

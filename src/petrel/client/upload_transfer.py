@@ -15,7 +15,7 @@ from petrel.client.transport import UPLOAD_PROBE_FACTOR, Transport
 from petrel.protocol import messages
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import Receipt, UploadProgress
-from petrel.protocol.upload_body import CODES_MEDIA_TYPE
+from petrel.protocol.upload_body import get_media_type
 
 MIN_CHUNK_BYTES = 2**16
 INITIAL_CHUNK_BYTES = 2**20
@@ -127,7 +127,7 @@ class UploadTransfer:
             messages.IDEMPOTENCY_KEY_HEADER: self.record.idempotency_key,
             messages.PROXY_SET_HEADER: self.record.proxy_set,
             messages.UPLOAD_LENGTH_HEADER: str(len(self._body)),
-            "Content-Type": CODES_MEDIA_TYPE,
+            "Content-Type": get_media_type(self._body),
             "Repr-Digest": f"sha-256=:{digest}:",
         }
         if self.record.upload_id is not None:

@@ -1,5 +1,6 @@
 """Comparing predictions with a teacher, to find pipeline bugs that no format check can see."""
 
+from functools import reduce
 from typing import Literal
 
 import msgspec
@@ -8,7 +9,8 @@ from numpy.typing import NDArray
 
 from petrel.client.predictions import Predictions
 from petrel.client.teacher import Teacher
-from petrel.protocol.codes import NAN_CODE, Codes
+from petrel.protocol.codes import NAN_CODE, ONE_BITS, Codes
+from petrel.protocol.votes import MAX_POSITION, Probabilities, convert_to_positions
 
 SAMPLE_IMAGE_COUNT = 50_000
 MIN_IMAGE_COUNT = 50
@@ -48,20 +50,23 @@ def build_report(
     if teacher is None:
         warnings = [*warnings, "There is no teacher to compare with; only the format is checked."]
         return ValidationReport(True, [], warnings, None, [])
-    results = compare_with_teacher(predictions.codes, teacher.codes, teacher.findings)
+    results = compare_with_teacher(predictions.probabilities, teacher.codes, teacher.findings)
     problems, finding_warnings = describe_results(results)
     warnings = [*warnings, *finding_warnings]
     return ValidationReport(not problems, problems, warnings, teacher.version, results)
 
 
 def compare_with_teacher(
-    codes: Codes, teacher_codes: Codes, findings: list[str]
+    probabilities: Probabilities, teacher_codes: Codes, findings: list[str]
 ) -> list[FindingComparison]:
-    """Compare `codes` [finding, image] with `teacher_codes` [image, finding]."""
-    rows = np.flatnonzero(codes.min(axis=0) != NAN_CODE)
+    """Compare `probabilities` [finding, image] with `teacher_codes` [image, finding]."""
+    smallest = reduce(np.minimum, (row & 0x7FFF for row in probabilities.view(np.int16)))
+    rows = np.flatnonzero(smallest <= ONE_BITS)
     if len(rows) > SAMPLE_IMAGE_COUNT:
         rows = np.sort(np.random.default_rng(0).choice(rows, SAMPLE_IMAGE_COUNT, replace=False))
-    correlations, counts = _correlate(codes[:, rows], teacher_codes[rows].T)
+    correlations, counts = _correlate(
+        convert_to_positions(probabilities[:, rows]), teacher_codes[rows].T
+    )
     thresholds = np.maximum(MIN_CORRELATION, STANDARD_ERROR_COUNT / np.sqrt(np.maximum(counts, 1)))
     strengths = np.maximum(0, np.abs(correlations) - thresholds)
     is_compared = counts.diagonal() >= MIN_IMAGE_COUNT
@@ -88,9 +93,11 @@ def compare_with_teacher(
     return results
 
 
-def _correlate(left: Codes, right: Codes) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return the correlation and the image count of each pair of rows, skipping NaN codes."""
-    has_left, has_right = (left != NAN_CODE).astype(float), (right != NAN_CODE).astype(float)
+def _correlate(
+    left: NDArray[np.int32], right: Codes
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the correlation and the image count of each pair of rows, skipping abstentions."""
+    has_left, has_right = (left <= MAX_POSITION).astype(float), (right != NAN_CODE).astype(float)
     left_values, right_values = left * has_left, right * has_right
     counts = has_left @ has_right.T
     left_sums, right_sums = left_values @ has_right.T, has_left @ right_values.T

@@ -2,15 +2,18 @@
 
 from dataclasses import dataclass
 
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, VoteFormat
+
 
 @dataclass(frozen=True)
 class Geometry:
-    """A slice is one upload's codes for one shard, stored as [finding, image]."""
+    """A slice is one upload's votes for one shard, stored as [finding, byte]."""
 
     image_count: int
     finding_count: int
     shard_image_count: int
     sample_image_count: int
+    vote_format: VoteFormat = FOUR_BIT_FORMAT
 
     @property
     def shard_count(self) -> int:
@@ -23,17 +26,18 @@ class Geometry:
 
     @property
     def max_slice_size(self) -> int:
-        return min(self.shard_image_count, self.image_count) * self.finding_count
+        return self.get_slice_size(0)
 
     @property
     def sample_size(self) -> int:
-        return self.sample_image_count * self.finding_count
+        return self.vote_format.get_sample_row_size(self.sample_image_count) * self.finding_count
 
     def get_slice_size(self, slice_index: int) -> int:
         """Return the size of the plaintext of a shard's slice, or of the sample."""
         if slice_index == self.sample_slice_index:
             return self.sample_size
-        return len(self.get_image_range(slice_index)) * self.finding_count
+        image_count = len(self.get_image_range(slice_index))
+        return self.vote_format.get_row_size(image_count) * self.finding_count
 
     def get_image_range(self, shard_index: int) -> range:
         start = shard_index * self.shard_image_count

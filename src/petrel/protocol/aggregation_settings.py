@@ -15,7 +15,7 @@ class AggregationSettings(msgspec.Struct, frozen=True):
     """Half of the largest width of the clipping window."""
     noise_sigma_logits: Annotated[float, Meta(gt=0, le=256)] = 16.0
     """Standard deviation of the noise on a sum of up to 40 votes, at the largest window."""
-    shard_cell_count: Annotated[int, Meta(ge=1, le=2**18)] = 2**17
+    shard_cell_count: Annotated[int, Meta(ge=1, le=2**18)] = 2**18
 
     pool_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.01
     """Share of the images in the secret pool, which has at least sample_image_count images."""

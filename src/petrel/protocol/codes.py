@@ -21,7 +21,11 @@ MAX_CODE = 254
 NAN_CODE = 255
 """An abstention in an upload; a withheld cell in a teacher."""
 CODES_PER_LOGIT = MAX_CODE / (MAX_LOGIT - MIN_LOGIT)
-CODE_TABLE_VERSION = 1
+CODE_TABLE_VERSION = 2
+"""How new rounds store votes: 1 is this code, and 2 is `petrel.protocol.votes`."""
+ONE_BITS = 0x3C00
+"""The float16 1.0. The bit patterns of probabilities have the order of their values."""
+INFINITY_BITS = 0x7C00
 INVALID_ENTRY = 256
 
 
@@ -49,6 +53,23 @@ def get_encoding_table() -> NDArray[np.uint16]:
     return table
 
 
+def convert_to_float16(
+    probabilities: NDArray[Any], first_row_index: int = 0
+) -> NDArray[np.float16]:
+    """Raises ApiError for a value outside [0, 1]; its row is counted from `first_row_index`."""
+    if probabilities.dtype == np.float16:
+        # Bit patterns avoid NumPy's slow float16 arithmetic.
+        patterns = probabilities.view(np.uint16)
+        if patterns.max(initial=0) <= ONE_BITS:
+            return probabilities
+        magnitudes = patterns & 0x7FFF
+        if ((patterns <= ONE_BITS) | (magnitudes > INFINITY_BITS) | (magnitudes == 0)).all():
+            return probabilities
+    _check_range(probabilities, first_row_index)
+    with np.errstate(invalid="ignore"):
+        return probabilities.astype(np.float16)
+
+
 def encode_by_finding(probabilities: NDArray[Any], first_row_index: int = 0) -> Codes:
     """Map probabilities [image, finding] to C-contiguous codes [finding, image].
 
@@ -56,9 +77,7 @@ def encode_by_finding(probabilities: NDArray[Any], first_row_index: int = 0) -> 
     Raises ApiError for a value outside [0, 1]; its row is counted from `first_row_index`.
     """
     if probabilities.dtype != np.float16:
-        _check_range(probabilities, first_row_index)
-        with np.errstate(invalid="ignore"):
-            probabilities = probabilities.astype(np.float16)
+        probabilities = convert_to_float16(probabilities, first_row_index)
     codes = np.empty(probabilities.shape[::-1], np.uint8)
     values = np.ascontiguousarray(probabilities)
     if fill_codes(values, len(codes), get_encoding_table(), codes) & INVALID_ENTRY:

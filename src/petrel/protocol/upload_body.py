@@ -1,8 +1,10 @@
-"""The two upload body formats. Each is a header followed by one row per image.
+"""The upload body formats. Each is a header followed by rows with one value per finding.
 
-- A `.npy` array of float16 or float32 probabilities, under any media type but the next.
+- A `.npy` array of float16 or float32 probabilities, under any media type but the next two.
 - CODES_MEDIA_TYPE: CODES_MAGIC, one byte per finding (1 if the rows contain it, 0 if the site
-  abstains on it throughout), then the 8-bit codes of the contained findings.
+  abstains on it throughout), then the 8-bit codes of the contained findings, one row per image.
+- VOTES_MEDIA_TYPE: VOTES_MAGIC, the same flags, then each block of `petrel.protocol.votes`,
+  transposed: four rows with the bytes of the ranges, then one row per pair of images.
 """
 
 import io
@@ -12,11 +14,16 @@ from typing import Any
 import numpy as np
 from numpy.lib import format as npy_format
 
-from petrel.protocol.codes import NAN_CODE, Codes, encode_by_finding
+from petrel.protocol import votes
+from petrel.protocol.codes import NAN_CODE, Codes, convert_to_float16
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.votes import Probabilities, Rows
 
 CODES_MEDIA_TYPE = "application/vnd.petrel.codes"
 CODES_MAGIC = b"PETRELC1"
+VOTES_MEDIA_TYPE = "application/vnd.petrel.votes"
+VOTES_MAGIC = b"PETRELV1"
+MAGIC_BY_MEDIA_TYPE = {CODES_MEDIA_TYPE: CODES_MAGIC, VOTES_MEDIA_TYPE: VOTES_MAGIC}
 MAX_HEADER_BYTES = 4096
 
 
@@ -27,33 +34,55 @@ class BodyHeader:
     size: int
     dtype: np.dtype[Any]
     finding_indices: list[int]
-    finding_count: int
+    shape: tuple[int, int]
+    has_votes: bool = False
+    """Whether the rows hold 4-bit votes."""
 
-    @property
-    def row_size(self) -> int:
-        return self.dtype.itemsize * len(self.finding_indices)
+    def get_offset(self, image_count: int) -> int:
+        """Return the size of the body up to the end of its first `image_count` images."""
+        row_count = image_count
+        if self.has_votes:
+            block_count = -(-image_count // votes.get_block_image_count(*self.shape))
+            row_count = block_count * votes.RANGE_SIZE + (image_count + 1) // 2
+        return self.size + row_count * self.dtype.itemsize * len(self.finding_indices)
 
-    @property
-    def is_lossless(self) -> bool:
-        return self.dtype.kind != "f"
-
-    def restore_rows(self, codes: memoryview) -> bytes:
-        """Invert `decode_rows`; requires `is_lossless`."""
-        by_finding = np.frombuffer(codes, np.uint8).reshape(self.finding_count, -1)
-        return by_finding[self.finding_indices].T.tobytes()
-
-    def decode_rows(self, data: bytes | memoryview, first_row_index: int, row_count: int) -> Codes:
-        """Return codes [finding, image]; raise ApiError for an invalid value."""
-        rows = np.frombuffer(data, self.dtype).reshape(row_count, len(self.finding_indices))
+    def decode_values(self, data: bytes, images: range) -> Probabilities | Codes:
+        """Return one block [finding, image]; raise ApiError for an invalid value."""
+        rows = np.frombuffer(data, self.dtype).reshape(len(images), len(self.finding_indices))
         if self.dtype.kind == "f":
-            return encode_by_finding(rows, first_row_index)
-        codes = np.full((self.finding_count, row_count), NAN_CODE, np.uint8)
+            return convert_to_float16(rows, images.start).T
+        if len(self.finding_indices) == self.shape[1]:
+            return rows.T
+        codes = np.full((self.shape[1], len(images)), NAN_CODE, np.uint8)
         codes[self.finding_indices] = rows.T
         return codes
 
+    def decode_votes(self, data: bytes, images: range) -> Rows:
+        """Return one block's rows [finding, byte]; raise ApiError for an invalid range."""
+        shape = (votes.get_row_size(len(images)), len(self.finding_indices))
+        rows = np.empty((self.shape[1], shape[0]), np.uint8)
+        rows[:] = votes.build_abstained_row(len(images))
+        rows[self.finding_indices] = np.frombuffer(data, np.uint8).reshape(shape).T
+        starts, stops = votes.get_ranges(rows).T
+        if (is_invalid := (starts > stops) | (stops > votes.MAX_POSITION)).any():
+            raise ApiError(
+                ErrorCode.INVALID_VALUE,
+                f"the range of column {is_invalid.argmax()} in the block from row {images.start} "
+                f"is invalid; expected start <= stop <= {votes.MAX_POSITION}",
+            )
+        return rows
+
+    def restore_votes(self, stored_slice: memoryview, images: range) -> bytes:
+        """Return the bytes of the body from which the slice of `images` was read."""
+        rows = np.frombuffer(stored_slice, np.uint8).reshape(self.shape[1], -1)
+        has_range = images.start % votes.get_block_image_count(*self.shape) == 0
+        return rows[self.finding_indices, 0 if has_range else votes.RANGE_SIZE :].T.tobytes()
+
 
 def get_max_body_size(image_count: int, finding_count: int) -> int:
-    return MAX_HEADER_BYTES + image_count * finding_count * np.dtype(np.float32).itemsize
+    """The 4-bit votes of a single image are larger than its float32 values."""
+    row_count = max(image_count * np.dtype(np.float32).itemsize, votes.get_row_size(1))
+    return MAX_HEADER_BYTES + row_count * finding_count
 
 
 def build_codes_body(codes: Codes) -> bytes:
@@ -62,10 +91,26 @@ def build_codes_body(codes: Codes) -> bytes:
     return b"".join([CODES_MAGIC, is_contained.tobytes(), codes[is_contained].T.tobytes()])
 
 
+def build_votes_body(probabilities: Probabilities) -> bytes:
+    """Serialize valid `probabilities` [finding, image] as VOTES_MEDIA_TYPE."""
+    is_contained = ~votes.find_abstained_rows(probabilities)
+    parts = [VOTES_MAGIC, is_contained.tobytes()]
+    step = votes.get_block_image_count(*probabilities.shape[::-1])
+    for start in range(0, probabilities.shape[1], step):
+        block = probabilities[is_contained, start : start + step]
+        parts.append(votes.encode_block(block).T.tobytes())
+    return b"".join(parts)
+
+
+def get_media_type(body: bytes) -> str:
+    """Return the media type of a result of `build_codes_body` or `build_votes_body`."""
+    return CODES_MEDIA_TYPE if body.startswith(CODES_MAGIC) else VOTES_MEDIA_TYPE
+
+
 def parse_header(prefix: bytes, media_type: str, shape: tuple[int, int]) -> BodyHeader:
     """Parse the first MAX_HEADER_BYTES of a body, or all of a shorter one; raise ApiError."""
-    if media_type == CODES_MEDIA_TYPE:
-        return _parse_codes_header(prefix, finding_count=shape[1])
+    if media_type in MAGIC_BY_MEDIA_TYPE:
+        return _parse_compact_header(prefix, media_type, shape)
     return _parse_npy_header(prefix, shape)
 
 
@@ -81,17 +126,20 @@ def read_npy_header(stream: io.BytesIO) -> tuple[tuple[int, ...], bool, np.dtype
         raise ValueError("the .npy header is invalid") from None
 
 
-def _parse_codes_header(prefix: bytes, finding_count: int) -> BodyHeader:
-    size = len(CODES_MAGIC) + finding_count
-    flags = prefix[len(CODES_MAGIC) : size]
-    if not prefix.startswith(CODES_MAGIC) or len(flags) < finding_count or max(flags) > 1:
+def _parse_compact_header(prefix: bytes, media_type: str, shape: tuple[int, int]) -> BodyHeader:
+    magic, finding_count = MAGIC_BY_MEDIA_TYPE[media_type], shape[1]
+    size = len(magic) + finding_count
+    flags = prefix[len(magic) : size]
+    if not prefix.startswith(magic) or len(flags) < finding_count or max(flags) > 1:
         raise ApiError(
             ErrorCode.INVALID_FORMAT,
-            f"a body of type {CODES_MEDIA_TYPE} must start with {CODES_MAGIC.decode()} and "
+            f"a body of type {media_type} must start with {magic.decode()} and "
             f"{finding_count} bytes that are 0 or 1",
         )
     finding_indices = [index for index, flag in enumerate(flags) if flag]
-    return BodyHeader(size, np.dtype(np.uint8), finding_indices, finding_count)
+    return BodyHeader(
+        size, np.dtype(np.uint8), finding_indices, shape, media_type == VOTES_MEDIA_TYPE
+    )
 
 
 def _parse_npy_header(prefix: bytes, expected_shape: tuple[int, int]) -> BodyHeader:
@@ -118,4 +166,4 @@ def _parse_npy_header(prefix: bytes, expected_shape: tuple[int, int]) -> BodyHea
             "the array is stored in Fortran order; save numpy.ascontiguousarray(predictions), or "
             "send the file with `petrel upload`",
         )
-    return BodyHeader(stream.tell(), dtype, list(range(shape[1])), shape[1])
+    return BodyHeader(stream.tell(), dtype, list(range(shape[1])), expected_shape)

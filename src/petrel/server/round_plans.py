@@ -9,6 +9,7 @@ from cachetools import LRUCache
 from numpy.typing import NDArray
 
 from petrel import aggregation
+from petrel.aggregation.vote_formats import VOTE_FORMATS
 from petrel.metadata.records import Attempt, Round, SavedUpload
 from petrel.metadata.rounds import RoundRule
 from petrel.placement.geometry import Geometry
@@ -53,7 +54,9 @@ class RoundPlanner:
         self._get_cached_plan = lru_cache(maxsize=8)(self._create_plan)
 
     def get_plan(self, round_: Round) -> RoundPlan:
-        return self._get_cached_plan(round_.number, round_.settings.aggregation, round_.membership)
+        return self._get_cached_plan(
+            round_.number, round_.settings.aggregation, round_.membership, round_.code_table_version
+        )
 
     def describe_attempt(self, round_: Round, site_index: int, attempt: Attempt) -> StoredUpload:
         placement, redundancy = self.get_plan(round_).placement, round_.settings.storage.redundancy
@@ -87,14 +90,21 @@ class RoundPlanner:
         return stored
 
     def _create_plan(
-        self, round_number: int, settings: AggregationSettings, membership: Membership
+        self,
+        round_number: int,
+        settings: AggregationSettings,
+        membership: Membership,
+        code_table_version: int,
     ) -> RoundPlan:
         image_count, finding_count = self._proxy_set.image_count, self.rule.finding_count
         sample_indices = aggregation.select_sample_indices(
             self._keyring.cluster_secret, round_number, image_count, settings
         )
-        shard_image_count = aggregation.get_shard_image_count(finding_count, settings)
-        geometry = Geometry(image_count, finding_count, shard_image_count, len(sample_indices))
+        vote_format = VOTE_FORMATS[code_table_version]
+        shard_image_count = vote_format.get_shard_image_count(image_count, finding_count, settings)
+        geometry = Geometry(
+            image_count, finding_count, shard_image_count, len(sample_indices), vote_format
+        )
         return RoundPlan(geometry, Placement(membership), sample_indices)
 
     def _compute_fault_budgets(

@@ -1,4 +1,4 @@
-"""From any supported source to codes in the order of the proxy set."""
+"""From any supported source to float16 probabilities in the order of the proxy set."""
 
 import os
 from collections.abc import Collection, Mapping
@@ -12,25 +12,31 @@ from numpy.typing import NDArray
 from petrel.client.errors import PredictionError
 from petrel.client.predictions.files import read_file
 from petrel.client.predictions.options import ReadOptions
-from petrel.client.predictions.values import convert_to_probabilities
+from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
 from petrel.client.proxy_set import ProxySet
-from petrel.protocol.codes import NAN_CODE, Codes, encode_by_finding
+from petrel.protocol.codes import Codes, encode_by_finding
+from petrel.protocol.votes import Probabilities, find_abstained_rows
 
 BLOCK_CELL_COUNT = 2**17
-"""Blocks of this size are checked, encoded and transposed within the CPU cache."""
+"""Blocks of this size are checked, converted and transposed within the CPU cache."""
 
 
 @dataclass(frozen=True, eq=False)
 class Predictions:
-    """Checked predictions. `codes` is [finding, image]."""
+    """Checked predictions. `probabilities` is [finding, image]."""
 
     proxy_set: ProxySet = field(repr=False)
-    codes: Codes = field(repr=False)
+    probabilities: Probabilities = field(repr=False)
     missing_row_count: int = 0
     repeated_row_count: int = 0
 
+    @property
+    def codes(self) -> Codes:
+        """The 8-bit logit codes [finding, image]."""
+        return encode_by_finding(self.probabilities.T)
+
     def list_abstained_findings(self) -> list[str]:
-        is_abstained = self.codes.min(axis=1) == NAN_CODE
+        is_abstained = find_abstained_rows(self.probabilities)
         return [self.proxy_set.findings[index] for index in np.flatnonzero(is_abstained)]
 
     def list_warnings(self, approved_findings: Collection[str] | None = None) -> list[str]:
@@ -82,11 +88,13 @@ def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Pred
 
         matched = match_table(source, proxy_set, options)
         predictions = Predictions(
-            proxy_set, matched.codes, matched.missing_row_count, matched.repeated_row_count
+            proxy_set, matched.probabilities, matched.missing_row_count, matched.repeated_row_count
         )
     else:
-        predictions = Predictions(proxy_set, _encode_array(_to_array(source), proxy_set, options))
-    if not options.allow_partial and predictions.codes.min() == NAN_CODE:
+        predictions = Predictions(proxy_set, _convert_array(_to_array(source), proxy_set, options))
+    if not options.allow_partial and all(
+        find_abstained_rows(row[None])[0] for row in predictions.probabilities
+    ):
         raise PredictionError(
             "every value is empty or NaN; to abstain on everything, pass --allow-partial"
         )
@@ -109,7 +117,7 @@ def _to_array(source: Any) -> NDArray[Any]:
     return np.asarray(np.ma.filled(array, np.nan))
 
 
-def _encode_array(array: NDArray[Any], proxy_set: ProxySet, options: ReadOptions) -> Codes:
+def _convert_array(array: NDArray[Any], proxy_set: ProxySet, options: ReadOptions) -> Probabilities:
     if options.columns or options.ignored_columns or options.id_column:
         raise PredictionError("an array has no column names; remove the column options")
     image_count, finding_count = proxy_set.shape
@@ -125,7 +133,7 @@ def _encode_array(array: NDArray[Any], proxy_set: ProxySet, options: ReadOptions
             f"shape is {array.shape}; expected (image_count, finding_count) = {proxy_set.shape}: "
             f"{remedy}"
         )
-    codes = np.empty((finding_count, image_count), np.uint8)
+    probabilities = np.empty((finding_count, image_count), np.float16)
     block_row_count = max(1, BLOCK_CELL_COUNT // finding_count)
     for start in range(0, image_count, block_row_count):
 
@@ -135,5 +143,5 @@ def _encode_array(array: NDArray[Any], proxy_set: ProxySet, options: ReadOptions
 
         rows = slice(start, start + block_row_count)
         block = convert_to_probabilities(array[rows], options.input_scale, describe_cell)
-        codes[:, rows] = encode_by_finding(block)
-    return codes
+        probabilities[:, rows] = round_to_float16(block).T
+    return probabilities

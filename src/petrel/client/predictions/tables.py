@@ -20,10 +20,10 @@ from petrel.client.predictions.cells import (
     parse_numbers,
 )
 from petrel.client.predictions.options import ReadOptions
-from petrel.client.predictions.values import convert_to_probabilities
+from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
 from petrel.client.proxy_set import ProxySet
-from petrel.protocol.codes import NAN_CODE, Codes, encode_by_finding
 from petrel.protocol.names import find_name, is_unnamed, normalize_name
+from petrel.protocol.votes import Probabilities
 
 MAX_THREAD_COUNT = 4
 REPEAT_TOLERANCE = 2e-3
@@ -32,7 +32,7 @@ REPEAT_TOLERANCE = 2e-3
 
 @dataclass(frozen=True)
 class MatchedTable:
-    codes: Codes
+    probabilities: Probabilities
     missing_row_count: int
     repeated_row_count: int
 
@@ -52,9 +52,9 @@ def match_table(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Match
     repeated_rows = np.flatnonzero(first_rows != np.arange(len(row_indices)))
     is_missing = source_rows < 0
 
-    codes = np.full(proxy_set.shape[::-1], NAN_CODE, np.uint8)
+    probabilities = np.full(proxy_set.shape[::-1], np.nan, np.float16)
 
-    def encode_column(column_index: int) -> None:
+    def convert_column(column_index: int) -> None:
         describe_cell = partial(table.describe_cell, column_index=column_index)
         values = parse_numbers(table, column_index)
         values = convert_to_probabilities(values, options.input_scale, describe_cell)
@@ -67,15 +67,14 @@ def match_table(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Match
                 f"{table.describe_row(first_rows[row_index])} with a different value; keep one row "
                 "per image, or average them"
             )
-        column_codes = encode_by_finding(values[:, np.newaxis])[0]
-        codes[finding_indices[column_index]] = column_codes[source_rows]
+        probabilities[finding_indices[column_index]] = round_to_float16(values)[source_rows]
 
     with ThreadPoolExecutor(min(MAX_THREAD_COUNT, pa.cpu_count())) as pool:
-        list(pool.map(encode_column, finding_indices))
+        list(pool.map(convert_column, finding_indices))
     if is_missing.any():
         _check_missing_rows(table, is_missing, proxy_set, options)
-        codes[:, is_missing] = NAN_CODE
-    return MatchedTable(codes, int(is_missing.sum()), len(repeated_rows))
+        probabilities[:, is_missing] = np.nan
+    return MatchedTable(probabilities, int(is_missing.sum()), len(repeated_rows))
 
 
 def _assign_columns(

@@ -15,7 +15,7 @@ def convert_to_probabilities(
 ) -> NDArray[Any]:
     """Return float16 or float32 probabilities. `describe_cell` receives an invalid cell's index.
 
-    Wider floats pass through float32, as parsed text does, so every form gives the same codes.
+    Wider floats pass through float32, as parsed text does, so every form gives the same votes.
     """
     with np.errstate(over="ignore", invalid="ignore"):
         if values.dtype != np.float16 or input_scale == "logits":
@@ -38,3 +38,8 @@ def convert_to_probabilities(
         f"{describe_cell(*index)}: the value is outside [0, 1]; if the values are logits, pass "
         "--input-scale logits, and if they are percentages, divide them by 100"
     )
+
+
+def round_to_float16(probabilities: NDArray[Any]) -> NDArray[np.float16]:
+    with np.errstate(invalid="ignore"):
+        return probabilities.astype(np.float16, copy=False)

@@ -101,7 +101,7 @@ class FragmentReader:
                 raise outcome
 
     async def read_samples(self, uploads: list[StoredUpload]) -> NDArray[np.uint8]:
-        """Return the sampled votes [upload, finding, image] of one round, or raise ApiError."""
+        """Return the samples [upload, finding, byte] of one round, or raise ApiError."""
         geometry = uploads[0].layout.geometry
         rows = np.empty(
             (len(uploads), geometry.get_slice_size(geometry.sample_slice_index)), np.uint8

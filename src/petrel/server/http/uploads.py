@@ -18,7 +18,7 @@ from petrel.metadata.rounds import get_limits, get_newest_round
 from petrel.protocol import messages
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
-from petrel.protocol.upload_body import CODES_MEDIA_TYPE
+from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE
 from petrel.server.blobs.receipts import Receipts, compute_key_digest
 from petrel.server.concurrency import spawn_task
 from petrel.server.http import digests
@@ -68,7 +68,7 @@ RECEIPTS = {
 PREDICTIONS = Content(
     "A .npy array [image_count, finding_count] of float16 or float32 probabilities, with NaN for "
     "an abstention; or the SDK's 8-bit codes.",
-    media_types=[BINARY_MEDIA_TYPE, CODES_MEDIA_TYPE],
+    media_types=[BINARY_MEDIA_TYPE, *MAGIC_BY_MEDIA_TYPE],
 )
 
 
@@ -232,8 +232,8 @@ class UploadHandlers:
         key_digest = compute_key_digest(self.keyring, caller.name, key)
         upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digest)
         # A .npy body cannot be smaller than its cells, even if its length is unknown.
-        is_codes = body.media_type == CODES_MEDIA_TYPE
-        body_length = length or (0 if is_codes else self.gateway.max_body_size)
+        is_compact = body.media_type in MAGIC_BY_MEDIA_TYPE
+        body_length = length or (0 if is_compact else self.gateway.max_body_size)
         self.attempt_budget.check_attempt(caller.name, body_length, None)
         session = await self.gateway.start_upload(upload, body, previous_id)
         try:

@@ -6,10 +6,10 @@ import numpy as np
 
 from petrel import aggregation
 from petrel.aggregation import RoundInputs, SiteStatistics
+from petrel.aggregation.vote_formats import VOTE_FORMATS
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round, SavedUpload
-from petrel.protocol.codes import CODE_TABLE_VERSION
 from petrel.protocol.errors import (
     ConflictError,
     IncompatibleError,
@@ -36,13 +36,13 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
         raise ConflictError(f"round {number} is not closed, or is archived")
     if (
         round_.algorithm_version not in aggregation.COMPATIBLE_ALGORITHM_VERSIONS
-        or round_.code_table_version != CODE_TABLE_VERSION
+        or round_.code_table_version not in VOTE_FORMATS
     ):
         raise IncompatibleError(
             f"round {number} has algorithm version {round_.algorithm_version} and code table "
             f"version {round_.code_table_version}; expected one of "
-            f"{aggregation.COMPATIBLE_ALGORITHM_VERSIONS}, and {CODE_TABLE_VERSION}. Upgrade this "
-            "node, or abandon the round"
+            f"{aggregation.COMPATIBLE_ALGORITHM_VERSIONS}, and of {tuple(VOTE_FORMATS)}. "
+            "Upgrade this node, or abandon the round"
         )
     uploads = snapshot.get_all(records.UPLOADS.select_round(number)).values()
     ordered = sorted(uploads, key=lambda upload: upload.site_index)

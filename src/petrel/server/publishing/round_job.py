@@ -36,7 +36,7 @@ class RoundJob:
         self._free_buffers: list[Codes] = []
 
     async def get_sample(self) -> Codes:
-        """Return the sampled votes [site, finding, image]."""
+        """Return the samples [site, finding, byte]."""
         if self._sample is None:
             self._sample = await self._sample_read.run(
                 None, lambda: self._reader.read_samples(self._uploads)
@@ -45,12 +45,12 @@ class RoundJob:
 
     @asynccontextmanager
     async def read_tile(self, shard_index: int) -> AsyncIterator[Codes]:
-        """Yield a pooled buffer with the shard's votes [site, finding, image].
+        """Yield a pooled buffer with the shard's slices [site, finding, byte].
 
         A buffer is reused only after success; otherwise a thread may still be writing to it.
         """
-        image_count = len(self.geometry.get_image_range(shard_index))
-        shape = (len(self._uploads), self.geometry.finding_count, image_count)
+        row_size = self.geometry.get_slice_size(shard_index) // self.geometry.finding_count
+        shape = (len(self._uploads), self.geometry.finding_count, row_size)
         is_own = self.placement.get_owner(shard_index) == self._reader.node_index
         async with nullcontext() if is_own else self._takeover_slots, self._tile_slots:
             is_reused = bool(self._free_buffers)

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from petrel.aggregation import SiteStatistics
 from petrel.aggregation.collusion_scan import ImageSelector, RoundScan
 from petrel.etcd.store import MetadataStore
 from petrel.metadata.rounds import list_backlog
@@ -39,27 +40,37 @@ class ScanWorker:
     async def load_scan(self, number: int) -> tuple[RoundScan, RoundWorkspace]:
         """Raises ApiError."""
         workspace = await self._workspaces.open_workspace(number, "published")
-        statistics = await read_statistics(self._store.snapshot, number, self._blobs, self._keyring)
-        secret, sample = self._keyring.cluster_secret, await workspace.job.get_sample()
+        statistics = await self._read_statistics(number)
+        expand_sample = workspace.plan.geometry.vote_format.expand_sample
+        sample = await run_on_cpu(expand_sample, await workspace.job.get_sample(), statistics)
+        secret = self._keyring.cluster_secret
         return RoundScan(secret, workspace.closed.inputs, statistics.is_eligible, sample), workspace
 
     async def select_images(self, request: ScanRequest) -> methods.Empty:
         return await self._runs.run(request, partial(self._scan_shards, request))
 
+    async def _read_statistics(self, number: int) -> SiteStatistics:
+        return await read_statistics(self._store.snapshot, number, self._blobs, self._keyring)
+
     async def _scan_shards(self, request: ScanRequest) -> methods.Empty:
         """Scan the owner's shards that earlier calls have left."""
         self.yield_to_publication()
         scan, workspace = await self.load_scan(request.round_number)
+        placement, geometry = workspace.plan.placement, workspace.plan.geometry
+        statistics = await self._read_statistics(request.round_number)
         if (progress := workspace.scans.get(request.owner_index)) is None:
-            placement, geometry = workspace.plan.placement, workspace.plan.geometry
             owner = placement.get_owner(request.owner_index)
             shards = placement.list_shards(owner, geometry.shard_count)
             progress = ScanProgress(await run_on_cpu(ImageSelector, scan), shards)
             workspace.scans[request.owner_index] = progress
         while progress.remaining_shards and not workspace.is_evicted:
             self.yield_to_publication()
-            async with workspace.job.read_tile(progress.remaining_shards[0]) as tile:
+            image_count = len(geometry.get_image_range(progress.remaining_shards[0]))
+            async with workspace.job.read_tile(progress.remaining_shards[0]) as rows:
+                expand_tile = geometry.vote_format.expand_tile
+                tile = await run_on_cpu(expand_tile, rows, image_count, statistics)
                 await run_on_cpu(progress.selector.add_tile, tile)
+                del tile
             del progress.remaining_shards[0]
         return methods.Empty()
 

@@ -87,9 +87,10 @@ class Worker:
 
     async def _compute_analysis(self, workspace: RoundWorkspace, request: AnalysisRequest) -> bytes:
         index = request.finding_index
-        votes, parent = await asyncio.gather(
+        sample, parent = await asyncio.gather(
             workspace.job.get_sample(), self._parents.load_state(request.parent_version)
         )
+        votes, levels = workspace.plan.geometry.vote_format.read_sample(sample[:, index])
         parent_sample = parent.cells[workspace.plan.sample_indices, index]
         analysis = await run_on_cpu(
             aggregation.analyze_finding,
@@ -97,7 +98,7 @@ class Worker:
             workspace.closed.inputs,
             request.parent_version + 1,
             index,
-            aggregation.FindingSample(votes[:, index], parent_sample),
+            aggregation.FindingSample(votes, parent_sample, levels),
         )
         return self._keyring.seal(get_statistics_purpose(request.round_number), analysis)
 
@@ -139,9 +140,10 @@ class Worker:
         shared = await workspace.shard_inputs.run(key, partial(self._load_inputs, workspace, key))
         images = workspace.plan.geometry.get_image_range(shard_index)
         parent = shared.parent.cells[images.start : images.stop]
-        async with workspace.job.read_tile(shard_index) as votes:
+        async with workspace.job.read_tile(shard_index) as rows:
 
             def combine_votes() -> TeacherSlice:
+                votes, levels = workspace.plan.geometry.vote_format.read_tile(rows)
                 state = aggregation.combine_shard(
                     workspace.closed.inputs,
                     shared.statistics,
@@ -149,6 +151,7 @@ class Worker:
                     images.start,
                     votes,
                     parent,
+                    levels,
                 )
                 return encode_slice(state, parent)
 

@@ -1,11 +1,12 @@
-"""Parsing an upload's body, as it arrives, into the codes of one shard after another."""
+"""Parsing an upload's body, as it arrives, into the slices of one shard after another."""
 
 from collections import deque
 
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, SliceCutter
 from petrel.placement.geometry import Geometry
-from petrel.protocol.codes import Codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
+from petrel.protocol.votes import Rows, get_block_image_count
 
 # Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
 MAX_JOINED_CHUNK_BYTES = 4096
@@ -23,6 +24,13 @@ class BodyReader:
         self._chunks: deque[memoryview] = deque()
         self.buffered_size = 0
         self._received_size = 0
+        self._block_image_count = get_block_image_count(
+            geometry.image_count, geometry.finding_count
+        )
+        self._next_image_index = 0
+        self._cutter = SliceCutter(
+            geometry.vote_format, geometry.image_count, geometry.shard_image_count
+        )
 
     def add_chunk(self, chunk: bytes) -> None:
         if self._chunks and len(self._chunks[-1]) + len(chunk) <= MAX_JOINED_CHUNK_BYTES:
@@ -42,29 +50,46 @@ class BodyReader:
         """Return whether the next `shard_count` shards, or all that remain, are buffered."""
         if self._header is None or self.next_shard_index == self._geometry.shard_count:
             return False
-        start = self._geometry.get_image_range(self.next_shard_index).start
         stop = self._geometry.get_image_range(self.next_shard_index + shard_count - 1).stop
-        return self.buffered_size >= (stop - start) * self._header.row_size
+        block_stop = min(stop + -stop % self._block_image_count, self._geometry.image_count)
+        return self._received_size >= self._header.get_offset(block_stop)
 
-    def read_shard(self) -> Codes:
-        """Return the next shard's codes [finding, image]; requires `has_shards(1)`."""
-        assert self._header is not None
-        images = self._geometry.get_image_range(self.next_shard_index)
-        data = self._take_bytes(len(images) * self._header.row_size)
+    def read_shard(self) -> Rows:
+        """Return the next shard's slice [finding, byte]; requires `has_shards(1)`."""
+        while not self._cutter.slices:
+            self._read_block()
         self.next_shard_index += 1
-        return self._header.decode_rows(data, images.start, len(images))
+        return self._cutter.slices.popleft()
 
     @property
     def can_restore(self) -> bool:
         """Whether the header has arrived, and the slices keep every byte that follows it."""
-        return self._header is not None and self._header.is_lossless
+        has_votes = self._header is not None and self._header.has_votes
+        return has_votes and self._geometry.vote_format is FOUR_BIT_FORMAT
 
     def restore_shard(self, shard_index: int, stored_slice: memoryview) -> tuple[int, bytes]:
         """Invert `read_shard`: return the shard's offset in the body, and its bytes there."""
         assert self._header is not None
-        first_row_index = self._geometry.get_image_range(shard_index).start
-        offset = self._header.size + first_row_index * self._header.row_size
-        return offset, self._header.restore_rows(stored_slice)
+        images = self._geometry.get_image_range(shard_index)
+        return self._header.get_offset(images.start), self._header.restore_votes(
+            stored_slice, images
+        )
+
+    def _read_block(self) -> None:
+        assert self._header is not None
+        header, vote_format, start = (
+            self._header,
+            self._geometry.vote_format,
+            self._next_image_index,
+        )
+        images = range(start, min(start + self._block_image_count, self._geometry.image_count))
+        data = self._take_bytes(header.get_offset(images.stop) - header.get_offset(start))
+        if header.has_votes:
+            rows = vote_format.convert_block(header.decode_votes(data, images), len(images))
+        else:
+            rows = vote_format.encode_block(header.decode_values(data, images))
+        self._cutter.add_block(rows, len(images))
+        self._next_image_index = images.stop
 
     def _check_size(self) -> None:
         if self._header is None:
@@ -72,7 +97,7 @@ class BodyReader:
             prefix = b"".join(self._chunks)[:MAX_HEADER_BYTES]
             self._header = parse_header(prefix, self._media_type, shape)
             self._take_bytes(self._header.size)
-        expected = self._header.size + self._geometry.image_count * self._header.row_size
+        expected = self._header.get_offset(self._geometry.image_count)
         if max(self._length or 0, self._received_size) > expected:
             raise ApiError(
                 ErrorCode.BODY_TOO_LARGE,

@@ -3,10 +3,9 @@
 from pathlib import Path
 from tempfile import SpooledTemporaryFile
 
-import numpy as np
 from blake3 import blake3
 
-from petrel.protocol.codes import Codes
+from petrel.protocol.votes import Rows
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.storage.disk import translate_disk_errors
 from petrel.storage.layout import Stripe
@@ -28,7 +27,7 @@ class StripeEncoder:
         self._plan = plan
         self._upload = upload
         self._temporary_directory = temporary_directory
-        self._sample = np.empty((plan.geometry.finding_count, len(plan.sample_indices)), np.uint8)
+        self._sample_parts: list[Rows] = []
         self._stripe_size = upload.layout.data_count * upload.layout.padded_slice_size
         self._batch_size = max(1, round(BATCH_BYTES / self._stripe_size)) * self._stripe_size
         self._has_last_shard = False
@@ -46,16 +45,16 @@ class StripeEncoder:
     def encoded_batch_size(self) -> int:
         return sum(len(stripe.nodes) * stripe.extent.size for stripe in self._stripes)
 
-    def add_shard(self, shard_index: int, codes: Codes) -> None:
+    def add_shard(self, shard_index: int, rows: Rows) -> None:
         """Take the shards in order, while the batch is not complete."""
         layout, geometry = self._upload.layout, self._plan.geometry
-        flat_codes = codes.reshape(-1).data
-        self.vote_hasher.update(flat_codes)
-        self._extract_sample(geometry.get_image_range(shard_index), codes)
+        plaintext = rows.reshape(-1).data
+        self.vote_hasher.update(plaintext)
+        self._extract_sample(geometry.get_image_range(shard_index), rows)
         stripe, position = layout.locate_slice(shard_index)
         if position == 0:
             self._stripes.append(stripe)
-        ciphertext = self._upload.cipher.encrypt_slice(shard_index, flat_codes)
+        ciphertext = self._upload.cipher.encrypt_slice(shard_index, plaintext)
         self._has_last_shard = shard_index == geometry.shard_count - 1
         slot_count = layout.data_count - position if self._has_last_shard else 1
         padded_size = slot_count * layout.padded_slice_size
@@ -89,10 +88,13 @@ class StripeEncoder:
     def _encode_sample(self) -> EncodedStripe:
         slice_index = self._plan.geometry.sample_slice_index
         stripe, _ = self._upload.layout.locate_slice(slice_index)
-        ciphertext = self._upload.cipher.encrypt_slice(slice_index, self._sample.reshape(-1).data)
+        sample = self._plan.geometry.vote_format.build_sample(self._sample_parts)
+        ciphertext = self._upload.cipher.encrypt_slice(slice_index, sample.reshape(-1).data)
         return stripe, stripe.code.encode(ciphertext)
 
-    def _extract_sample(self, images: range, codes: Codes) -> None:
+    def _extract_sample(self, images: range, rows: Rows) -> None:
         indices = self._plan.sample_indices
         start, stop = indices.searchsorted((images.start, images.stop))
-        self._sample[:, start:stop] = codes[:, indices[start:stop] - images.start]
+        if stop > start:
+            offsets = indices[start:stop] - images.start
+            self._sample_parts.append(self._plan.geometry.vote_format.extract_votes(rows, offsets))

@@ -1,0 +1,256 @@
+"""How a round stores votes. The format is fixed when the round opens.
+
+Slices and samples are arrays [..., finding, byte]. A format reads them as votes and *levels*.
+"""
+
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation._vote_packing import fill_pairs
+from petrel.aggregation.clipped_sums import unpack_votes
+from petrel.aggregation.inputs import get_shard_image_count
+from petrel.aggregation.levels import Floats, apply_tables
+from petrel.aggregation.statistics import SiteStatistics
+from petrel.protocol import votes
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.codes import (
+    CODES_PER_LOGIT,
+    MAX_CODE,
+    MIN_LOGIT,
+    NAN_CODE,
+    Codes,
+    decode_codes,
+    encode_by_finding,
+)
+from petrel.protocol.votes import RANGE_SIZE, Probabilities, Rows, Thresholds
+
+Indices = NDArray[np.int64]
+SAMPLE_HEADER_SIZE = 8
+
+
+class VoteFormat(ABC):
+    def sample_slices(
+        self, slices: Sequence[Rows], step: int, image_indices: Indices, like: Rows | None = None
+    ) -> Rows:
+        """Return the sample of ascending `image_indices` from slices of `step` images."""
+        groups = np.split(
+            image_indices % step, image_indices.searchsorted(step * np.arange(1, len(slices)))
+        )
+        return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
+
+    @abstractmethod
+    def get_shard_image_count(
+        self, image_count: int, finding_count: int, settings: AggregationSettings
+    ) -> int: ...
+
+    @abstractmethod
+    def get_row_size(self, image_count: int) -> int: ...
+
+    @abstractmethod
+    def get_sample_row_size(self, image_count: int) -> int: ...
+
+    @abstractmethod
+    def encode_block(self, values: Probabilities | Codes) -> Rows:
+        """Encode valid probabilities or 8-bit codes [row, image] of one block."""
+
+    @abstractmethod
+    def convert_block(self, rows: Rows, image_count: int) -> Rows:
+        """Encode one block of 4-bit votes."""
+
+    @abstractmethod
+    def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
+        """Return a C-contiguous part of `rows`."""
+
+    @abstractmethod
+    def read_tile(self, rows: Rows) -> tuple[Codes, Floats | None]:
+        """Return the `votes` and `levels` of `combine_shard`."""
+
+    @abstractmethod
+    def expand_tile(self, rows: Rows, image_count: int, statistics: SiteStatistics) -> Codes:
+        """Return the 8-bit codes that the collusion scan reads."""
+
+    @abstractmethod
+    def expand_sample(self, rows: Rows, statistics: SiteStatistics) -> Codes:
+        """Like `expand_tile`."""
+
+    @abstractmethod
+    def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
+        """Return what `build_sample` needs of one slice."""
+
+    @abstractmethod
+    def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
+        """Join the results of `extract_votes`. With `like`, use the levels of that sample."""
+
+    @abstractmethod
+    def read_sample(self, rows: Rows) -> tuple[Codes, Floats | None]:
+        """Return one byte per vote, with NAN_CODE for an abstention, and the levels."""
+
+
+class FourBitFormat(VoteFormat):
+    """Slices are rows of `petrel.protocol.votes`.
+
+    A sample spans many ranges. Its votes are mapped to 255 even levels from the site's lowest to
+    its highest, after a header with the first level and the step.
+    """
+
+    def get_shard_image_count(
+        self, image_count: int, finding_count: int, settings: AggregationSettings
+    ) -> int:
+        """Powers of two keep each shard within one block."""
+        count = votes.round_down_to_power_of_two(get_shard_image_count(finding_count, settings))
+        return min(max(count, 2), votes.get_block_image_count(image_count, finding_count))
+
+    def get_row_size(self, image_count: int) -> int:
+        return votes.get_row_size(image_count)
+
+    def get_sample_row_size(self, image_count: int) -> int:
+        return SAMPLE_HEADER_SIZE + image_count
+
+    def encode_block(self, values: Probabilities | Codes) -> Rows:
+        if values.dtype == np.uint8:
+            return votes.encode_block(_decode_in_order(values.view(np.uint8)), pack_votes)
+        return votes.encode_block(values.view(np.float16), pack_votes)
+
+    def convert_block(self, rows: Rows, image_count: int) -> Rows:
+        return rows
+
+    def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
+        if start == 0 and votes.get_row_size(stop) >= rows.shape[-1]:
+            return np.ascontiguousarray(rows)
+        return np.ascontiguousarray(votes.select_images(rows, start, stop))
+
+    def read_tile(self, rows: Rows) -> tuple[Codes, Floats]:
+        return rows[..., RANGE_SIZE:], votes.compute_levels(votes.get_ranges(rows))
+
+    def expand_tile(self, rows: Rows, image_count: int, statistics: SiteStatistics) -> Codes:
+        """The codes are calibrated, or a narrow range would hide a site's votes from the scan."""
+        pairs, levels = self.read_tile(rows)
+        return unpack_votes(pairs, statistics.build_tables(levels), image_count)
+
+    def expand_sample(self, rows: Rows, statistics: SiteStatistics) -> Codes:
+        codes, levels = self.read_sample(rows)
+        return np.stack(list(map(apply_tables, statistics.build_tables(levels), codes)))
+
+    def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
+        selected = votes.get_votes(rows[..., RANGE_SIZE:], image_indices)
+        return np.concatenate([rows[..., :RANGE_SIZE], selected], axis=-1)
+
+    def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
+        ranges = votes.get_ranges(np.stack([part[..., :RANGE_SIZE] for part in parts], axis=-2))
+        selected = np.concatenate([part[..., RANGE_SIZE:] for part in parts], axis=-1)
+        levels, counts = votes.compute_levels(ranges), [p.shape[-1] - RANGE_SIZE for p in parts]
+        tables = np.arange(0, levels.size, levels.shape[-1], np.int32).reshape(levels.shape[:-1])
+        logits = levels.take(tables.repeat(counts, axis=-1) + selected)
+        if like is None:
+            lowest = np.nan_to_num(np.fmin.reduce(logits, axis=-1))
+            steps = np.fmax((np.fmax.reduce(logits, axis=-1) - lowest) / MAX_CODE, 1e-9)
+            like = np.stack([lowest, steps], axis=-1).astype("<f4").view(np.uint8)
+        codes = _quantize_logits(logits, *_read_sample_header(like))
+        return np.concatenate([like[..., :SAMPLE_HEADER_SIZE], codes], axis=-1)
+
+    def read_sample(self, rows: Rows) -> tuple[Codes, Floats]:
+        lowest, steps = _read_sample_header(rows)
+        indices = np.append(np.arange(NAN_CODE), np.nan).astype(np.float32)
+        return rows[..., SAMPLE_HEADER_SIZE:], lowest + steps * indices
+
+
+class EightBitFormat(VoteFormat):
+    """One 8-bit logit code per vote, in the rounds that an earlier release opened."""
+
+    def get_shard_image_count(
+        self, image_count: int, finding_count: int, settings: AggregationSettings
+    ) -> int:
+        return get_shard_image_count(finding_count, settings)
+
+    def get_row_size(self, image_count: int) -> int:
+        return image_count
+
+    def get_sample_row_size(self, image_count: int) -> int:
+        return image_count
+
+    def encode_block(self, values: Probabilities | Codes) -> Rows:
+        return values.view(np.uint8) if values.dtype == np.uint8 else encode_by_finding(values.T)
+
+    def convert_block(self, rows: Rows, image_count: int) -> Rows:
+        pairs, levels = FOUR_BIT_FORMAT.read_tile(rows)
+        tables = _quantize_logits(levels, MIN_LOGIT, 1 / CODES_PER_LOGIT)
+        return unpack_votes(np.ascontiguousarray(pairs), tables, image_count)
+
+    def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
+        return np.ascontiguousarray(rows[..., start:stop])
+
+    def read_tile(self, rows: Rows) -> tuple[Codes, None]:
+        return rows, None
+
+    def expand_tile(self, rows: Rows, image_count: int, statistics: SiteStatistics) -> Codes:
+        return rows
+
+    def expand_sample(self, rows: Rows, statistics: SiteStatistics) -> Codes:
+        return rows
+
+    def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
+        return rows.take(image_indices, axis=-1)
+
+    def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
+        return np.concatenate(parts, axis=-1)
+
+    def read_sample(self, rows: Rows) -> tuple[Codes, None]:
+        return rows, None
+
+
+FOUR_BIT_FORMAT, EIGHT_BIT_FORMAT = FourBitFormat(), EightBitFormat()
+VOTE_FORMATS: dict[int, VoteFormat] = {1: EIGHT_BIT_FORMAT, 2: FOUR_BIT_FORMAT}
+"""By a round's `code_table_version`."""
+
+
+class SliceCutter:
+    """Cuts consecutive blocks into `slices`. Only 8-bit shards span several blocks."""
+
+    def __init__(self, vote_format: VoteFormat, image_count: int, shard_image_count: int) -> None:
+        self.slices: deque[Rows] = deque()
+        self._format = vote_format
+        self._remaining_count = image_count
+        self._shard_image_count = shard_image_count
+        self._missing_count = min(image_count, shard_image_count)
+        self._parts: list[Rows] = []
+
+    def add_block(self, rows: Rows, image_count: int) -> None:
+        start = 0
+        while count := min(self._missing_count, image_count - start):
+            self._parts.append(self._format.select_images(rows, start, start + count))
+            start += count
+            self._remaining_count -= count
+            self._missing_count -= count
+            if self._missing_count == 0:
+                self.slices.append(np.concatenate(self._parts, axis=-1))
+                self._parts = []
+                self._missing_count = min(self._remaining_count, self._shard_image_count)
+
+
+def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
+    """Like `petrel.protocol.votes.pack_votes`, in C. Releases the GIL."""
+    pairs = np.empty((len(probabilities), (probabilities.shape[1] + 1) // 2), np.uint8)
+    fill_pairs(probabilities, thresholds, pairs)
+    return pairs
+
+
+def _decode_in_order(codes: Codes) -> Probabilities:
+    """Avoid transposing the rows of a request body."""
+    return decode_codes(codes.T).T if codes.flags.f_contiguous else decode_codes(codes)
+
+
+def _read_sample_header(rows: Rows) -> tuple[Floats, Floats]:
+    header = np.ascontiguousarray(rows[..., :SAMPLE_HEADER_SIZE]).view("<f4")
+    return header[..., :1], header[..., 1:]
+
+
+def _quantize_logits(logits: Floats, lowest: Floats | float, steps: Floats | float) -> Codes:
+    """Overwrites `logits`."""
+    logits -= lowest
+    logits /= steps
+    np.rint(logits.clip(0, MAX_CODE, out=logits), out=logits)
+    return np.fmin(logits, NAN_CODE, out=logits).astype(np.uint8)

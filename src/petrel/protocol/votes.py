@@ -1,0 +1,178 @@
+"""4-bit votes: 15 levels and an abstention, on a range per block of images and finding.
+
+A *row* is one finding's votes on consecutive images of a block: RANGE_SIZE bytes with the range,
+then one byte per pair of images, the first in the low bits. A range is two *positions*: logits in
+units of 1/256 of an 8-bit code.
+
+Invariant: a block's range depends only on its *range images*. Any other score therefore determines
+exactly one vote, which the privacy bounds require (journal/vote-encoding.md).
+
+Every step is an integer or a single IEEE operation, so all platforms produce the same bytes.
+"""
+
+from collections.abc import Callable
+from functools import cache, lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, ONE_BITS
+
+Rows = NDArray[np.uint8]
+Probabilities = NDArray[np.float16]
+Thresholds = NDArray[np.int16]
+VotePacker = Callable[[Probabilities, Thresholds], Rows]
+
+ABSTENTION = 15
+RANGE_SIZE = 4
+RANGE_IMAGE_COUNT = 128
+POSITIONS_PER_CODE = 256
+MAX_POSITION = MAX_CODE * POSITIONS_PER_CODE
+DEFAULT_RANGE = (10837, 43349)
+"""Logits -9 and 0, for a block in which the site abstains on every range image."""
+MIN_WIDE_RANGE = 9 * POSITIONS_PER_CODE
+"""From this width on, votes depend only on 8-bit codes, so bodies of either precision agree."""
+LEVEL_OFFSETS = np.array([-3.5, -1.25, *range(10), 10.25, 12, 15, np.nan], np.float32) / 9
+"""From the start of the range, in its widths. Ten levels span it, and five hold the tails."""
+
+
+def get_block_image_count(image_count: int, finding_count: int) -> int:
+    """Return a power of two, such that a block is small enough for a gateway to buffer."""
+    max_count = max(4096, round_down_to_power_of_two(2**18 // finding_count))
+    return min(max_count, max(RANGE_IMAGE_COUNT, round_down_to_power_of_two(image_count // 8)))
+
+
+def round_down_to_power_of_two(count: int) -> int:
+    return 1 << max(count.bit_length() - 1, 0)
+
+
+def get_row_size(image_count: int) -> int:
+    return RANGE_SIZE + (image_count + 1) // 2
+
+
+@lru_cache(maxsize=8)
+def list_range_indices(image_count: int) -> NDArray[np.int64]:
+    """Return the range images of a block. Golden-ratio steps follow no period of the proxy set."""
+    if image_count <= RANGE_IMAGE_COUNT:
+        return np.arange(image_count)
+    return np.unique(np.arange(RANGE_IMAGE_COUNT) * 0x9E3779B9 % 2**32 * image_count >> 32)
+
+
+def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
+    """Return [row, pair]: how many of the row's `thresholds` each bit pattern reaches."""
+    patterns = np.bitwise_and(probabilities.view(np.int16), 0x7FFF, order="C")
+    row_count, image_count = patterns.shape
+    votes = np.zeros((row_count, image_count + image_count % 2), np.uint8)
+    for column in thresholds.T:
+        votes[:, :image_count] += (patterns >= column[:, None]).view(np.uint8)
+    pairs = votes.view("<u2")
+    return (pairs | pairs >> 4).astype(np.uint8)
+
+
+def encode_block(probabilities: Probabilities, pack: VotePacker = pack_votes) -> Rows:
+    """Return the rows of one block's `probabilities` [row, image], each in [0, 1] or NaN."""
+    ranges = _compute_ranges(probabilities[:, list_range_indices(probabilities.shape[1])])
+    pairs = pack(probabilities, _compute_thresholds(ranges))
+    return np.concatenate([ranges.view(np.uint8), pairs], axis=1)
+
+
+def build_abstained_row(image_count: int) -> Rows:
+    """Return what `encode_block` gives for a row of NaN."""
+    row = np.full(get_row_size(image_count), ABSTENTION << 4 | ABSTENTION, np.uint8)
+    row[:RANGE_SIZE] = np.array(DEFAULT_RANGE, "<u2").view(np.uint8)
+    row[-1] >>= image_count % 2 * 4
+    return row
+
+
+def find_abstained_rows(probabilities: Probabilities) -> NDArray[np.bool_]:
+    """Return whether each row of valid `probabilities` is all NaN."""
+    return np.array([(row & 0x7FFF).min() > ONE_BITS for row in probabilities.view(np.int16)])
+
+
+def select_images(rows: Rows, start: int, stop: int) -> Rows:
+    """Return the rows of a part of a block. `start` must be even."""
+    pairs = rows[..., get_row_size(start) : get_row_size(stop)]
+    return np.concatenate([rows[..., :RANGE_SIZE], pairs], axis=-1)
+
+
+def get_ranges(rows: Rows) -> NDArray[np.uint16]:
+    """Return [..., 2]."""
+    return np.ascontiguousarray(rows[..., :RANGE_SIZE]).view("<u2")
+
+
+def get_votes(pairs: Rows, image_indices: NDArray[np.integer]) -> NDArray[np.uint8]:
+    """Return [..., image] from rows without their ranges."""
+    shifts = (image_indices % 2 * 4).astype(np.uint8)
+    return np.asarray(pairs.take(image_indices // 2, axis=-1) >> shifts & ABSTENTION)
+
+
+def compute_levels(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:
+    """Return [..., 16]: the logit of each vote, and NaN for ABSTENTION."""
+    levels = _compute_level_positions(ranges)
+    levels *= np.float32(1 / (POSITIONS_PER_CODE * CODES_PER_LOGIT))
+    levels += MIN_LOGIT
+    return levels
+
+
+def convert_to_positions(probabilities: Probabilities) -> NDArray[np.int32]:
+    """An abstention becomes MAX_POSITION + 1."""
+    table = np.append(_get_positions(), np.int32(MAX_POSITION + 1))
+    return table.take(probabilities.view(np.int16) & 0x7FFF, mode="clip")
+
+
+def compute_exact_positions() -> NDArray[np.float64]:
+    """Return the position of every float16 probability, by bit pattern, before rounding."""
+    values = np.arange(ONE_BITS + 1, dtype=np.uint16).view(np.float16).astype(np.float64)
+    with np.errstate(divide="ignore"):
+        return (np.log(values / (1 - values)) - MIN_LOGIT) * CODES_PER_LOGIT * POSITIONS_PER_CODE
+
+
+@cache
+def _get_positions() -> NDArray[np.int32]:
+    """No exact position is near an integer (a test checks it), so `log` may vary by platform."""
+    return compute_exact_positions().clip(0, MAX_POSITION).astype(np.int32)
+
+
+@cache
+def _get_first_patterns() -> Thresholds:
+    """Return, for each position, the smallest bit pattern that reaches it."""
+    return _get_positions().searchsorted(np.arange(MAX_POSITION + 2)).astype(np.int16)
+
+
+def _compute_ranges(probabilities: Probabilities) -> NDArray[np.uint16]:
+    """Leave out the lowest 3 and the highest 1 of 128 scores, so that outliers widen no range."""
+    patterns = np.sort((probabilities.view(np.int16) & 0x7FFF).astype(np.int32, order="C"))
+    counts = (patterns <= ONE_BITS).sum(axis=1, keepdims=True)
+    ranks = np.hstack([counts // 32 - (counts >= 32), counts - 1 - (counts >= 64)])
+    ranges = _get_positions().take(patterns[np.arange(len(ranks))[:, None], ranks], mode="clip")
+    rounded = _round_to_codes(ranges)
+    ranges = np.where(rounded[:, 1:] - rounded[:, :1] >= MIN_WIDE_RANGE, rounded, ranges)
+    return np.where(counts > 0, ranges, DEFAULT_RANGE).astype("<u2")
+
+
+def _compute_level_positions(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:
+    """The outer levels reach toward the limits, for rare scores that no range image had."""
+    starts, stops = ranges[..., 0].astype(np.float32), ranges[..., 1].astype(np.float32)
+    levels = (stops - starts)[..., None] * LEVEL_OFFSETS
+    levels += starts[..., None]
+    levels[..., 0] = np.minimum(levels[..., 0], starts - starts / 3)
+    levels[..., 13] = np.maximum(levels[..., 13], stops + (MAX_POSITION - stops) / 6)
+    levels[..., 14] = np.maximum(levels[..., 14], stops + (MAX_POSITION - stops) / 2)
+    return levels.clip(0, MAX_POSITION, out=levels)
+
+
+def _compute_thresholds(ranges: NDArray[np.uint16]) -> Thresholds:
+    """Return [row, 15]: the smallest bit pattern of each vote above 0."""
+    levels = _compute_level_positions(ranges)[:, :ABSTENTION]
+    midpoints = (levels[:, :-1] + levels[:, 1:]).astype(np.int32) // 2
+    half_code = POSITIONS_PER_CODE // 2
+    code_boundaries = _round_to_codes(midpoints + half_code) - half_code
+    is_wide = ranges[:, 1:] - ranges[:, :1] >= MIN_WIDE_RANGE
+    thresholds = np.full((len(ranges), ABSTENTION), ONE_BITS + 1, np.int16)
+    boundaries = np.where(is_wide, code_boundaries, midpoints + 1)
+    thresholds[:, :-1] = _get_first_patterns().take(boundaries, mode="clip")
+    return thresholds
+
+
+def _round_to_codes(positions: NDArray[np.int32]) -> NDArray[np.int32]:
+    return (positions + POSITIONS_PER_CODE // 2) & -POSITIONS_PER_CODE
