@@ -11,6 +11,7 @@ from threadpoolctl import threadpool_limits
 
 from petrel import aggregation
 from petrel.aggregation.collusion_scan import ImageSelector, RoundScan
+from petrel.aggregation.inputs import get_shard_image_count
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE
 
 SETTINGS = aggregation.AggregationSettings()
@@ -39,7 +40,7 @@ def cost(site_count: int, image_count: int, finding_count: int) -> None:
 
     Each tile is one population's votes with a new offset per vote, so no two images are equal.
     """
-    step = aggregation.get_shard_image_count(finding_count, SETTINGS)
+    step = get_shard_image_count(finding_count, SETTINGS)
     population = Scenario("tabular", 0, 600, step, 1).create_population()
     codes = predict_codes(map(population.train_site, np.arange(min(site_count, 600))))
     codes = np.resize(codes, (site_count, 1, step)).clip(max=MAX_CODE - 7)

@@ -26,6 +26,7 @@ from load_suite.reference import ReferenceFinding
 from petrel import aggregation
 from petrel.aggregation.noise import sample_noise
 from petrel.aggregation.statistics import Category
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
 from petrel.protocol.admin_messages import RoundInputsReport, RoundReport
@@ -34,6 +35,7 @@ from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.signatures import decode_signed
+from petrel.protocol.votes import RANGE_SIZE, Rows, compute_levels, get_ranges
 from petrel.server.config import NodeDirectory
 from petrel.simulation.enrolment import parse_site_index
 
@@ -207,11 +209,10 @@ class RoundReplay:
         sample_indices = aggregation.select_sample_indices(
             self._secret, inputs.round_number, self._predictions.image_count, inputs.settings
         )
-        samples = map(
-            aggregation.FindingSample,
-            self._select_votes(sample_indices).swapaxes(0, 1),
-            parent_state[image_indices.searchsorted(sample_indices)].T,
-        )
+        sample = FOUR_BIT_FORMAT.build_sample(self._select_votes(sample_indices))
+        votes, levels = FOUR_BIT_FORMAT.read_sample(sample.swapaxes(0, 1))
+        parent_sample = parent_state[image_indices.searchsorted(sample_indices)].T
+        samples = map(aggregation.FindingSample, votes, parent_sample, levels)
         analyses = self._executor.map(
             partial(_analyze_finding, self._secret, inputs, version),
             range(self._predictions.finding_count),
@@ -237,10 +238,10 @@ class RoundReplay:
             self._secret, inputs, self._statistics, list(vote_digests), parent_sha256
         )
 
-    def _select_votes(self, image_indices: NDArray[np.int64]) -> Codes:
-        return np.stack(
-            [self._predictions.select_votes(index, image_indices) for index in self._load_indices]
-        )
+    def _select_votes(self, image_indices: NDArray[np.int64]) -> list[Rows]:
+        """Return the parts of `RoundPredictions.select_votes`, [site, finding, byte]."""
+        sites = [self._predictions.select_votes(i, image_indices) for i in self._load_indices]
+        return [np.stack(parts) for parts in zip(*sites, strict=True)]
 
 
 def release_images(
@@ -248,11 +249,12 @@ def release_images(
     statistics: aggregation.SiteStatistics,
     noise_key: bytes,
     image_indices: NDArray[np.int64],
-    votes: Codes,
+    parts: list[Rows],
     parent_state: NDArray[np.uint16],
 ) -> NDArray[np.uint16]:
     """Like `combine_shard`, with the reference implementation and for any `image_indices`."""
-    finding_count = votes.shape[1]
+    finding_count = parent_state.shape[1]
+    tables = [statistics.build_tables(compute_levels(get_ranges(part))) for part in parts]
 
     @cache
     def sample_pass(pass_index: int) -> NDArray[np.int64]:
@@ -267,7 +269,12 @@ def release_images(
     for index, parameters in enumerate(statistics.findings):
         rows = np.flatnonzero(statistics.is_eligible[:, index])
         finding = ReferenceFinding(
-            np.take_along_axis(statistics.tables[rows, index], votes[rows, index], axis=1),
+            np.hstack(
+                [
+                    np.take_along_axis(table[rows, index], part[rows, index, RANGE_SIZE:], axis=1)
+                    for table, part in zip(tables, parts, strict=True)
+                ]
+            ),
             statistics.weights[rows, index].astype(np.int64),
             statistics.sites["prior"][rows, index].astype(np.int64),
             statistics.categories[rows, index] == Category.EXCLUDED,
@@ -302,9 +309,9 @@ def _compute_vote_digest(
     load_index: int,
 ) -> str:
     """`source` has the arguments of RoundPredictions."""
-    step = aggregation.get_shard_image_count(source[1], settings)
+    step = FOUR_BIT_FORMAT.get_shard_image_count(*source[:2], settings)
     hasher = aggregation.create_vote_hasher(secret)
-    for votes in _get_predictions(*source).iterate_shards(load_index, step):
+    for votes in _get_predictions(*source).iterate_slices(load_index, step):
         hasher.update(votes.ravel().data)
     return hasher.hexdigest()
 

@@ -156,12 +156,9 @@ def test_colluding_majority_cannot_make_a_provisional_finding_overconfident():
 def test_scores_between_0_500_and_0_504_keep_their_ranking(narrow_count):
     signal, logits = generate_logits(40, 2000)
     logits[:narrow_count] = logit(0.5 + 0.004 * expit(logits[:narrow_count]))
-    lows, highs = logits.min(axis=1), logits.max(axis=1)
-    codes = np.rint(14 * (logits - lows[:, None]) / (highs - lows)[:, None]).astype(np.uint8)
-    levels = np.linspace(lows, highs, 15, axis=1, dtype=np.float32)
     aggregator = Aggregator(40, 2000, 1, secret=SECRET)
 
-    labels = aggregator.combine_codes(list(range(40)), codes[:, None], levels=levels[:, None])
+    labels = aggregator.combine_round(dict(enumerate(expit(logits)[..., None])))
 
     assert aggregator.statistics.is_eligible.all()
     assert spearmanr(labels[:, 0], signal).statistic > 0.85

@@ -15,8 +15,8 @@ SITE_NAMES = [f"site-{index}" for index in range(10)]
 SETTINGS = {
     "round.period_seconds": 0,
     "round.window_seconds": 2,
-    # 17 shards, the last one shorter than the others.
-    "aggregation.shard_cell_count": 480,
+    # 16 shards, the last one shorter than the others.
+    "aggregation.shard_cell_count": 512,
     # A fault budget of 1 and a quorum of 4.
     "aggregation.max_faulty_fraction": 0.1,
     "aggregation.min_contributors": 4,

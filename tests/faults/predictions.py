@@ -13,13 +13,23 @@ from functools import cached_property
 import numpy as np
 
 from petrel.protocol.codes import encode_by_finding
-from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
+from petrel.protocol.upload_body import (
+    CODES_MEDIA_TYPE,
+    VOTES_MEDIA_TYPE,
+    build_codes_body,
+    build_votes_body,
+)
+from petrel.protocol.votes import RANGE_SIZE, encode_block
 
-MARKER_IMAGES = slice(0, 24)
-"""Every upload has MARKER_VALUES here, in finding 0; no disk may hold them as plaintext."""
 MARKER_VALUES = np.random.default_rng(0).uniform(0.01, 0.9, 24).astype(np.float16)
+"""Every upload starts with these in finding 0; no disk may hold them as plaintext."""
 CONSTANT_IMAGES = slice(24, 64)
 """Every upload has one value here, in finding 0; only noise makes the labels differ."""
+FIRST_BLOCK = np.concatenate(
+    [MARKER_VALUES, np.full(40, 0.1), np.resize(MARKER_VALUES, 64)]
+).astype(np.float16)
+"""The whole first block of finding 0 is common, so the marker has the same 4-bit votes too."""
+MEDIA_TYPES = {"codes": CODES_MEDIA_TYPE, "votes": VOTES_MEDIA_TYPE}
 
 
 def create_generator(name: str) -> np.random.Generator:
@@ -32,14 +42,17 @@ def generate_predictions(body_id: str, shape: tuple[int, int]):
     logits = create_generator("truth").normal(-2, 1.5, shape) + generator.normal(0, 0.5, shape)
     predictions = (1 / (1 + np.exp(-logits))).astype(np.float16)
     predictions[generator.random(shape) > np.linspace(0, 1, shape[0])[:, None]] = np.nan
-    predictions[MARKER_IMAGES, 0] = MARKER_VALUES
-    predictions[CONSTANT_IMAGES, 0] = 0.1
+    predictions[: len(FIRST_BLOCK), 0] = FIRST_BLOCK
     return predictions
 
 
 def get_plaintext_markers() -> list[bytes]:
     """Return the byte strings that an unencrypted slice of any upload would contain."""
-    return [encode_by_finding(MARKER_VALUES[:, None]).tobytes(), MARKER_VALUES.tobytes()]
+    votes = encode_block(FIRST_BLOCK[None])[0, RANGE_SIZE:][: len(MARKER_VALUES) // 2]
+    return [
+        array.tobytes()
+        for array in (votes, encode_by_finding(MARKER_VALUES[:, None]), MARKER_VALUES)
+    ]
 
 
 @dataclass(frozen=True)
@@ -53,17 +66,19 @@ class Upload:
 
     @cached_property
     def body_format(self) -> str:
-        return str(create_generator(self.body_id).choice(["codes", "float16", "float32"]))
+        return str(create_generator(self.body_id).choice(["codes", "votes", "float16", "float32"]))
 
     @property
     def media_type(self) -> str:
-        return CODES_MEDIA_TYPE if self.body_format == "codes" else "application/octet-stream"
+        return MEDIA_TYPES.get(self.body_format, "application/octet-stream")
 
     @cached_property
     def body(self) -> bytes:
         predictions = generate_predictions(self.body_id, self.shape)
         if self.body_format == "codes":
             return build_codes_body(encode_by_finding(predictions))
+        if self.body_format == "votes":
+            return build_votes_body(predictions.T)
         stream = io.BytesIO()
         np.save(stream, predictions.astype(self.body_format))
         return stream.getvalue()

@@ -8,23 +8,38 @@ from contextlib import suppress
 import numpy as np
 import zstandard
 
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.codes import decode_codes, encode_by_finding
+from petrel.protocol.votes import encode_block, get_block_image_count
 
 WINDOW_BYTES = 16
 
 
 class Marker:
-    """Matches 16 consecutive bytes of the predictions as float16, float32 or codes."""
+    """Matches 16 consecutive bytes of the predictions as float16, float32, codes or votes."""
 
     def __init__(self, predictions):
         codes = encode_by_finding(predictions)
-        arrays = [predictions, predictions.astype(np.float32), codes, decode_codes(codes)]
+        arrays = [
+            predictions,
+            predictions.astype(np.float32),
+            codes,
+            decode_codes(codes),
+            *_encode_votes(predictions),
+        ]
         layouts = [array.tobytes(order) for array in arrays for order in "CF"]
         self._hashes = np.sort(np.concatenate([_hash_windows(data) for data in layouts]))
 
     def is_in(self, data: bytes) -> bool:
         hashes = np.sort(np.concatenate([_hash_windows(part) for part in _decode(data)]))
         return (self._hashes.take(self._hashes.searchsorted(hashes), mode="clip") == hashes).any()
+
+
+def _encode_votes(predictions):
+    """Return the 4-bit blocks, and the stored sample if it has every image."""
+    step = get_block_image_count(*predictions.shape)
+    blocks = [encode_block(predictions[i : i + step].T) for i in range(0, len(predictions), step)]
+    return [*blocks, FOUR_BIT_FORMAT.sample_slices(blocks, step, np.arange(len(predictions)))]
 
 
 def _hash_windows(data: bytes):

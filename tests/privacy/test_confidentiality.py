@@ -17,7 +17,13 @@ from scipy.special import expit
 
 from petrel.aggregation import Aggregator
 from petrel.protocol.codes import NAN_CODE, encode_by_finding
-from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
+from petrel.protocol.upload_body import (
+    CODES_MEDIA_TYPE,
+    VOTES_MEDIA_TYPE,
+    build_codes_body,
+    build_votes_body,
+)
+from petrel.protocol.votes import encode_block
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.privacy.marker import Marker
@@ -172,6 +178,7 @@ def observer(tmp_path_factory):
         marked_uploads = [
             (serialize(MARKED), "application/octet-stream"),
             (build_codes_body(encode_by_finding(MARKED)), CODES_MEDIA_TYPE),
+            (build_votes_body(MARKED.T), VOTES_MEDIA_TYPE),
         ]
         for number, (body, media_type) in enumerate(marked_uploads, start=1):
             while cluster.operator.get_current_round().state != "open":
@@ -205,8 +212,22 @@ def observer(tmp_path_factory):
         MARKED[9:12].tobytes().hex().encode(),
         base64.b64encode(base64.b64encode(MARKED[100:110].tobytes())),
         zstandard.compress(encode_by_finding(MARKED).tobytes()),
+        build_votes_body(MARKED.T)[100:116],
+        encode_block(MARKED[:128].T)[1, 10:26].tobytes(),
     ],
-    ids=["float16", "float32", "codes", "json", "str", "integers", "hex", "base64", "zstandard"],
+    ids=[
+        "float16",
+        "float32",
+        "codes",
+        "json",
+        "str",
+        "integers",
+        "hex",
+        "base64",
+        "zstandard",
+        "votes",
+        "slice",
+    ],
 )
 def test_marker_finds_a_planted_leak(leak):
     filler = PREDICTIONS[1].tobytes()

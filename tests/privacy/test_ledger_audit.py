@@ -1,6 +1,6 @@
 """Checks the proof of docs/privacy.md on the whole rule, and the defects that it must detect.
 
-Two runs differ in one site's votes outside the secret pool. The second run's noise is shifted so
+Two runs differ in one site's votes outside the exempt images. The second run's noise is shifted so
 that it releases the same integers as the first. The teachers must then be equal, since all else is
 post-processing, and the shifts give the exact privacy loss, which the manifests must cover.
 """
@@ -24,13 +24,18 @@ from petrel.aggregation import (
 from petrel.protocol import noise_schedule
 from petrel.protocol.accounting import describe_privacy
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
+from petrel.protocol.votes import get_block_image_count, get_votes, list_range_indices
 from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
 
 SITE_COUNT, IMAGE_COUNT = 260, 3000
 SETTINGS = AggregationSettings(sample_image_count=300, enable_audit=False)
 POOL = select_pool_indices(SECRET, IMAGE_COUNT, SETTINGS)
 REFERENCE_IMAGES = np.arange(0, IMAGE_COUNT, 15)
-EXEMPT_IMAGES = np.union1d(POOL, REFERENCE_IMAGES)
+BLOCKS = np.split(
+    np.arange(IMAGE_COUNT), np.arange(IMAGE_COUNT)[:: get_block_image_count(IMAGE_COUNT, 1)][1:]
+)
+RANGE_IMAGES = np.concatenate([block[list_range_indices(len(block))] for block in BLOCKS])
+EXEMPT_IMAGES = np.unique(np.concatenate([POOL, REFERENCE_IMAGES, RANGE_IMAGES]))
 CHANGED_IMAGES = np.setdiff1d(np.arange(0, IMAGE_COUNT, 2), EXEMPT_IMAGES)
 HISTORY = [
     (60, "first_release"),
@@ -152,8 +157,9 @@ def restart_when_trusted(parent, tiers, select=release.select_released_cells):
     return is_updated & (tiers < 3), is_first_release | (tiers == 3)
 
 
-def leak_signs(tile, mechanism, search=release._search_centers):
-    return search(tile, mechanism) + (tile.votes[select_heaviest_site()] == 0)
+def leak_signs(tile, mechanism, image_count, search=release._search_centers):
+    votes = get_votes(tile.votes[select_heaviest_site()], np.arange(image_count))
+    return search(tile, mechanism, image_count) + (votes == 0)
 
 
 def double_weights(tile, *arguments, compute_pulls=release.Tile.compute_pulls):

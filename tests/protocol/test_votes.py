@@ -82,7 +82,7 @@ def test_body_is_stable_across_releases_and_platforms():
     patterns[1] = 0x3800 + patterns[1] % 9
     patterns[patterns > ONE_BITS] = 0x7E00
     body = build_votes_body(patterns.view(np.float16))
-    assert hashlib.sha256(body).hexdigest()[:16] == "DIGEST"
+    assert hashlib.sha256(body).hexdigest()[:16] == "f8e2dfe1abedff3e"
 
 
 @pytest.mark.parametrize("image_count", [1, 2, 511, 512, 1301])

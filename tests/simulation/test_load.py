@@ -17,17 +17,20 @@ from petrel.aggregation import (
     compute_fault_budgets,
     get_teacher_codes,
 )
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
+from petrel.placement.geometry import Geometry
 from petrel.protocol.admin_messages import RoundInputsReport
-from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, decode_codes
+from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, decode_codes, encode_by_finding
 from petrel.protocol.errors import PetrelError
-from petrel.protocol.upload_body import parse_header
+from petrel.protocol.upload_body import build_votes_body
+from petrel.server.upload.body_reader import BodyReader
 
 SECRET = bytes(range(32))
 
 
 def get_votes(predictions, site_index):
     """Return all codes of one site, [finding, image]."""
-    return next(predictions.iterate_shards(site_index, predictions.image_count))
+    return encode_by_finding(predictions.build_array(site_index))
 
 
 @pytest.fixture(scope="module")
@@ -35,26 +38,26 @@ def predictions():
     return RoundPredictions(20_001, 20, round_number=1)
 
 
-@pytest.mark.parametrize("body_format", ["float16", "codes"])
-def test_body_decodes_to_the_votes_that_the_check_uses(predictions, body_format):
+@pytest.mark.parametrize("body_format", ["float16", "codes", "votes"])
+@pytest.mark.parametrize("step", [512, 2048])
+def test_body_decodes_to_the_votes_that_the_check_uses(predictions, body_format, step):
     body = predictions.build_body(3, body_format)
-    content = b"".join(body.chunks)
-    header = parse_header(content[:4096], body.media_type, (20_001, 20))
-    votes = header.decode_rows(content[header.size :], 0, 20_001)
-    image_indices = np.array([0, 6399, 6400, 20_000])
-    assert len(content) == body.size
-    np.testing.assert_array_equal(votes, get_votes(predictions, 3))
+    reader = BodyReader(Geometry(20_001, 20, step, 16), body.media_type, body.size)
+    reader.add_chunk(b"".join(body.chunks))
+    slices = [reader.read_shard() for _ in range(0, 20_001, step)]
+    for actual, expected in zip(slices, predictions.iterate_slices(3, step), strict=True):
+        np.testing.assert_array_equal(actual, expected)
+    image_indices = np.array([0, 2047, 2048, 20_000])
     np.testing.assert_array_equal(
-        votes[:, image_indices], predictions.select_votes(3, image_indices)
+        FOUR_BIT_FORMAT.sample_slices(slices, step, image_indices),
+        FOUR_BIT_FORMAT.build_sample(predictions.select_votes(3, image_indices)),
     )
 
 
-@pytest.mark.parametrize("shard_image_count", [1000, 6400, 6553, 20_001, 30_000])
-def test_shards_partition_the_votes(predictions, shard_image_count):
-    expected = predictions.select_votes(3, np.arange(20_001))
-    starts = range(0, 20_001, shard_image_count)
-    for start, shard in zip(starts, predictions.iterate_shards(3, shard_image_count), strict=True):
-        np.testing.assert_array_equal(shard, expected[:, start : start + shard_image_count])
+def test_votes_body_equals_the_sdk_s_for_every_profile(predictions):
+    for site_index in range(20):
+        body = b"".join(predictions.build_body(site_index, "votes").chunks)
+        assert body == build_votes_body(predictions.build_array(site_index).T)
 
 
 def test_bodies_differ_between_sites_and_rounds(predictions):
@@ -76,7 +79,7 @@ def test_distilling_sites_change_a_little_in_each_round():
 
 
 def test_reference_equals_the_aggregator_over_many_rounds():
-    site_count, image_count, finding_count = 60, 200, 2
+    site_count, image_count, finding_count = 60, 300, 2
     settings = AggregationSettings(shard_cell_count=150, clip_radius_logits=0.5)
     aggregator = Aggregator(
         site_count, image_count, finding_count, settings=settings, secret=SECRET

@@ -8,7 +8,6 @@ from petrel.aggregation.inputs import (
     RoundInputs,
     compute_fault_budgets,
     get_min_vote_count,
-    get_shard_image_count,
     get_trusted_vote_count,
 )
 from petrel.aggregation.keys import (
@@ -43,7 +42,6 @@ __all__ = [
     "derive_noise_key",
     "describe_privacy",
     "get_min_vote_count",
-    "get_shard_image_count",
     "get_teacher_codes",
     "get_trusted_vote_count",
     "merge_analyses",

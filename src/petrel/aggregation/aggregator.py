@@ -36,7 +36,7 @@ class Aggregator:
     `secret`, settings and uploads, the teachers equal the cluster's bit for bit. The default
     secret is random. `reference_labels` is an array [image, finding] of trusted labels: 0, 1, or
     NaN for none. `code_table_version` is 2 for 4-bit votes, and 1 for the 8-bit codes of a round
-    that an earlier release opened. All but the counts and `secret` may be reassigned between rounds.
+    that an earlier release opened. These four may be reassigned between rounds.
     """
 
     def __init__(

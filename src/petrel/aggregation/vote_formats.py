@@ -143,7 +143,7 @@ class FourBitFormat(VoteFormat):
         ranges = votes.get_ranges(np.stack([part[..., :RANGE_SIZE] for part in parts], axis=-2))
         selected = np.concatenate([part[..., RANGE_SIZE:] for part in parts], axis=-1)
         levels, counts = votes.compute_levels(ranges), [p.shape[-1] - RANGE_SIZE for p in parts]
-        tables = np.arange(0, levels.size, levels.shape[-1], np.int32).reshape(levels.shape[:-1])
+        tables = np.arange(0, levels.size, levels.shape[-1]).reshape(levels.shape[:-1])
         logits = levels.take(tables.repeat(counts, axis=-1) + selected)
         if like is None:
             lowest = np.nan_to_num(np.fmin.reduce(logits, axis=-1))

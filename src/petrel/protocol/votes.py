@@ -66,7 +66,7 @@ def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     for column in thresholds.T:
         votes[:, :image_count] += (patterns >= column[:, None]).view(np.uint8)
     pairs = votes.view("<u2")
-    return (pairs | pairs >> 4).astype(np.uint8)
+    return np.asarray(pairs | pairs >> 4, np.uint8)
 
 
 def encode_block(probabilities: Probabilities, pack: VotePacker = pack_votes) -> Rows:
@@ -124,7 +124,8 @@ def compute_exact_positions() -> NDArray[np.float64]:
     """Return the position of every float16 probability, by bit pattern, before rounding."""
     values = np.arange(ONE_BITS + 1, dtype=np.uint16).view(np.float16).astype(np.float64)
     with np.errstate(divide="ignore"):
-        return (np.log(values / (1 - values)) - MIN_LOGIT) * CODES_PER_LOGIT * POSITIONS_PER_CODE
+        logits: NDArray[np.float64] = np.log(values / (1 - values))
+    return (logits - MIN_LOGIT) * CODES_PER_LOGIT * POSITIONS_PER_CODE
 
 
 @cache
