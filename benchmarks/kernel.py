@@ -18,14 +18,14 @@ from threadpoolctl import threadpool_limits
 
 from petrel import aggregation
 from petrel.aggregation.clipped_sums import VARIANTS, ClippedSums, compute_clipped_sums
-from petrel.aggregation.levels import apply_tables
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.aggregation.windows import get_bounds
-from petrel.protocol.codes import decode_codes, encode_by_finding
+from petrel.protocol.votes import encode_block, get_votes
 
 os.environ["FLWR_TELEMETRY_ENABLED"] = "0"
 os.environ["FLWR_DISABLE_UPDATE_CHECK"] = "1"
 
-FINDING_COUNT, IMAGE_COUNT, SAMPLE_IMAGE_COUNT = 20, 6553, 2000
+FINDING_COUNT, IMAGE_COUNT, SAMPLE_IMAGE_COUNT = 20, 8192, 2000
 TRIM_FRACTION = 0.15
 SECRET = bytes(32)
 
@@ -42,7 +42,12 @@ class Shard:
         logits *= generator.uniform(0.5, 1.5, (site_count, 1)).astype(np.float32)
         logits += generator.normal(-2, 1.5, logits.shape[1]).astype(np.float32)
         self.probabilities = expit(logits).astype(np.float16)
-        self.votes = encode_by_finding(self.probabilities.T).reshape(-1, FINDING_COUNT, IMAGE_COUNT)
+        rows = FOUR_BIT_FORMAT.encode_block(self.probabilities.reshape(-1, IMAGE_COUNT))
+        self.rows = rows.reshape(site_count, FINDING_COUNT, -1)
+        self.votes, levels = FOUR_BIT_FORMAT.read_tile(self.rows)
+        self.sample = FOUR_BIT_FORMAT.sample_slices(
+            [self.rows], IMAGE_COUNT, np.arange(SAMPLE_IMAGE_COUNT)
+        )
         rosters, settings = np.ones(self.votes.shape[:2], bool), aggregation.AggregationSettings()
         budgets = aggregation.compute_fault_budgets(rosters, settings)
         self.inputs = aggregation.RoundInputs(
@@ -50,6 +55,7 @@ class Shard:
         )
         self.empty_state = self.state = np.zeros((IMAGE_COUNT, FINDING_COUNT), np.uint16)
         self.statistics = self.analyze_sample()
+        self.tables = self.statistics.build_tables(levels)
         self.state = self.combine(self.empty_state)
         codes = aggregation.get_teacher_codes(self.state).T.astype(np.int32)
         self.bounds = [
@@ -60,21 +66,23 @@ class Shard:
     def analyze_sample(self) -> aggregation.SiteStatistics:
         analyses = []
         for index in range(FINDING_COUNT):
+            votes, levels = FOUR_BIT_FORMAT.read_sample(self.sample[:, index])
             sample = aggregation.FindingSample(
-                self.votes[:, index, :SAMPLE_IMAGE_COUNT], self.state[:SAMPLE_IMAGE_COUNT, index]
+                votes, self.state[:SAMPLE_IMAGE_COUNT, index], levels
             )
             analyses.append(aggregation.analyze_finding(SECRET, self.inputs, 1, index, sample))
         return aggregation.merge_analyses(self.inputs, analyses)
 
     def combine(self, parent_state: np.ndarray) -> np.ndarray:
+        votes, levels = FOUR_BIT_FORMAT.read_tile(self.rows)
         return aggregation.combine_shard(
-            self.inputs, self.statistics, SECRET, 0, self.votes, parent_state
+            self.inputs, self.statistics, SECRET, 0, votes, parent_state, levels
         )
 
     def average_with_kernel(self, variant: str) -> np.ndarray:
         means = []
         for index, bounds in enumerate(self.bounds):
-            tables, voters = self.statistics.tables[:, index], self.statistics.voters[index].counted
+            tables, voters = self.tables[:, index], self.statistics.voters[index].counted
             sums = ClippedSums(
                 *compute_clipped_sums(self.votes[:, index], tables, voters, *bounds, variant)
             )
@@ -85,7 +93,11 @@ class Shard:
         """No site abstains, which saves NumPy a mask."""
         means = []
         for index, (lower_bounds, upper_bounds) in enumerate(self.bounds):
-            votes = apply_tables(self.statistics.tables[:, index], self.votes[:, index])
+            votes = np.take_along_axis(
+                self.tables[:, index],
+                get_votes(self.votes[:, index], np.arange(IMAGE_COUNT)),
+                axis=1,
+            )
             votes = np.minimum(np.maximum(votes, lower_bounds), upper_bounds)
             weights = self.statistics.weights[:, index].astype(dtype)
             means.append(weights @ votes.astype(dtype) / weights.sum())
@@ -105,10 +117,10 @@ def build_cases(shard: Shard) -> dict[str, Case]:
         "Petrel, first release": (partial(shard.combine, shard.empty_state), None),
         "Petrel, statistics of a round": (shard.analyze_sample, None),
         "Petrel, encode float16": (
-            lambda: [encode_by_finding(rows).size for rows in uploads],
+            lambda: [FOUR_BIT_FORMAT.encode_block(rows.T).size for rows in uploads],
             None,
         ),
-        "Petrel, decode codes": (lambda: [decode_codes(rows).size for rows in shard.votes], None),
+        "NumPy, encode float16": (lambda: [encode_block(rows.T).size for rows in uploads], None),
     }
     if importlib.util.find_spec("flwr"):
         from flwr.serverapp.strategy.fedtrimmedavg import trim_mean
@@ -143,7 +155,7 @@ def main(site_count: int, repeat_count: int) -> None:
             np.median(values),
             min(values),
             max(values),
-            shard.votes.size / np.median(values) / 1e6,
+            shard.probabilities.size / np.median(values) / 1e6,
         ]
         for name, values in durations.items()
     ]

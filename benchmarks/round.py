@@ -37,7 +37,7 @@ WORKLOAD_OPTIONS = [
         "bodies",
         multiple=True,
         default=["float16"],
-        type=click.Choice(["float16", "codes"]),
+        type=click.Choice(["float16", "codes", "votes"]),
         help="The upload format. Repeat the option to alternate between rounds.",
     ),
     click.option(

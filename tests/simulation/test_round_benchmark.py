@@ -57,7 +57,7 @@ def test_two_workers_share_remote_rounds_and_the_check_can_fail(tmp_path):
     with LocalCluster(tmp_path / "cluster", 1, 3000, 2, settings) as cluster:
         options = [f"--credentials={cluster.admin_credentials_path}", "--worker-count=2"]
         options += [f"--start-at={time.time()}", "--rounds=2", "--pause-seconds=0"]
-        options += ["--body=float16", "--body=codes"]
+        options += ["--body=float16", "--body=votes"]
         workers = [
             subprocess.Popen(
                 [*BENCHMARK, "remote", *WORKLOAD, *options, f"--worker-index={index}"],
