@@ -84,9 +84,9 @@ def compute_limits(
     data_fragment_counts = {"replicated": 1, "coded": max(1, node_count - fault_tolerance - 1)}
     for redundancy, data_fragment_count in data_fragment_counts.items():
         fragment_count = min(node_count, data_fragment_count + fault_tolerance + 1)
-        stored_bytes = vote_bytes * fragment_count / data_fragment_count
+        stored_bytes = vote_bytes / 2 * fragment_count / data_fragment_count
         peer_bytes = stored_bytes * (node_count - 1) / node_count
-        for body_format, cell_size in (("float16", 2), ("codes", 1)):
+        for body_format, cell_size in (("float16", 2), ("codes", 1), ("votes", 0.5)):
             network_seconds = (cell_size * vote_bytes + peer_bytes) / network_rate
             limits[f"burst_{redundancy}_{body_format}"] = max(
                 network_seconds, stored_bytes / disk_rate

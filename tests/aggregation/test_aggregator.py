@@ -3,6 +3,7 @@ import pytest
 from scipy.special import expit
 
 from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
+from petrel.protocol.votes import list_range_images
 from tests.aggregation.synthetic_votes import SECRET, generate_logits
 
 
@@ -40,9 +41,10 @@ def test_roster_makes_a_finding_trusted_that_is_otherwise_provisional():
     assert np.array_equal(with_provisional[:, 0], without_rosters[:, 0])
 
 
-def test_value_outside_the_pool_does_not_change_the_site_statistics():
+def test_value_outside_the_pool_and_range_images_does_not_change_the_site_statistics():
     _, predictions = generate_predictions(50, 3000)
     is_outside = ~np.isin(range(3000), select_pool_indices(SECRET, 3000, AggregationSettings()))
+    is_outside[list_range_images(3000, 2)] = False
     results = []
     for _ in range(2):
         aggregator = Aggregator(50, 3000, 2, secret=SECRET)

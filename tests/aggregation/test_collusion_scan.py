@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from scipy.special import logit
+from scipy.special import expit, logit
 
 from petrel.aggregation import Aggregator
 from petrel.aggregation.collusion_scan import ImageSelector, RoundScan, Selection, selection
@@ -79,13 +79,11 @@ def test_scan_excludes_teams_that_attack_different_images():
 
 def test_scan_covers_every_finding_in_every_round_with_any_levels():
     logits = np.stack([attack_images(slice(0)), attack_images(TARGETS), attack_images(TARGETS)], 1)
-    levels = np.append(np.linspace(3, -8, 15), np.nan).astype(np.float32)
-    votes = np.rint((3 - logits) * 14 / 11).clip(0, 14).astype(np.uint8)
+    # The colluders cannot hide in a range that is narrower than one 8-bit code.
+    logits[:BAD_COUNT, 2] = logits[:BAD_COUNT, 2] / 250 + 0.008
     aggregator = Aggregator(SITE_COUNT, IMAGE_COUNT, 3, secret=SECRET)
 
-    aggregator.combine_codes(
-        list(range(SITE_COUNT)), votes, levels=np.tile(levels, (SITE_COUNT, 3, 1))
-    )
+    aggregator.combine_round(dict(enumerate(expit(logits).swapaxes(1, 2))))
 
     assert set(aggregator.excluded_until) == {(i, f) for i in range(BAD_COUNT) for f in (1, 2)}
 

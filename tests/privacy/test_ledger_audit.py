@@ -5,6 +5,7 @@ that it releases the same integers as the first. The teachers must then be equal
 post-processing, and the shifts give the exact privacy loss, which the manifests must cover.
 """
 
+from collections import defaultdict
 from dataclasses import replace
 from functools import cache
 from unittest.mock import patch
@@ -24,17 +25,14 @@ from petrel.aggregation import (
 from petrel.protocol import noise_schedule
 from petrel.protocol.accounting import describe_privacy
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
-from petrel.protocol.votes import get_block_image_count, get_votes, list_range_indices
+from petrel.protocol.votes import get_votes, list_range_images
 from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
 
 SITE_COUNT, IMAGE_COUNT = 260, 3000
 SETTINGS = AggregationSettings(sample_image_count=300, enable_audit=False)
 POOL = select_pool_indices(SECRET, IMAGE_COUNT, SETTINGS)
 REFERENCE_IMAGES = np.arange(0, IMAGE_COUNT, 15)
-BLOCKS = np.split(
-    np.arange(IMAGE_COUNT), np.arange(IMAGE_COUNT)[:: get_block_image_count(IMAGE_COUNT, 1)][1:]
-)
-RANGE_IMAGES = np.concatenate([block[list_range_indices(len(block))] for block in BLOCKS])
+RANGE_IMAGES = list_range_images(IMAGE_COUNT, 1)
 EXEMPT_IMAGES = np.unique(np.concatenate([POOL, REFERENCE_IMAGES, RANGE_IMAGES]))
 CHANGED_IMAGES = np.setdiff1d(np.arange(0, IMAGE_COUNT, 2), EXEMPT_IMAGES)
 HISTORY = [
@@ -86,30 +84,34 @@ class Coupling:
     """Records one version's releases, then shifts the other run's noise to repeat them."""
 
     def __init__(self):
-        self.releases, self.noises, self.kind = [], [], None
+        self.releases, self.noises, self.kind = [], defaultdict(list), None
         self.rhos = np.zeros(IMAGE_COUNT)
 
     def record(self, mechanism, *arguments):
         def sample_noise(*arguments):
-            self.noises.append(noise_function(*arguments))
-            return self.noises[-1]
+            nonlocal samples
+            samples = noise_function(*arguments)
+            self.noises[arguments[:2]].append(samples)
+            return samples
 
-        noise_function = noise.sample_noise
+        noise_function, samples = noise.sample_noise, None
         with patch.object(noise, "sample_noise", sample_noise):
             result = ADD_NOISE(mechanism, *arguments)
-        self.releases.append((result[0].copy(), self.noises[-1]))
+        self.releases.append((result[0].copy(), samples))
         return result
 
     def replay(self, mechanism, pulls, pass_index, *arguments):
         expected, samples = self.releases.pop(0)
         result = ADD_NOISE(mechanism, pulls, pass_index, *arguments)
         shifts = np.zeros(IMAGE_COUNT, np.int64)
-        shifts[slice(None) if mechanism.images is None else mechanism.images] = expected - result[0]
+        shard = slice(mechanism.first_image_index, mechanism.first_image_index + len(samples))
+        images = slice(None) if mechanism.images is None else mechanism.images
+        shifts[shard][images] = expected - result[0]
         # The update's pass is computed for every cell. Where it is not paid for, it must be unused.
         if pass_index == 0 and self.kind != "update":
             shifts[CHANGED_IMAGES] = 0
         self.rhos += (shifts / 1024) ** 2 / 2
-        with patch.object(noise, "sample_noise", return_value=samples + shifts):
+        with patch.object(noise, "sample_noise", return_value=samples + shifts[shard]):
             return ADD_NOISE(mechanism, pulls, pass_index, *arguments)
 
 
@@ -136,7 +138,8 @@ def audit_history(is_excluded=False):
             "statistics": first.statistics.to_bytes() == second.statistics.to_bytes(),
         }
         violations |= {name for name, is_true in claims.items() if not is_true}
-    correlations = np.corrcoef(coupling.noises) - np.eye(len(coupling.noises))
+    noises = [np.concatenate(shards) for shards in coupling.noises.values()]
+    correlations = np.corrcoef(noises) - np.eye(len(noises))
     if np.abs(correlations).max() > 0.1:
         violations.add("independent-noise")
     return violations, ratios

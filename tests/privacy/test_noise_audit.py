@@ -27,6 +27,7 @@ from petrel.aggregation import (
 )
 from petrel.protocol import noise_schedule
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, encode_by_finding
+from petrel.protocol.votes import list_range_images
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics
 
 KEY = bytes(range(32))
@@ -138,8 +139,9 @@ def change_votes(image_indices):
     return votes
 
 
-def get_images_outside_pool():
-    return np.setdiff1d(range(IMAGE_COUNT), select_pool_indices(KEY, IMAGE_COUNT, SMALL_SHARDS))
+def get_protected_images():
+    pool = select_pool_indices(KEY, IMAGE_COUNT, SMALL_SHARDS)
+    return np.setdiff1d(range(IMAGE_COUNT), [*pool, *list_range_images(IMAGE_COUNT, FINDING_COUNT)])
 
 
 def combine(votes, settings=SMALL_SHARDS, secret=KEY, round_number=1):
@@ -202,8 +204,8 @@ CHECKS = {
     "other-round": partial(check_fresh_noise, round_number=2),
     "other-secret": partial(check_fresh_noise, secret=KEY[::-1]),
     "other-settings": partial(check_fresh_noise, settings=replace(SMALL_SHARDS, quorum_margin=5)),
-    "other-vote": lambda: check_fresh_noise(votes=change_votes(get_images_outside_pool()[:1])),
-    "other-shard": lambda: compare_noise(*np.split(extract_noise(), 2, axis=1)),
+    "other-vote": lambda: check_fresh_noise(votes=change_votes(get_protected_images()[:1])),
+    "other-shard": lambda: compare_noise(*np.split(extract_noise()[:, : 14 * 256], 2, axis=1)),
     "other-finding": lambda: compare_noise(*extract_noise()),
 }
 
@@ -274,10 +276,10 @@ def test_audit_detects_defect(defect, monkeypatch):
     assert [check for check in failing_checks if CHECKS[check]() <= 1] == []
 
 
-def test_only_values_in_the_secret_pool_influence_screening_and_calibration():
+def test_only_values_of_pool_and_range_images_influence_screening_and_calibration():
     def compute_statistics(votes):
         return combine(votes)[0].statistics.to_bytes()
 
     expected = compute_statistics(generate_honest_votes())
-    assert compute_statistics(change_votes(get_images_outside_pool())) == expected
+    assert compute_statistics(change_votes(get_protected_images())) == expected
     assert compute_statistics(change_votes(range(IMAGE_COUNT))) != expected

@@ -58,6 +58,13 @@ def list_range_indices(image_count: int) -> NDArray[np.int64]:
     return np.unique(np.arange(RANGE_IMAGE_COUNT) * 0x9E3779B9 % 2**32 * image_count >> 32)
 
 
+def list_range_images(image_count: int, finding_count: int) -> NDArray[np.int64]:
+    """Return the indices of a proxy set's range images."""
+    step = get_block_image_count(image_count, finding_count)
+    starts = range(0, image_count, step)
+    return np.concatenate([i + list_range_indices(min(step, image_count - i)) for i in starts])
+
+
 def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     """Return [row, pair]: how many of the row's `thresholds` each bit pattern reaches."""
     patterns = np.bitwise_and(probabilities.view(np.int16), 0x7FFF, order="C")
