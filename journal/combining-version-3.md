@@ -33,7 +33,7 @@ The suspects were the average of logits, calibration, and lower weights for hone
 1. **Withholding.** With the budget at the 99.9% quantile, a roster of 60 needed 40 votes. Honest sites abstain on outliers, which are the positives, so 4% to 11% of the cells were withheld with no attack, and that finding lost 26 to 51. The 99% quantile and a margin of 2 need 32. The price is a weaker promise for cells that have barely that many votes; a cell with 57 votes still needs 29 faulty ones to break.
 2. **Ties.** Rounding the trimmed mean itself to 8-bit codes costs 6 to 13 in average precision. No rule can recover that, and a scale 1.25 times wider gained at most 2.
 3. **Logits.** A mean of probabilities rises where the sites disagree. A window that reaches further up does the same with one sum.
-4. **Calibration.** Equal slopes amplify weak sites, and equal scales still discard what a calibrated model says about its own skill. On `gauss`, equal slopes lost 12 in average precision, equal scales 5, and scales kept within a factor of 2 lost 0.
+4. **Calibration.** Equal slopes amplify weak sites, and equal scales still discard what a calibrated model says about its own skill. On `gauss`, equal slopes lost 12 in average precision, equal scales 5, and scales kept within a factor of 2 about 0, in separate runs.
 5. **Honest families.** The search cost 12 on `gauss`, because lowering the small families leaves the large one's error. A cap at the median made it worse, by turning slight evidence against everybody into unequal weights.
 
 ## Each part's gain
@@ -65,9 +65,9 @@ The limits for provisional findings cut the worst error of one finding from 1,19
 
 **The state still has 16 bits.** The center is stored as an offset from the published code, so the deadband is simply the offset's range.
 
-**Blocks make the statistics linear.** The search for groups is cubic, so it runs on secret random blocks of up to 640 sites. One finding takes 0.05 core-seconds at 600 sites, 0.23 at 2,500, and 0.95 and 88 MiB at 10,000, on a busy machine. The aim was 0.03. Blocks of 320 would about reach it, and cost 0.8 under attack. Half of the time is two Gram matrices and an inverse, which depend on the consensus; only the histograms and standard scores, about a tenth, could be computed as uploads arrive.
+**Blocks make the statistics linear.** The search for groups is cubic, so it runs on secret random blocks of up to 640 sites. One finding takes 0.05 core-seconds at 600 sites, 0.23 at 2,500, and 0.95 and 88 MiB at 10,000, on a busy machine. The aim was 0.03. Blocks of 320 halve the largest part, and cost 0.8 under attack. Half of the time is two Gram matrices and an inverse, which depend on the consensus; only the histograms and standard scores, about a tenth, could be computed as uploads arrive.
 
-**The kernel adds rows of equal weight in 8- and 16-bit lanes,** and multiplies once per weight. That puts the rows in random order, which halved its speed until the lookup loop prefetched a later row. On a busy core it reads about 5 G votes/s with AVX-512, 2.6 with AVX2 and 1 in plain C, as version 2's did. Noise and state add about 1.5 core-seconds to a full round. A first release reads the votes eleven times.
+**The kernel adds rows of equal weight in 8- and 16-bit lanes,** and multiplies once per weight. That puts the rows in random order, which halved its speed until the lookup loop prefetched a later row. On a busy core it reads about 5 G votes/s with AVX-512, 2.6 with AVX2 and 1 in plain C, as version 2's did. Noise and state add about 2 core-seconds to a full round. A first release reads the votes eleven times.
 
 ## What failed
 
@@ -88,5 +88,5 @@ The limits for provisional findings cut the worst error of one finding from 1,19
 
 - **Average precision on real backbones** trails by about 20. Ties explain 6, and the rest is spread over the weights, calibration and noise. The weights are also what holds attacks.
 - **Rosters of 60** lose 5 to 10 in the first versions, mostly to noise, since muting and skill leave the weight of about 22 sites. Less noise would weaken the worst-case bound below version 2's.
-- **An attack on a first release** moves its targets 1.3 to 2.2 times as far as it moves a median, because the window is asymmetric and the scan runs only after publication. Two rounds later, 0.4 to 0.9 times remain.
+- **An attack on a first release** moves its targets 1.3 to 2.2 times as far as it moves a median, because the window is asymmetric and the scan runs only after publication. Two rounds later, 0.4 to 1.1 times remained.
 - **Attacks on a rare finding's few positives** appear on a handful of sampled images, so only the scan can see them.
