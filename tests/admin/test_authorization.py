@@ -41,17 +41,19 @@ class Cluster:
         initialize_cluster(
             transaction, record, create_first_membership(1), initial, hash_token("admin"), RULE, NOW
         )
-        commit(self.snapshot, transaction)
+        commit(self, transaction)
         self.add(list_names(site_count))
         if has_upload:
             key = records.UPLOADS.select_round(1).prefix + "site-0"
-            self.snapshot.apply_changes([KeyChange(key, b"{}", self.snapshot.revision + 1)])
+            self.snapshot = self.snapshot.apply_changes(
+                [KeyChange(key, b"{}", self.snapshot.revision + 1)]
+            )
 
     def run_action(self, function, *arguments, has_key=False):
         transaction = decide(self.snapshot, function, *arguments)
         state = self.snapshot.get(records.CLUSTER_KEY_STATE) or records.ClusterKeyState()
         authorize_writes(transaction, state.challenge if has_key else None, FINDINGS, NOW)
-        commit(self.snapshot, transaction)
+        commit(self, transaction)
         return transaction
 
     def add(self, names, findings=None, first_round=None, **options):
@@ -173,7 +175,7 @@ def test_uploads_of_an_abandoned_and_archived_round_still_count_as_saved():
     cluster = Cluster(10, has_upload=False)
     transaction = Transaction(cluster.snapshot)
     transaction.put(records.KEY_INDEX, "", [records.KeyRun(1, 1, "0" * 64)])
-    commit(cluster.snapshot, transaction)
+    commit(cluster, transaction)
     with expect_refusal():
         cluster.add(["a", "b"])
 

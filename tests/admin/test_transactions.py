@@ -1,3 +1,4 @@
+from dataclasses import dataclass
 from datetime import UTC, datetime
 
 import pytest
@@ -19,9 +20,16 @@ RULE = rounds.RoundRule(1, 2, lambda *_: 1, lambda rosters, _: [0, 0])
 ETCD_OPERATION_LIMIT = 128
 
 
-def commit(snapshot, transaction):
-    revision = snapshot.revision + 1
-    snapshot.apply_changes(KeyChange(*write, revision) for write in transaction.writes.items())
+@dataclass
+class Database:
+    snapshot: Snapshot
+
+
+def commit(database, transaction):
+    revision = database.snapshot.revision + 1
+    database.snapshot = database.snapshot.apply_changes(
+        KeyChange(*write, revision) for write in transaction.writes.items()
+    )
 
 
 def decide(snapshot, function, *arguments):
@@ -30,71 +38,71 @@ def decide(snapshot, function, *arguments):
     return transaction
 
 
-def run_twice(snapshot, function, *arguments):
+def run_twice(database, function, *arguments):
     """Commit a transaction, and check that a retry after a lost reply writes nothing."""
-    transaction = decide(snapshot, function, *arguments)
+    transaction = decide(database.snapshot, function, *arguments)
     assert transaction.has_writes
-    commit(snapshot, transaction)
-    assert not decide(snapshot, function, *arguments).has_writes
+    commit(database, transaction)
+    assert not decide(database.snapshot, function, *arguments).has_writes
 
 
 def create_enrolment(*names, first_round=None):
     return messages.SiteEnrolment([messages.NewSite(n, hash_token(n)) for n in names], first_round)
 
 
-def open_round(snapshot, number):
-    transaction = Transaction(snapshot)
-    newest = rounds.get_newest_round(snapshot)
+def open_round(database, number):
+    transaction = Transaction(database.snapshot)
+    newest = rounds.get_newest_round(database.snapshot)
     transaction.put(records.ROUNDS, newest.number, replace(newest, state="abandoned"))
     rounds.open_round(transaction, number, Settings(), RULE, NOW)
-    commit(snapshot, transaction)
+    commit(database, transaction)
 
 
-def list_enrolled(snapshot, round_number):
-    return sorted(rounds.get_enrolled_sites(snapshot, round_number))
+def list_enrolled(database, round_number):
+    return sorted(rounds.get_enrolled_sites(database.snapshot, round_number))
 
 
 @pytest.fixture
-def snapshot():
-    snapshot = Snapshot()
-    transaction = Transaction(snapshot)
+def database():
+    database = Database(Snapshot())
+    transaction = Transaction(database.snapshot)
     cluster = records.Cluster(1, "cluster", "proxy-set", len(FINDINGS))
     initialize_cluster(
         transaction, cluster, create_first_membership(1), Settings(), hash_token("admin"), RULE, NOW
     )
-    commit(snapshot, transaction)
-    run_twice(snapshot, enrolment.enrol_sites, create_enrolment("a", "b"), FINDINGS)
-    return snapshot
+    commit(database, transaction)
+    run_twice(database, enrolment.enrol_sites, create_enrolment("a", "b"), FINDINGS)
+    return database
 
 
-def test_every_action_is_idempotent_and_audited_once(snapshot):
-    run_twice(snapshot, enrolment.rotate_site_token, messages.TokenRotation("a", "1" * 64))
-    run_twice(snapshot, enrolment.change_rosters, messages.RosterChange(["a"], ["mass"]), FINDINGS)
-    run_twice(snapshot, enrolment.schedule_sites, messages.SiteSchedule(["a"], last_round=4))
-    run_twice(snapshot, enrolment.revoke_sites, messages.SiteRevocation(["b", "b"]))
+def test_every_action_is_idempotent_and_audited_once(database):
+    run_twice(database, enrolment.rotate_site_token, messages.TokenRotation("a", "1" * 64))
+    run_twice(database, enrolment.change_rosters, messages.RosterChange(["a"], ["mass"]), FINDINGS)
+    run_twice(database, enrolment.schedule_sites, messages.SiteSchedule(["a"], last_round=4))
+    run_twice(database, enrolment.revoke_sites, messages.SiteRevocation(["b", "b"]))
     run_twice(
-        snapshot, administration.add_operator, messages.NewOperator("x", "operator", "2" * 64)
+        database, administration.add_operator, messages.NewOperator("x", "operator", "2" * 64)
     )
-    run_twice(snapshot, administration.revoke_operator, "admin")
-    run_twice(snapshot, administration.change_settings, {"round.window_seconds": "30"})
-    assert [record.action for record in snapshot.get_all(records.AUDIT_LOG).values()] == [
+    run_twice(database, administration.revoke_operator, "admin")
+    run_twice(database, administration.change_settings, {"round.window_seconds": "30"})
+    assert [record.action for record in database.snapshot.get_all(records.AUDIT_LOG).values()] == [
         *("site.add", "site.rotate", "site.approve", "site.schedule", "site.revoke"),
         *("operator.add", "operator.revoke", "config.set"),
     ]
-    assert snapshot.get(records.SITES, "a") == records.Site(0, "1" * 64, [1], 1, 4)
-    assert set(snapshot.get_all(records.TOKENS)) == {"1" * 64, "2" * 64}
+    assert database.snapshot.get(records.SITES, "a") == records.Site(0, "1" * 64, [1], 1, 4)
+    assert set(database.snapshot.get_all(records.TOKENS)) == {"1" * 64, "2" * 64}
 
 
-def test_largest_requests_fit_in_one_etcd_transaction(snapshot):
+def test_largest_requests_fit_in_one_etcd_transaction(database):
     names = [f"site-{index}" for index in range(messages.MAX_SITES_PER_REQUEST)]
     for function, *arguments in (
         (enrolment.enrol_sites, create_enrolment(*names), FINDINGS),
         (enrolment.revoke_sites, messages.SiteRevocation(names)),
     ):
-        transaction = decide(snapshot, function, *arguments)
+        transaction = decide(database.snapshot, function, *arguments)
         condition_count = len(transaction.key_conditions) + len(transaction.prefix_conditions)
         assert max(condition_count, len(transaction.writes)) <= ETCD_OPERATION_LIMIT
-        commit(snapshot, transaction)
+        commit(database, transaction)
 
 
 @pytest.mark.parametrize(
@@ -108,52 +116,56 @@ def test_largest_requests_fit_in_one_etcd_transaction(snapshot):
         *[([(name, "new")], "is invalid") for name in ("x/y", "..", "=1", "x\n", "x ", "é" * 101)],
     ],
 )
-def test_conflicting_enrolment_is_refused(snapshot, sites, message):
+def test_conflicting_enrolment_is_refused(database, sites, message):
     request = messages.SiteEnrolment([messages.NewSite(n, hash_token(token)) for n, token in sites])
     with pytest.raises(ApiError, match=message):
-        decide(snapshot, enrolment.enrol_sites, request, FINDINGS)
+        decide(database.snapshot, enrolment.enrol_sites, request, FINDINGS)
 
 
-def test_delayed_request_cannot_restore_a_revoked_site(snapshot):
-    run_twice(snapshot, enrolment.revoke_sites, messages.SiteRevocation(["a"]))
+def test_delayed_request_cannot_restore_a_revoked_site(database):
+    run_twice(database, enrolment.revoke_sites, messages.SiteRevocation(["a"]))
     with pytest.raises(ApiError, match="already enrolled"):
-        decide(snapshot, enrolment.enrol_sites, create_enrolment("a"), FINDINGS)
+        decide(database.snapshot, enrolment.enrol_sites, create_enrolment("a"), FINDINGS)
     with pytest.raises(ApiError, match="is revoked"):
-        decide(snapshot, enrolment.rotate_site_token, messages.TokenRotation("a", "1" * 64))
+        decide(
+            database.snapshot, enrolment.rotate_site_token, messages.TokenRotation("a", "1" * 64)
+        )
 
 
-def test_no_change_removes_a_site_from_the_open_round(snapshot):
-    open_round(snapshot, 2)
+def test_no_change_removes_a_site_from_the_open_round(database):
+    open_round(database, 2)
     for schedule, message in (
         (messages.SiteSchedule(["a"], last_round=1), "expected 2 or later"),
         (messages.SiteSchedule(["a"], first_round=3), "already joined"),
     ):
         with pytest.raises(ApiError, match=message):
-            decide(snapshot, enrolment.schedule_sites, schedule)
-    run_twice(snapshot, enrolment.revoke_sites, messages.SiteRevocation(["a"]))
-    assert [list_enrolled(snapshot, number) for number in (2, 3)] == [["a", "b"], ["b"]]
+            decide(database.snapshot, enrolment.schedule_sites, schedule)
+    run_twice(database, enrolment.revoke_sites, messages.SiteRevocation(["a"]))
+    assert [list_enrolled(database, number) for number in (2, 3)] == [["a", "b"], ["b"]]
 
 
-def test_sites_join_leave_and_rejoin_in_the_named_rounds(snapshot):
-    run_twice(snapshot, enrolment.enrol_sites, create_enrolment("c", first_round=3), FINDINGS)
-    run_twice(snapshot, enrolment.schedule_sites, messages.SiteSchedule(["a"], last_round=2))
-    assert [list_enrolled(snapshot, number) for number in (2, 3)] == [["a", "b"], ["b", "c"]]
-    open_round(snapshot, 3)
+def test_sites_join_leave_and_rejoin_in_the_named_rounds(database):
+    run_twice(database, enrolment.enrol_sites, create_enrolment("c", first_round=3), FINDINGS)
+    run_twice(database, enrolment.schedule_sites, messages.SiteSchedule(["a"], last_round=2))
+    assert [list_enrolled(database, number) for number in (2, 3)] == [["a", "b"], ["b", "c"]]
+    open_round(database, 3)
     rejoining = messages.SiteSchedule(["a"], first_round=5, cancel_departure=True)
-    run_twice(snapshot, enrolment.schedule_sites, rejoining)
-    assert [list_enrolled(snapshot, number) for number in (4, 5)] == [["b", "c"], ["a", "b", "c"]]
+    run_twice(database, enrolment.schedule_sites, rejoining)
+    assert [list_enrolled(database, number) for number in (4, 5)] == [["b", "c"], ["a", "b", "c"]]
 
 
-def test_one_operator_always_remains(snapshot):
+def test_one_operator_always_remains(database):
     run_twice(
-        snapshot, administration.add_operator, messages.NewOperator("r", "read-only", "1" * 64)
+        database, administration.add_operator, messages.NewOperator("r", "read-only", "1" * 64)
     )
     with pytest.raises(ApiError, match="last operator"):
-        decide(snapshot, administration.revoke_operator, "admin")
+        decide(database.snapshot, administration.revoke_operator, "admin")
     run_twice(
-        snapshot, administration.add_operator, messages.NewOperator("x", "operator", "2" * 64)
+        database, administration.add_operator, messages.NewOperator("x", "operator", "2" * 64)
     )
-    first, second = (decide(snapshot, administration.revoke_operator, n) for n in ("admin", "x"))
+    first, second = (
+        decide(database.snapshot, administration.revoke_operator, n) for n in ("admin", "x")
+    )
     assert (
         records.TOKENS.prefix + hash_token("admin") in first.writes.keys() & second.key_conditions
     )

@@ -17,7 +17,7 @@ from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import attempts
 from petrel.protocol.errors import StorageFullError
-from petrel.server.peer.peers import Peers
+from petrel.rpc.peers import Peers
 from petrel.server.publishing import closed_round
 from petrel.storage.blob_store import BlobStore
 

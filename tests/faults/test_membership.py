@@ -207,7 +207,7 @@ async def test_recovery_waits_for_a_paused_node_until_it_is_declared_lost(tmp_pa
         await cluster.kill(1, 2, 3, 4)
         cluster.start(1, 2, 3, 4)
         await asyncio.sleep(25)
-        assert "nodes [0] do not answer" in cluster.supervisors[1].get_status()
+        assert "nodes [0] do not answer" in cluster.supervisors[1].get_status().format_message()
         cluster.supervisors[1].declare_lost([0])
         await cluster.wait_until_serving(1, 2, 3, 4)
         await cluster.write_receipts(1)

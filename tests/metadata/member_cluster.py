@@ -7,6 +7,7 @@ import ssl
 import time
 from base64 import b64encode
 
+import msgspec
 import psutil
 
 from petrel.etcd.client import EtcdClient, EtcdError, encode_key
@@ -95,7 +96,7 @@ class MemberCluster:
                 self.get_etcd_path(index).parent,
                 self.get_token_path(index),
                 None,
-                lambda target, message, source=index: self._call_peer(source, target, message),
+                lambda *arguments, source=index: self._call_peer(source, *arguments),
             )
             self._tasks[index] = asyncio.create_task(self.supervisors[index].run())
 
@@ -146,7 +147,10 @@ class MemberCluster:
             for task in self._tasks.values():
                 if task.done():
                     task.result()
-            statuses = {index: node.get_status() for index, node in self.supervisors.items()}
+            statuses = {
+                index: node.get_status().format_message()
+                for index, node in self.supervisors.items()
+            }
             assert time.monotonic() < deadline, statuses
             await asyncio.sleep(0.02)
 
@@ -155,7 +159,7 @@ class MemberCluster:
         await self.wait_until(lambda: all(self.supervisors[i].is_serving for i in indices))
 
     async def wait_for_status(self, index, text):
-        await self.wait_until(lambda: text in self.supervisors[index].get_status())
+        await self.wait_until(lambda: text in self.supervisors[index].get_status().format_message())
 
     async def try_write_receipt(self, index, size=0):
         self._write_count += 1
@@ -208,16 +212,22 @@ class MemberCluster:
         members = await self.list_members(index)
         return {member.node_index: member.member_id for member in members if not member.is_learner}
 
-    async def _call_peer(self, source, target, message):
+    async def _call_peer(self, source, target, method, request):
         if target not in self.supervisors:
             raise UnavailableError(f"node {target} is down")
         try:
             async with asyncio.timeout(PEER_TIMEOUT_SECONDS):
                 if self._paused_indices & {source, target}:
                     await asyncio.Event().wait()
-                return await self.supervisors[target].handle_message(message)
+                handler = self.supervisors[target].handlers[method]
+                reply = await handler(transmit(request, method.request_type))
+                return transmit(reply, method.reply_type)
         except TimeoutError:
             raise UnavailableError(f"node {target} did not answer") from None
+
+
+def transmit(message, message_type):
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=message_type)
 
 
 def copy_sparse_file(source, destination):

@@ -153,7 +153,7 @@ class Simulation:
         attempt = records.Attempt(str(next(self.identifiers)), gateway.index)
         self.requests[attempt.id] = request
         try:
-            outcome = await gateway.store.run_transaction(
+            outcome = await gateway.store.run_optimistic_transaction(
                 attempts.register_attempt, request, attempt
             )
             if not isinstance(outcome, attempts.AlreadySaved):
@@ -182,7 +182,7 @@ class Simulation:
         upload = records.SavedUpload(
             b"", request.key_digest, self.read_clock(), 0, attempt_id, [0, 1, 2], 1, ""
         )
-        return await gateway.store.run_transaction(
+        return await gateway.store.run_optimistic_transaction(
             attempts.commit_attempt,
             request,
             upload,

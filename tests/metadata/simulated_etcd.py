@@ -71,7 +71,7 @@ class SimulatedEtcd:
                 self._entries[change.key] = change
                 if change.value is None:
                     del self._entries[change.key]
-            self.snapshot.apply_changes(changes)
+            self.snapshot = self.snapshot.apply_changes(changes)
             self.history.append(changes)
             self.changed.set()
             self.changed = asyncio.Event()

@@ -54,7 +54,7 @@ def test_acknowledged_version_can_only_raise_the_privacy_loss(cumulative_rho, ex
     fork = Fork(create_manifest(27), "site", START)
     lost = forks.estimate_lost_history(fork, create_manifest(23), 3600, last_version=30)
     snapshot, key = Snapshot(), f"{records.LOST_HISTORIES.prefix}24-30"
-    snapshot.apply_changes([KeyChange(key, msgspec.json.encode(lost), 1)])
+    snapshot = snapshot.apply_changes([KeyChange(key, msgspec.json.encode(lost), 1)])
     transaction = Transaction(snapshot)
     evidence = Fork(create_manifest(28, cumulative_rho=cumulative_rho), "site", START)
     assert forks.record_evidence(transaction, evidence)

@@ -49,7 +49,7 @@ class TimeoutMeansNotSaved(Simulation):
 
 class ReadBeforeListing(Simulation):
     async def list_files_and_read(self, node):
-        snapshot = copy.deepcopy(await node.store.read_snapshot())
+        snapshot = await node.store.read_snapshot()
         await self.pause(1)
         return sorted(node.files), snapshot
 

@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager
 
 from petrel.etcd.store import MetadataStore
 from petrel.provisioning.node_addresses import plan_addresses
-from petrel.server.peer.peers import Peers
+from petrel.rpc.peers import Peers
 from tests.metadata.member_cluster import create_peer_certificates
 from tests.metadata.simulated_etcd import ReliableClient, SimulatedEtcd
 

@@ -1,9 +1,14 @@
-"""A node's view of its peers: stalled connections, and the choice of the coordinator."""
+"""A node's view of its peers: failures, stalled connections, and the choice of the coordinator."""
 
 import asyncio
+import ctypes
 import dataclasses
+import socket
+import struct
+from contextlib import asynccontextmanager
 
 import pytest
+from msgspec.structs import replace
 
 from petrel.protocol.errors import (
     ApiError,
@@ -14,14 +19,16 @@ from petrel.protocol.errors import (
     UnavailableError,
 )
 from petrel.provisioning.node_addresses import plan_addresses
-from petrel.server.peer import methods, peers
-from petrel.server.peer.methods import Empty, NodeStatus
-from petrel.server.peer.peers import Peers
+from petrel.rpc import failure_detector
+from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, Empty, Method, NodeStatus
+from petrel.rpc.peers import Peers
+from petrel.rpc.transport import PeerTimeoutError
 from petrel.simulation.local_cluster import reserve_ports
 from tests.metadata.member_cluster import create_peer_certificates
 
 TIMEOUT_SECONDS = 120
-BULK_METHOD = methods.Method(99, Empty, Empty, 1, is_bulk=True)
+BULK_METHOD = Method(99, Empty, Empty, 1, is_bulk=True)
+SO_ATTACH_FILTER = 26
 
 
 @pytest.fixture
@@ -30,20 +37,86 @@ def certificates(tmp_path):
 
 
 def create_status(node_index, **fields):
-    healthy = {"is_operational": True, "reason": "", "usable_bytes": 1}
+    healthy = {"is_operational": True, "is_ready": True, "usable_bytes": 1}
     return NodeStatus(node_index, **healthy | fields)
 
 
-async def test_bulk_connection_that_stalls_alone_is_replaced(certificates, monkeypatch):
-    short_probe = dataclasses.replace(methods.PROBE_BULK_CONNECTION, timeout_seconds=1)
-    monkeypatch.setattr(peers, "PROBE_BULK_CONNECTION", short_probe)
+async def wait_until(condition):
+    while not condition():
+        await asyncio.sleep(0.02)
+
+
+@asynccontextmanager
+async def run_two_nodes(certificates, interval_seconds=0.2, statuses=None):
+    """Yield the nodes once each reaches the other. A test may change `statuses`."""
     base_port, reservation = reserve_ports(2)
     addresses = plan_addresses(["localhost"] * 2, base_port)
     nodes = [Peers(index, addresses, certificates) for index in range(2)]
-    for node in nodes:
-        status = create_status(node.node_index)
-        node.register_call(methods.GET_STATUS, lambda _, s=status: asyncio.sleep(0, s))
-        node.register_call(BULK_METHOD, lambda _: asyncio.sleep(0, Empty()))
+    statuses = statuses or [create_status(index) for index in range(2)]
+    with reservation:
+        async with asyncio.timeout(TIMEOUT_SECONDS), asyncio.TaskGroup() as group:
+            runs = [
+                node.run("127.0.0.1", lambda i=index: statuses[i], lambda: interval_seconds)
+                for index, node in enumerate(nodes)
+            ]
+            tasks = list(map(group.create_task, runs))
+            await wait_until(lambda: all(len(node.statuses) == 2 for node in nodes))
+            yield nodes
+            for task in tasks:
+                task.cancel()
+
+
+def drop_incoming_packets(connection):
+    """Attach the one-instruction socket filter `return 0`, so that nothing is acknowledged."""
+    instruction = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(instruction))
+    peer_socket = connection._transport.get_extra_info("socket")
+    peer_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+
+
+@pytest.fixture
+def without_status_timeout(monkeypatch):
+    method = dataclasses.replace(EXCHANGE_STATUS, timeout_seconds=2 * TIMEOUT_SECONDS)
+    monkeypatch.setattr(failure_detector, "EXCHANGE_STATUS", method)
+
+
+@pytest.mark.usefixtures("without_status_timeout")
+async def test_silent_machine_is_found_by_its_retransmissions(certificates):
+    async with run_two_nodes(certificates) as nodes:
+        method = Method(98, Empty, Empty, 2 * TIMEOUT_SECONDS)
+        nodes[1].register_call(method, lambda _: asyncio.Event().wait())
+        for node in nodes:
+            for connection in node._connections.values():
+                drop_incoming_packets(connection)
+        with pytest.raises(UnavailableError, match="is disconnected"):
+            await nodes[0].call(1, method, Empty())
+
+
+@pytest.mark.usefixtures("without_status_timeout")
+async def test_peer_whose_kernel_acknowledges_is_not_suspected_before_the_timeout(certificates):
+    async with run_two_nodes(certificates) as nodes:
+        connections = [connection for node in nodes for connection in node._connections.values()]
+        for connection in connections:
+            connection._transport.pause_reading()
+        await asyncio.sleep(2)
+        assert nodes[0]._connections[1, False].has_pending_requests
+        assert all(connection.is_open for connection in connections)
+
+
+@pytest.mark.parametrize("changed_index", [0, 1])
+async def test_changed_status_is_sent_without_waiting_for_the_interval(certificates, changed_index):
+    statuses = [create_status(index) for index in range(2)]
+    async with run_two_nodes(certificates, 2 * TIMEOUT_SECONDS, statuses) as nodes:
+        observer, has_changed = nodes[1 - changed_index], asyncio.Event()
+        with observer.subscribe(has_changed):
+            statuses[changed_index] = replace(statuses[changed_index], is_operational=False)
+            await has_changed.wait()
+        assert observer.list_operational_nodes() == [1 - changed_index]
+
+
+async def test_bulk_connection_that_stalls_alone_is_replaced(certificates, monkeypatch):
+    short_probe = dataclasses.replace(PROBE_BULK_CONNECTION, timeout_seconds=1)
+    monkeypatch.setattr(failure_detector, "PROBE_BULK_CONNECTION", short_probe)
 
     async def wait_for_bulk_reply():
         while True:
@@ -52,54 +125,41 @@ async def test_bulk_connection_that_stalls_alone_is_replaced(certificates, monke
             except ApiError:
                 await asyncio.sleep(0.05)
 
-    with reservation:
-        async with asyncio.timeout(TIMEOUT_SECONDS), asyncio.TaskGroup() as group:
-            tasks = [group.create_task(node.run("127.0.0.1")) for node in nodes]
-            await wait_for_bulk_reply()
-            stalled_connection = nodes[0]._connections[1, True]
-            stalled_connection._transport.pause_reading()
-            await wait_for_bulk_reply()
-            assert not stalled_connection.is_open
-            for task in tasks:
-                task.cancel()
+    async with run_two_nodes(certificates) as nodes:
+        nodes[1].register_call(BULK_METHOD, lambda _: asyncio.sleep(0, Empty()))
+        await wait_for_bulk_reply()
+        stalled_connection = nodes[0]._connections[1, True]
+        stalled_connection._transport.pause_reading()
+        await wait_for_bulk_reply()
+        assert not stalled_connection.is_open
 
 
 async def test_error_of_a_peer_keeps_its_type_code_and_detail(certificates):
-    base_port, reservation = reserve_ports(2)
-    addresses = plan_addresses(["localhost"] * 2, base_port)
-    nodes = [Peers(index, addresses, certificates) for index in range(2)]
-    method = methods.Method(98, int, Empty, TIMEOUT_SECONDS)
+    method = Method(98, int, Empty, TIMEOUT_SECONDS)
     cases = [
         (StorageFullError("full"), StorageFullError),
         (NotFoundError("deleted"), NotFoundError),
-        (peers.PeerTimeoutError("a third node timed out"), UnavailableError),
+        (PeerTimeoutError("a third node timed out"), UnavailableError),
         (ApiError(ErrorCode.ROUND_CLOSED, "closed"), ApiError),
     ]
 
     async def raise_error(case_index):
         raise cases[case_index][0]
 
-    for node in nodes:
-        status = create_status(node.node_index)
-        node.register_call(methods.GET_STATUS, lambda _, s=status: asyncio.sleep(0, s))
-        node.register_call(method, raise_error)
-    with reservation:
-        async with asyncio.timeout(TIMEOUT_SECONDS), asyncio.TaskGroup() as group:
-            tasks = [group.create_task(node.run("127.0.0.1")) for node in nodes]
-            while 1 not in nodes[0].statuses:
-                await asyncio.sleep(0.05)
-            for case_index, (error, expected_type) in enumerate(cases):
-                with pytest.raises(ApiError) as caught:
-                    await nodes[0].call(1, method, case_index)
-                assert caught.type is expected_type
-                assert (caught.value.code, caught.value.detail) == (error.code, error.detail)
-            with pytest.raises(IncompatibleError, match="node 1 has no peer method 99"):
-                await nodes[0].call(1, BULK_METHOD, Empty())
-            for task in tasks:
-                task.cancel()
+    async with run_two_nodes(certificates) as nodes:
+        nodes[1].register_call(method, raise_error)
+        for case_index, (error, expected_type) in enumerate(cases):
+            with pytest.raises(ApiError) as caught:
+                await nodes[0].call(1, method, case_index)
+            assert caught.type is expected_type
+            assert (caught.value.code, caught.value.detail) == (error.code, error.detail)
+        with pytest.raises(IncompatibleError, match="node 1 has no peer method 99"):
+            await nodes[0].call(1, BULK_METHOD, Empty())
+        with pytest.raises(IncompatibleError, match="Expected `int`, got `str`"):
+            await nodes[0].call(1, method, "text")
 
 
-UNREADY, SLOW, FULL = {"reason": "fetching"}, {"has_slow_disk": True}, {"usable_bytes": 0}
+UNREADY, SLOW, FULL = {"is_ready": False}, {"has_slow_disk": True}, {"usable_bytes": 0}
 
 
 @pytest.mark.parametrize(

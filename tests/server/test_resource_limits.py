@@ -14,8 +14,8 @@ import urllib3
 
 from petrel.placement.geometry import Geometry
 from petrel.protocol.errors import ApiError
+from petrel.rpc.connection import Connection
 from petrel.rpc.handshake import create_client_context, create_server_context
-from petrel.server.peer.connection import Connection
 from petrel.server.upload.body_reader import BodyReader
 from petrel.simulation.local_cluster import LocalCluster
 from tests.metadata.member_cluster import create_peer_certificates

@@ -11,8 +11,8 @@ from blake3 import blake3
 from petrel.metadata.records import Attempt, Round
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.settings import Settings
+from petrel.server import methods
 from petrel.server.config import ProxySetConfig
-from petrel.server.peer import methods
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload import priority

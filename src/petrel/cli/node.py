@@ -38,6 +38,12 @@ def declare_lost(node_directory: Path, node_indices: tuple[int, ...]) -> None:
     NODE_DIRECTORY is that of a running node. The lost nodes, and those whose disk was erased or
     restored from an older copy, must together be a minority; see docs/recovery.md.
     """
-    from petrel.server.http.operator.loss_declaration import send_loss_declaration
+    from petrel.rpc.transport import call_once
+    from petrel.server.methods import DECLARE_LOST
 
-    click.echo(asyncio.run(send_loss_declaration(NodeDirectory(node_directory), node_indices)))
+    # A node without a quorum cannot know which tokens are revoked, so this uses the peer port,
+    # where the node's own certificate authorizes it.
+    directory = NodeDirectory(node_directory)
+    address = directory.config.nodes[directory.config.node_index]
+    call = call_once(address, directory.peer_certificates, DECLARE_LOST, list(node_indices))
+    click.echo(asyncio.run(call))

@@ -7,6 +7,7 @@ import asyncio
 import ssl
 from base64 import b64decode, b64encode
 from collections.abc import AsyncGenerator, Callable
+from contextlib import nullcontext
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,11 +17,13 @@ from aiohttp.http_exceptions import LineTooLong
 
 from petrel.etcd.errors import EtcdError as EtcdError
 from petrel.etcd.errors import EtcdFailure
+from petrel.etcd.term_watcher import TermWatcher
 from petrel.etcd.versions import SAFE_READ_INDEX_RANGES, is_in_ranges, parse_version
 
 REQUEST_TIMEOUT_SECONDS = 2.0
 # Without this header, a member that has no leader blocks requests and leaves watches silent.
 REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
+METHODS_RETRIED_AFTER_ELECTION = {"kv/txn", "kv/range", "kv/deleterange"}
 RANGE_PAGE_SIZE = 256
 # A watch response is one line, and aiohttp limits a line to twice its read buffer.
 MAX_WATCH_RESPONSE_BYTES = 2**24
@@ -72,8 +75,10 @@ class EtcdClient:
         self._has_safe_read_index: bool | None = None
         """None after each failure, since the member may restart with another executable."""
         self._session = create_session(ssl_context)
+        self._terms = TermWatcher(self._fetch_term)
 
     async def close(self) -> None:
+        self._terms.close()
         await self._session.close()
 
     async def call(
@@ -84,10 +89,17 @@ class EtcdClient:
         requires_leader: bool = True,
     ) -> dict[str, Any]:
         """Call a method such as `kv/txn` once; raise EtcdError."""
-        response = await self._send_request(method, request, timeout_seconds, requires_leader)
+        is_retried = method in METHODS_RETRIED_AFTER_ELECTION
+        async with self._terms.abort_after_election(method) if is_retried else nullcontext():
+            response = await self._send_request(method, request, timeout_seconds, requires_leader)
         if method.startswith("kv/"):
+            self._terms.record_term(int(response["header"].get("raft_term", 0)))
             await self._confirm_sync(response["header"])
         return response
+
+    async def _fetch_term(self) -> int:
+        """Raises EtcdError while the member has no leader."""
+        return int((await self._send_request("maintenance/status", {}))["raftTerm"])
 
     async def _confirm_sync(self, header: dict[str, str]) -> None:
         """Return once the log is synced up to the response of `header`; raise EtcdError.

@@ -2,18 +2,20 @@
 
 import asyncio
 import random
-from collections.abc import Callable
-from contextlib import aclosing, suppress
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import aclosing, contextmanager, suppress
 from itertools import groupby
-from typing import Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import structlog
 
 from petrel.etcd.client import EtcdClient, KeyChange
 from petrel.etcd.commit_queue import CommitQueue
 from petrel.etcd.errors import EtcdError, EtcdFailure
-from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.etcd.transaction import Snapshot, Table, Transaction, get_table_path
 from petrel.protocol.errors import (
+    ApiError,
     OutcomeUnconfirmedError,
     StorageFullError,
     UnavailableError,
@@ -23,7 +25,8 @@ from petrel.protocol.errors import (
 READ_TIMEOUT_SECONDS = 5.0
 TRANSACTION_TIMEOUT_SECONDS = 15.0
 RETRY_DELAY_SECONDS = 0.05
-QUORUM_CHECK_INTERVAL_SECONDS = 5.0
+QUORUM_CHECK_INTERVAL_SECONDS = 15.0
+MAX_OPTIMISTIC_AGE_SECONDS = 1.0
 # A watch that delivers nothing for this long, while etcd is known to be ahead, has lost events.
 WATCH_STALL_SECONDS = 2.5
 # The mirror covers every key, so every revision of etcd has a change for it.
@@ -36,7 +39,7 @@ logger = structlog.get_logger()
 
 
 class MetadataStore:
-    """`snapshot` may be stale, and changes at every `await`; `read_snapshot` makes it current."""
+    """`snapshot` is the newest that the mirror has, and may be stale; `read_snapshot` is not."""
 
     def __init__(self, client: EtcdClient, is_member_serving: Callable[[], bool]) -> None:
         self.snapshot = Snapshot()
@@ -45,6 +48,8 @@ class MetadataStore:
         self._is_member_serving = is_member_serving
         self._confirmed_at = float("-inf")
         self._changed = asyncio.Event()
+        self._subscribers = defaultdict[str, set[asyncio.Event]](set)
+        """By the path of a table."""
         self._read_requested = asyncio.Event()
         self._next_read: asyncio.Future[int] = asyncio.Future()
         self._watch_timeout: asyncio.Timeout | None = None
@@ -74,16 +79,30 @@ class MetadataStore:
         self._confirmed_at = asyncio.get_running_loop().time()
         return self.snapshot
 
-    async def wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> None:
-        """Test `condition` after each change of `snapshot`; also return at the timeout."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_seconds):
-                while not condition():
-                    await self._changed.wait()
+    @contextmanager
+    def subscribe(self, tables: Collection[Table[Any]], event: asyncio.Event) -> Iterator[None]:
+        """Set `event` after each change of one of `tables`, in any round."""
+        for table in tables:
+            self._subscribers[table.path].add(event)
+        try:
+            yield
+        finally:
+            for table in tables:
+                self._subscribers[table.path].discard(event)
 
-    async def wait_for_change(self, timeout_seconds: float) -> None:
-        revision = self.snapshot.revision
-        await self.wait_until(lambda: self.snapshot.revision > revision, timeout_seconds)
+    async def wait_until(
+        self,
+        tables: Collection[Table[Any]],
+        condition: Callable[[Snapshot], object],
+        timeout_seconds: float | None = None,
+    ) -> None:
+        """Test `condition` after each change of `tables`; also return at the timeout."""
+        has_changed = asyncio.Event()
+        with self.subscribe(tables, has_changed), suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while not condition(self.snapshot):
+                    await has_changed.wait()
+                    has_changed.clear()
 
     async def run_transaction(
         self,
@@ -100,12 +119,33 @@ class MetadataStore:
         Raises UnavailableError or INSUFFICIENT_STORAGE if nothing was written, and
         OUTCOME_UNKNOWN otherwise.
         """
+        return await self._run_decision(lambda t: decide(t, *args, **kwargs), is_optimistic=False)
+
+    async def run_optimistic_transaction(
+        self,
+        decide: Callable[Concatenate[Transaction, Arguments], Result],
+        *args: Arguments.args,
+        **kwargs: Arguments.kwargs,
+    ) -> Result:
+        """Like `run_transaction`, but first try the mirror, which saves a round of the quorum.
+
+        The conditions of `decide` alone must justify its writes, however old its snapshot is.
+        An error, or a result without writes, is still confirmed after a linearizable read.
+        """
+        return await self._run_decision(lambda t: decide(t, *args, **kwargs), is_optimistic=True)
+
+    async def _run_decision(
+        self, decide: Callable[[Transaction], Result], is_optimistic: bool
+    ) -> Result:
         is_outcome_unknown = was_unknown = is_over_quota = False
+        decision = self._decide_on_mirror(decide) if is_optimistic else None
         with suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(TRANSACTION_TIMEOUT_SECONDS):
                 while True:
-                    transaction = Transaction(await self.read_snapshot())
-                    result = decide(transaction, *args, **kwargs)
+                    if decision is None:
+                        transaction = Transaction(await self.read_snapshot())
+                        decision = transaction, decide(transaction)
+                    (transaction, result), decision = decision, None
                     if not transaction.has_writes:
                         return result
                     if is_over_quota and not was_unknown:
@@ -128,6 +168,25 @@ class MetadataStore:
             )
         raise UnavailableError("this node cannot reach a metadata quorum")
 
+    def _decide_on_mirror(
+        self, decide: Callable[[Transaction], Result]
+    ) -> tuple[Transaction, Result] | None:
+        """Return None unless a recent read has confirmed the quorum and the watch still runs.
+
+        A node without a quorum would answer "unknown" instead of "not saved", and without the
+        watch the mirror may be of a history that a recovery has replaced.
+        """
+        age_seconds = asyncio.get_running_loop().time() - self._confirmed_at
+        is_recent = age_seconds < MAX_OPTIMISTIC_AGE_SECONDS
+        if not is_recent or self._watch_timeout is None or not self._is_member_serving():
+            return None
+        transaction = Transaction(self.snapshot)
+        try:
+            result = decide(transaction)
+        except ApiError:
+            return None
+        return (transaction, result) if transaction.has_writes else None
+
     async def _serve_reads(self) -> None:
         """Answer all waiting readers with one linearizable read that began after they arrived."""
         while True:
@@ -148,11 +207,9 @@ class MetadataStore:
             await self._wait_for_member()
             with suppress(EtcdError):
                 revision = await self._client.get_revision()
-                snapshot = Snapshot()
-                snapshot.apply_changes(await self._client.read_prefix(MIRRORED_PREFIX, revision))
-                snapshot.revision = revision
-                self.snapshot = snapshot
-                self._notify_waiters()
+                entries = await self._client.read_prefix(MIRRORED_PREFIX, revision)
+                self.snapshot = Snapshot(revision).apply_changes(entries)
+                self._notify_waiters(self._subscribers)
                 await self._follow_watch()
             self._confirmed_at = float("-inf")
             await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -168,8 +225,8 @@ class MetadataStore:
                     async for changes in watch:
                         if timeout.expired() or not _is_contiguous(self.snapshot.revision, changes):
                             break
-                        self.snapshot.apply_changes(changes)
-                        self._notify_waiters()
+                        self.snapshot = self.snapshot.apply_changes(changes)
+                        self._notify_waiters({get_table_path(change.key) for change in changes})
                         timeout.reschedule(None)
                         self._expect_revision(self._expected_revision)
             finally:
@@ -187,7 +244,10 @@ class MetadataStore:
         while not self._is_member_serving():
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
-    def _notify_waiters(self) -> None:
+    def _notify_waiters(self, table_paths: Iterable[str]) -> None:
+        for path in table_paths:
+            for event in self._subscribers.get(path, ()):
+                event.set()
         self._changed.set()
         self._changed = asyncio.Event()
 

@@ -4,17 +4,21 @@ A decision is a pure function of a Transaction. The Transaction records what the
 and etcd applies its writes only if none of that has changed since.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Any, Generic, TypeVar
+from types import MappingProxyType
+from typing import Any, Generic, TypeVar, TypeVarTuple
 
 import msgspec
 
 from petrel.etcd.client import KeyChange
 
 ROOT_PREFIX = "/petrel/"
+MAX_DERIVED_VALUE_COUNT = 16
 
+Arguments = TypeVarTuple("Arguments")
 Record = TypeVar("Record")
+Value = TypeVar("Value")
 Name = str | int
 
 
@@ -33,6 +37,11 @@ class Table(Generic[Record]):
         return Table(f"{self.path}/{round_number}", self.record_type)
 
 
+def get_table_path(key: str) -> str:
+    """Return the `path` of the table that has `key`, without a round number."""
+    return key.removeprefix(ROOT_PREFIX).partition("/")[0]
+
+
 @dataclass
 class _Entry:
     value: bytes
@@ -46,43 +55,79 @@ class _Entry:
         return record
 
 
+@dataclass
+class _TableVersion:
+    """One table's entries, which every snapshot shares until the table's next change."""
+
+    entries: dict[str, _Entry]
+    derived_values: dict[Hashable, Any] = field(default_factory=dict)
+
+
+def _decode_table(snapshot: "Snapshot", table: Table[Record]) -> Mapping[str, Record]:
+    entries = snapshot._get_entries(table).items()
+    return MappingProxyType({name: entry.decode(table) for name, entry in entries})
+
+
+@dataclass(frozen=True, eq=False)
 class Snapshot:
-    """Every table as of `revision`. Callers must not modify the records that it returns."""
+    """Every table as of `revision`. Immutable; callers must not modify its records either."""
 
-    def __init__(self) -> None:
-        self.revision = 0
-        self._entries: dict[str, dict[str, _Entry]] = {}
+    revision: int = 0
+    _tables: Mapping[str, _TableVersion] = field(default_factory=dict, repr=False)
 
-    def apply_changes(self, changes: Iterable[KeyChange]) -> None:
+    def apply_changes(self, changes: Iterable[KeyChange]) -> "Snapshot":
+        """Return the snapshot after `changes`. Only the tables that they change are copied."""
+        revision, changed = self.revision, dict[str, dict[str, _Entry]]()
         for change in changes:
-            self.revision = max(self.revision, change.revision)
+            revision = max(revision, change.revision)
             path, _, name = change.key.rpartition("/")
-            entries = self._entries.setdefault(f"{path}/", {})
-            if change.value is not None:
-                entries[name] = _Entry(change.value, change.revision)
-            else:
+            if (entries := changed.get(prefix := f"{path}/")) is None:
+                previous = self._tables.get(prefix)
+                entries = changed[prefix] = dict(previous.entries) if previous else {}
+            if change.value is None:
                 entries.pop(name, None)
-            if not entries:
-                del self._entries[f"{path}/"]
+            else:
+                entries[name] = _Entry(change.value, change.revision)
+        tables = {**self._tables, **{p: _TableVersion(entries) for p, entries in changed.items()}}
+        return Snapshot(revision, {p: version for p, version in tables.items() if version.entries})
+
+    def derive_value(
+        self,
+        table: Table[Any],
+        compute: Callable[["Snapshot", *Arguments], Value],
+        *arguments: *Arguments,
+    ) -> Value:
+        """Return `compute(self, *arguments)`, cached until `table` changes. It reads no other."""
+        if (version := self._tables.get(table.prefix)) is None:
+            return compute(self, *arguments)
+        if (key := (compute, *arguments)) not in version.derived_values:
+            if len(version.derived_values) >= MAX_DERIVED_VALUE_COUNT:
+                version.derived_values.clear()
+            version.derived_values[key] = compute(self, *arguments)
+        value: Value = version.derived_values[key]
+        return value
 
     def get(self, table: Table[Record], name: Name = "") -> Record | None:
-        entry = self._entries.get(table.prefix, {}).get(str(name))
+        entry = self._get_entries(table).get(str(name))
         return None if entry is None else entry.decode(table)
 
-    def get_all(self, table: Table[Record]) -> dict[str, Record]:
-        entries = self._entries.get(table.prefix, {})
-        return {name: entry.decode(table) for name, entry in entries.items()}
+    def get_all(self, table: Table[Record]) -> Mapping[str, Record]:
+        return self.derive_value(table, _decode_table, table)
 
     def get_all_encoded(self, table: Table[Record]) -> dict[str, bytes]:
-        return {name: entry.value for name, entry in self._entries.get(table.prefix, {}).items()}
+        return {name: entry.value for name, entry in self._get_entries(table).items()}
 
     def count_records(self, table: Table[Record]) -> int:
-        return len(self._entries.get(table.prefix, {}))
+        return len(self._get_entries(table))
 
     def get_revision(self, table: Table[Record], name: Name = "") -> int:
         """Return the revision of the record's last write, or 0 if it is absent."""
-        entry = self._entries.get(table.prefix, {}).get(str(name))
+        entry = self._get_entries(table).get(str(name))
         return 0 if entry is None else entry.revision
+
+    def _get_entries(self, table: Table[Record]) -> Mapping[str, _Entry]:
+        version = self._tables.get(table.prefix)
+        return version.entries if version else {}
 
 
 @dataclass
@@ -107,9 +152,12 @@ class Transaction:
         self.require_unchanged(table, name)
         return self.snapshot.get(table, name)
 
-    def get_all(self, table: Table[Record]) -> dict[str, Record]:
-        """Conflicts with a later creation or update in `table`, but not with a deletion."""
+    def require_no_puts(self, table: Table[Record]) -> None:
+        """Conflict with a later creation or update in `table`, but not with a deletion."""
         self.prefix_conditions[table.prefix] = self.snapshot.revision
+
+    def get_all(self, table: Table[Record]) -> Mapping[str, Record]:
+        self.require_no_puts(table)
         return self.snapshot.get_all(table)
 
     def put(self, table: Table[Record], name: Name, record: Record) -> None:

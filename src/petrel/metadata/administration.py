@@ -54,8 +54,8 @@ def revoke_operator(transaction: Transaction, name: str, actor: str, now: dateti
     if not remaining:
         raise ConflictError(f"{name!r} is the last operator; add another first")
     # Two operators who revoke each other at the same time must conflict.
-    transaction.get(records.TOKENS, remaining[0])
-    transaction.get(records.TOKENS, revoked)
+    transaction.require_unchanged(records.TOKENS, remaining[0])
+    transaction.require_unchanged(records.TOKENS, revoked)
     transaction.delete(records.TOKENS, revoked)
     record_action(transaction, now, actor, "operator.revoke", name=name)
 
@@ -64,7 +64,7 @@ def change_settings(
     transaction: Transaction, overrides: Mapping[str, Any], actor: str, now: datetime
 ) -> None:
     """The new values apply to every round that opens afterwards. Raises INVALID_SETTING."""
-    transaction.get(records.SETTINGS)
+    transaction.require_unchanged(records.SETTINGS)
     previous = get_settings(transaction.snapshot)
     settings = override_settings(previous, overrides)
     if settings == previous:

@@ -12,5 +12,7 @@ def record_action(
 ) -> None:
     """Add one audit record to the transaction that performs the action."""
     name = f"{transaction.snapshot.revision:020d}"
-    transaction.get(AUDIT_LOG, name)  # Two transactions on one snapshot must conflict.
+    transaction.require_unchanged(
+        AUDIT_LOG, name
+    )  # Two transactions on one snapshot must conflict.
     transaction.put(AUDIT_LOG, name, AuditRecord(now, actor, action, details))

@@ -86,7 +86,7 @@ def _has_saved_upload(transaction: Transaction) -> bool:
     archived_runs = snapshot.get(records.KEY_INDEX) or []
     if any(map(snapshot.count_records, tables)) or any(run.entry_count for run in archived_runs):
         return True
-    transaction.get_all(records.UPLOADS.select_round(read_newest_round(transaction).number))
+    transaction.require_no_puts(records.UPLOADS.select_round(read_newest_round(transaction).number))
     return snapshot.get(records.LATEST_VERSION) is not None
 
 

@@ -173,8 +173,8 @@ def _update_sites(
 def read_newest_round(transaction: Transaction) -> Round:
     """Return the newest round, and conflict with its close and with the next opening."""
     newest = get_newest_round(transaction.snapshot)
-    transaction.get(records.ROUNDS, newest.number)
-    transaction.get(records.ROUNDS, newest.number + 1)
+    transaction.require_unchanged(records.ROUNDS, newest.number)
+    transaction.require_unchanged(records.ROUNDS, newest.number + 1)
     return newest
 
 

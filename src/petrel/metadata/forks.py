@@ -26,7 +26,7 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
     Return whether an operator has already acknowledged its version as lost.
     """
     manifest = fork.manifest
-    transaction.get_all(records.LOST_HISTORIES)
+    transaction.require_no_puts(records.LOST_HISTORIES)
     if lost := find_lost_history(transaction.snapshot, manifest.version):
         # The estimate was too low if the lost history lowered its noise.
         if (rho := manifest.privacy.cumulative_rho - lost.common_rho) > lost.rho:
@@ -99,14 +99,14 @@ def acknowledge_fork(
     transaction.delete(records.FORK, "")
     # Rounds with receipts keep their numbers, because those receipts must count.
     newest = get_newest_round(transaction.snapshot)
-    transaction.get(records.ROUNDS, newest.number)
+    transaction.require_unchanged(records.ROUNDS, newest.number)
     has_receipts = transaction.get_all(records.UPLOADS.select_round(newest.number))
     if newest.is_open and newest.number <= lost.last_round and not has_receipts:
         transaction.put(
             records.ROUNDS, newest.number, newest.change_state("abandoned", closed_at=now)
         )
         transaction.delete_all(records.ATTEMPTS.select_round(newest.number))
-        transaction.get(records.SETTINGS)
+        transaction.require_unchanged(records.SETTINGS)
         open_round(transaction, lost.last_round + 1, get_settings(transaction.snapshot), rule, now)
     details = {"latest_version": get_latest_version(transaction.snapshot), **asdict(lost)}
     record_action(transaction, now, actor, "fork.acknowledge", **details)

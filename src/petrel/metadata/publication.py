@@ -113,7 +113,7 @@ def publish_teacher(
     transaction.require_unchanged(records.LATEST_VERSION)
     round_ = _require_closed_round(transaction, manifest.round)
     require_single_history(transaction)
-    transaction.get_all(records.LOST_HISTORIES)
+    transaction.require_no_puts(records.LOST_HISTORIES)
     snapshot = transaction.snapshot
     if (
         list_backlog(snapshot)[0].number != manifest.round

@@ -4,7 +4,7 @@ Invariant: the newest round is open, because a step that ends it opens the next.
 when a step is taken.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
 
@@ -39,7 +39,7 @@ def list_rounds(snapshot: Snapshot) -> list[Round]:
 
 
 def get_newest_round(snapshot: Snapshot) -> Round:
-    return list_rounds(snapshot)[-1]
+    return snapshot.derive_value(records.ROUNDS, list_rounds)[-1]
 
 
 def get_limits(snapshot: Snapshot) -> LimitSettings:
@@ -52,14 +52,30 @@ def list_backlog(snapshot: Snapshot) -> list[Round]:
     return [round_ for round_ in list_rounds(snapshot) if round_.awaits_publication]
 
 
+def has_upload_activity(snapshot: Snapshot) -> bool:
+    """Whether the newest round has a live attempt or a saved upload."""
+    number = get_newest_round(snapshot).number
+    tables = (records.ATTEMPTS.select_round(number), records.UPLOADS.select_round(number))
+    return bool(snapshot.count_records(tables[0]) or snapshot.count_records(tables[1]))
+
+
 def get_settings(snapshot: Snapshot) -> Settings:
     """Return the settings of the next round."""
     return snapshot.get(records.SETTINGS) or Settings()
 
 
-def get_enrolled_sites(snapshot: Snapshot, round_number: int) -> dict[str, Site]:
+def get_enrolled_sites(snapshot: Snapshot, round_number: int) -> Mapping[str, Site]:
+    return snapshot.derive_value(records.SITES, _select_enrolled_sites, round_number)
+
+
+def _select_enrolled_sites(snapshot: Snapshot, round_number: int) -> Mapping[str, Site]:
     sites = snapshot.get_all(records.SITES)
     return {name: site for name, site in sites.items() if site.is_enrolled_in(round_number)}
+
+
+def _get_expected_sites(snapshot: Snapshot, round_number: int) -> frozenset[str]:
+    sites = get_enrolled_sites(snapshot, round_number)
+    return frozenset(name for name, site in sites.items() if not site.is_revoked)
 
 
 def get_min_uploads(snapshot: Snapshot, round_: Round, rule: RoundRule) -> int:
@@ -105,7 +121,7 @@ def create_round(
     rule: RoundRule,
     now: datetime,
 ) -> None:
-    transaction.get(records.ROUNDS, number)
+    transaction.require_unchanged(records.ROUNDS, number)
     previous = _get_previous_round(transaction.snapshot, number)
     start, deadline = schedule.plan_window(previous, settings.round, now)
     round_ = Round(
@@ -125,7 +141,7 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Obs
     """Take the step that is due, if any."""
     snapshot, now = transaction.snapshot, observation.now
     round_ = get_newest_round(snapshot)
-    transaction.get(records.ROUNDS, round_.number)
+    transaction.require_unchanged(records.ROUNDS, round_.number)
     if not round_.is_open:  # As stored by format 1 between two windows.
         _open_next_round(transaction, round_, rule, now)
         return
@@ -135,7 +151,7 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Obs
     settings = round_.settings if snapshot.count_records(uploads) else get_settings(snapshot)
     updated = schedule.update_window(round_, previous, settings.round, observation)
     if updated.settings != round_.settings:
-        transaction.get_all(uploads)
+        transaction.require_no_puts(uploads)
     if updated != round_:
         transaction.put(records.ROUNDS, round_.number, updated)
     elif round_.has_window_begun(now) and _is_close_due(snapshot, round_, rule, observation):
@@ -149,7 +165,7 @@ def record_screening(transaction: Transaction, screening: Screening, now: dateti
     close the round on the others.
     """
     round_ = transaction.get(records.ROUNDS, screening.round_number)
-    transaction.get(records.SCREENING)
+    transaction.require_unchanged(records.SCREENING)
     if round_ is None or not round_.is_open:
         return
     if has_screened_uploads(transaction.snapshot, round_, screening.min_uploads):
@@ -213,13 +229,14 @@ def _get_previous_round(snapshot: Snapshot, number: int) -> Round | None:
 def _is_close_due(
     snapshot: Snapshot, round_: Round, rule: RoundRule, observation: Observation
 ) -> bool:
-    uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
+    uploads = records.UPLOADS.select_round(round_.number)
+    upload_count = snapshot.count_records(uploads)
     min_uploads = get_min_uploads(snapshot, round_, rule)
-    if len(uploads) < min_uploads:
+    if upload_count < min_uploads:
         return False
     # With no site left to wait for, failed screening must not hold the round open for ever.
-    sites = get_enrolled_sites(snapshot, round_.number)
-    if all(name in uploads or site.is_revoked for name, site in sites.items()):
+    expected = snapshot.derive_value(records.SITES, _get_expected_sites, round_.number)
+    if upload_count >= len(expected) and snapshot.get_all(uploads).keys() >= expected:
         return True
     if observation.now < round_.deadline or not has_screened_uploads(snapshot, round_, min_uploads):
         return False
@@ -231,7 +248,7 @@ def _is_close_due(
 def _open_next_round(
     transaction: Transaction, previous: Round, rule: RoundRule, now: datetime
 ) -> None:
-    transaction.get(records.SETTINGS)
+    transaction.require_unchanged(records.SETTINGS)
     lost_histories = transaction.get_all(records.LOST_HISTORIES).values()
     number = max([previous.number, *(lost.last_round for lost in lost_histories)]) + 1
     open_round(transaction, number, get_settings(transaction.snapshot), rule, now)
@@ -239,7 +256,7 @@ def _open_next_round(
 
 def _write_closure(transaction: Transaction, round_: Round, rule: RoundRule, now: datetime) -> None:
     # Uploads are not a condition: they only accumulate, and each commit requires an open round.
-    transaction.get_all(records.SITES)
+    transaction.require_no_puts(records.SITES)
     rosters = get_rosters(transaction.snapshot, round_.number, rule)
     closure = Closure(
         {index: f"{sum(1 << bit for bit in set(roster)):x}" for index, roster in rosters.items()},

@@ -12,18 +12,22 @@ from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import migrations, records
 from petrel.metadata.bootstrap import initialize_cluster
 from petrel.metadata.publication import get_latest_version
-from petrel.metadata.rounds import RoundRule, is_backlog_full
+from petrel.metadata.rounds import RoundRule, has_upload_activity, is_backlog_full, list_backlog
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError
 from petrel.rpc.handshake import describe_pending_upgrade
+from petrel.rpc.methods import NodeStatus
+from petrel.rpc.peers import Peers
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.epoch import StorageEpoch
 from petrel.server.fragments.reconciler import FragmentReconciler
-from petrel.server.peer import methods
-from petrel.server.peer.peers import Peers
 from petrel.storage.disk import get_usable_bytes
+
+PUBLISHING_STATUS_INTERVAL_SECONDS = 0.2
+UPLOADING_STATUS_INTERVAL_SECONDS = 0.5
+IDLE_STATUS_INTERVAL_SECONDS = 2.0
 
 
 class NodeHealth:
@@ -102,6 +106,15 @@ class NodeHealth:
         except OSError:
             self._usable_bytes = 0
 
+    def get_status_interval_seconds(self) -> float:
+        """Sites wait for a publication, so a peer's failure then has to be found soonest."""
+        snapshot = self._store.snapshot
+        if not migrations.is_current(snapshot) or list_backlog(snapshot):
+            return PUBLISHING_STATUS_INTERVAL_SECONDS
+        if has_upload_activity(snapshot):
+            return UPLOADING_STATUS_INTERVAL_SECONDS
+        return IDLE_STATUS_INTERVAL_SECONDS
+
     def accepts_uploads(self) -> bool:
         """Full disks are no outage: only a close and its publication would free them."""
         return self.get_unready_reason() is None and not is_backlog_full(self._store.snapshot)
@@ -109,19 +122,19 @@ class NodeHealth:
     def _get_outage_reason(self) -> str | None:
         if not self._supervisor.is_serving:
             pending_upgrade = describe_pending_upgrade(self._peers.protocol_versions)
-            return pending_upgrade or self._supervisor.get_status()
+            return pending_upgrade or self._supervisor.get_status().format_message()
         if self._quorum_error:
-            return f"{self._quorum_error} {self._supervisor.get_status()}"
+            return f"{self._quorum_error} {self._supervisor.get_status().format_message()}"
         copy_count = self.get_membership().copy_count
         if len(self._peers.statuses) < copy_count:
             return f"The node reaches fewer than {copy_count} nodes."
         return None
 
-    async def get_status(self, _: methods.Empty) -> methods.NodeStatus:
-        return methods.NodeStatus(
+    def get_status(self) -> NodeStatus:
+        return NodeStatus(
             self._peers.node_index,
             self._get_outage_reason() is None,
-            self.get_unready_reason() or "",
+            self.get_unready_reason() is None,
             self._usable_bytes,
             self._supervisor.has_slow_disk,
             self._supervisor.is_diverged,

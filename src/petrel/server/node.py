@@ -5,9 +5,8 @@ import faulthandler
 import gc
 import resource
 import signal
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Coroutine
 from dataclasses import asdict
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -16,16 +15,33 @@ import uvloop
 from threadpoolctl import threadpool_limits
 
 from petrel.etcd.compaction import compact_history
+from petrel.etcd.transaction import Table
 from petrel.metadata import migrations
-from petrel.metadata.rounds import list_backlog
+from petrel.metadata.records import (
+    ARCHIVE,
+    ATTEMPTS,
+    CLUSTER,
+    EPOCHS,
+    FIRST_KEPT_VERSION,
+    FORK,
+    LATEST_VERSION,
+    ROUNDS,
+    SCREENING,
+    SETTINGS,
+    SITES,
+    STATISTICS,
+    UPLOADS,
+)
+from petrel.metadata.rounds import has_upload_activity, list_backlog, list_rounds
 from petrel.protocol.errors import PetrelError
+from petrel.server import methods
 from petrel.server.allocator import configure_allocator, trim_heap
-from petrel.server.concurrency import repeat_step, run_on_cpu
+from petrel.server.concurrency import run_on_cpu
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.http.application import create_application
 from petrel.server.http.listener import PublicListener
 from petrel.server.logs import configure_logging
-from petrel.server.peer import methods
+from petrel.server.loops import Loop, run_loop
 from petrel.server.services import Services
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
@@ -55,6 +71,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
     _register_peer_methods(services)
     listener = PublicListener(directory, create_application(services))
     is_stopping = asyncio.Event()
+    gc.freeze()  # Later collections then skip the objects of the imported modules.
 
     def request_stop(received_signal: signal.Signals) -> None:
         logger.info("node stopping", signal=received_signal.name)
@@ -92,11 +109,11 @@ def _register_peer_methods(services: Services) -> None:
 
     async def declare_lost(node_indices: list[int]) -> str:
         supervisor.declare_lost(node_indices)
-        return supervisor.get_status()
+        return supervisor.get_status().format_message()
 
-    peers.register_call(methods.GET_STATUS, services.health.get_status)
     peers.register_call(methods.DESCRIBE_NODE, lambda _: services.node_reporter.describe_own_node())
-    peers.register_call(methods.CALL_SUPERVISOR, supervisor.handle_message)
+    for method, handler in supervisor.handlers.items():
+        peers.register_call(method, handler)
     peers.register_call(methods.DECLARE_LOST, declare_lost)
     peers.register_exchange(methods.WRITE_BLOB, services.blobs.handle_write)
     peers.register_exchange(methods.READ_BLOB, services.blobs.handle_read)
@@ -115,18 +132,38 @@ def _register_peer_methods(services: Services) -> None:
 
 
 def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
-    store, coordinator = services.store, services.coordinator
+    peers, health, store = services.peers, services.health, services.store
 
-    async def repeat_once_joined(
-        step: Callable[[], Awaitable[None]], interval_seconds: float, follows_changes: bool = False
-    ) -> None:
-        while not migrations.is_current(store.snapshot):
-            await store.wait_for_change(1)
-        wait = store.wait_for_change if follows_changes else asyncio.sleep
-        await repeat_step(step, partial(wait, interval_seconds))
+    async def supervise_etcd() -> None:
+        await peers.wait_for_upgrade()
+        await services.supervisor.run()
+
+    bind_host = services.directory.config.bind_host
+    return [
+        peers.run(bind_host, health.get_status, health.get_status_interval_seconds),
+        supervise_etcd(),
+        store.run(),
+        services.schedule_monitor.run(),
+        *(run_loop(loop, store, peers) for loop in _list_steps(services)),
+    ]
+
+
+def _list_steps(services: Services) -> list[Loop]:
+    store, health, coordinator = services.store, services.health, services.coordinator
+    fragments, blobs, quota = services.fragment_reconciler, services.blob_reconciler, services.quota
+
+    def has_fragments() -> bool:
+        snapshot = store.snapshot
+        return migrations.is_current(snapshot) and (
+            has_upload_activity(snapshot)
+            or any(not r.is_open and r.needs_fragments for r in list_rounds(snapshot))
+        )
+
+    def has_sessions() -> bool:
+        return bool(services.gateway.sessions)
 
     async def trim_heap_if_idle() -> None:
-        if not services.gateway.sessions and not list_backlog(store.snapshot):
+        if not has_sessions() and not list_backlog(store.snapshot):
             await run_on_cpu(trim_heap)
 
     async def collect_garbage() -> None:
@@ -134,10 +171,6 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         if not list_backlog(store.snapshot):
             gc.collect()
             await run_on_cpu(trim_heap)
-
-    async def supervise_etcd() -> None:
-        await services.peers.wait_for_upgrade()
-        await services.supervisor.run()
 
     async def migrate_if_coordinating() -> None:
         if coordinator.is_active and not migrations.is_current(store.snapshot):
@@ -147,32 +180,45 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         if coordinator.is_active:
             await compact_history(services.etcd)
 
+    uploading: list[Table[Any]] = [ROUNDS, ATTEMPTS, UPLOADS]
+    publishing: list[Table[Any]] = [ROUNDS, STATISTICS, LATEST_VERSION, FORK]
+    scheduling: list[Table[Any]] = [ROUNDS, UPLOADS, SITES, SETTINGS, SCREENING]
     return [
-        services.peers.run(services.directory.config.bind_host),
-        supervise_etcd(),
-        store.run(),
-        services.schedule_monitor.run(),
-        services.attempt_budget.run(),
-        repeat_step(services.health.check_quorum, partial(asyncio.sleep, 0.5)),
-        repeat_step(migrate_if_coordinating, partial(store.wait_for_change, 1)),
-        repeat_step(services.quota.check_quota, partial(asyncio.sleep, 2)),
-        repeat_step(services.health.measure_disk, partial(asyncio.sleep, 0.5)),
-        repeat_once_joined(coordinator.advance_schedule, 0.1, follows_changes=True),
-        repeat_once_joined(coordinator.screen_uploads, 0.25),
-        repeat_once_joined(coordinator.publish_backlog, 0.1, follows_changes=True),
-        repeat_once_joined(services.worker.start_own_tasks, 5, follows_changes=True),
-        repeat_once_joined(coordinator.scan_published_rounds, 0.5),
-        repeat_once_joined(coordinator.archive_finished_rounds, 0.5),
-        repeat_once_joined(compact_if_coordinating, 5),
-        repeat_once_joined(services.gateway.expire_attempts, 1),
-        repeat_once_joined(services.fragment_reconciler.repair_files, 1),
-        repeat_once_joined(services.fragment_reconciler.delete_unneeded_files, 1),
-        repeat_once_joined(services.preparer.prepare_slices, 0.5),
-        repeat_once_joined(services.blob_reconciler.fetch_latest_teacher, 0.25),
-        repeat_once_joined(services.blob_reconciler.reconcile_blobs, 1),
-        repeat_once_joined(services.blob_reconciler.scrub_blobs, 10),
-        repeat_once_joined(services.parents.preload_latest, 1),
-        repeat_once_joined(services.workspaces.evict_finished_rounds, 0.5),
-        repeat_once_joined(trim_heap_if_idle, 5),
-        repeat_once_joined(collect_garbage, 30),
+        Loop(health.check_quorum, pause_seconds=0.5, idle_seconds=0, needs_cluster=False),
+        Loop(migrate_if_coordinating, [CLUSTER], needs_cluster=False),
+        Loop(quota.check_quota, uploading, 2, lambda: quota.alarm_reason, needs_cluster=False),
+        Loop(
+            health.measure_disk, uploading, 0.5, has_fragments, idle_seconds=2, needs_cluster=False
+        ),
+        Loop(
+            coordinator.advance_schedule,
+            scheduling,
+            0,
+            coordinator.is_step_near,
+            0.1,
+            idle_seconds=1,
+        ),
+        Loop(coordinator.screen_uploads, scheduling, 0.25),
+        Loop(coordinator.publish_backlog, publishing),
+        Loop(services.worker.start_own_tasks, publishing),
+        Loop(coordinator.scan_published_rounds, [ROUNDS], 0.5, has_fragments),
+        Loop(coordinator.archive_finished_rounds, [ROUNDS], 0.5),
+        Loop(compact_if_coordinating, uploading, 5),
+        Loop(services.attempt_budget.record_attempts, [ATTEMPTS], 0.1),
+        Loop(services.gateway.expire_attempts, uploading, 1, has_sessions),
+        Loop(fragments.repair_files, [*uploading, EPOCHS], 1, has_fragments),
+        Loop(fragments.delete_unneeded_files, uploading, 1, has_fragments),
+        Loop(services.preparer.prepare_slices, [ROUNDS, UPLOADS], 0.5),
+        Loop(blobs.fetch_latest_teacher, [LATEST_VERSION, EPOCHS]),
+        Loop(
+            blobs.reconcile_blobs,
+            [ARCHIVE, FIRST_KEPT_VERSION, EPOCHS],
+            1,
+            lambda: blobs.has_repairs,
+        ),
+        Loop(blobs.scrub_blobs, pause_seconds=10, idle_seconds=0),
+        Loop(services.parents.preload_latest, [LATEST_VERSION], 1),
+        Loop(services.workspaces.evict_finished_rounds, [ROUNDS], 0.5),
+        Loop(trim_heap_if_idle, uploading, 5),
+        Loop(collect_garbage, pause_seconds=30, idle_seconds=0),
     ]

@@ -8,11 +8,11 @@ from pathlib import Path
 from petrel.protocol.admin_messages import NodeReport
 from petrel.protocol.errors import ApiError
 from petrel.rpc.addresses import get_expiry
+from petrel.rpc.peers import Peers
+from petrel.server import methods
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import PEER_CERTIFICATE_FILE, PUBLIC_CERTIFICATE_FILE, NodeDirectory
 from petrel.server.health import NodeHealth
-from petrel.server.peer import methods
-from petrel.server.peer.peers import Peers
 from petrel.storage.disk import translate_disk_errors
 
 

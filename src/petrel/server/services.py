@@ -11,6 +11,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import records
 from petrel.placement.membership import Membership
+from petrel.rpc.peers import Peers
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.receipts import Receipts
 from petrel.server.blobs.reconciler import BlobReconciler
@@ -26,8 +27,6 @@ from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.health import NodeHealth, join_cluster
 from petrel.server.migration import Migration
 from petrel.server.node_reports import NodeReporter
-from petrel.server.peer import methods
-from petrel.server.peer.peers import Peers
 from petrel.server.publishing.coordinator import Coordinator
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.publisher import Publisher
@@ -74,7 +73,7 @@ class Services:
             data_path,
             directory.path / BOOTSTRAP_TOKEN_FILE,
             config.etcd_binary,
-            lambda node_index, message: peers.call(node_index, methods.CALL_SUPERVISOR, message),
+            peers.call,
         )
         self.etcd = EtcdClient(
             config.nodes[index].etcd_client_url,

@@ -1,23 +1,19 @@
-"""What supervisors send to each other."""
+"""The peer methods of the supervisors. A node declines a request by raising UnavailableError."""
 
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Set
 from contextlib import aclosing, suppress
-from typing import TypeVar
+from typing import Any
 
 import msgspec
 
 from petrel.etcd.supervisor.start_rules import LogState
 from petrel.etcd.supervisor.timelines import History, select_history
 from petrel.protocol.errors import ApiError
+from petrel.rpc.methods import Empty, Method, Reply, Request
 
+TIMEOUT_SECONDS = 2.0
 CANDIDACY_TIMEOUT_SECONDS = 1.0
-
-Reply = TypeVar("Reply")
-
-
-class StatusRequest(msgspec.Struct, tag=True):
-    """Returns SupervisorStatus. No rule for starting a member depends on it."""
 
 
 class SupervisorStatus(msgspec.Struct):
@@ -35,27 +31,13 @@ class SupervisorStatus(msgspec.Struct):
     timeline: tuple[int, str]
 
 
-class CandidacyRequest(msgspec.Struct, tag=True):
-    """Returns whether the member may be a candidate now: it runs, and follows no leader."""
-
-
-class HistoryRequest(msgspec.Struct, tag=True):
-    """Returns the node's History."""
-
-
-class JoinRecovery(msgspec.Struct, tag=True):
-    """Stop the member and return a RecoveryReport, or None if the member has a leader."""
-
-    recovery_id: str
-
-
 class RecoveryReport(msgspec.Struct):
     log: LogState | None
     can_bootstrap: bool
     history: History
 
 
-class ConfirmRecovery(msgspec.Struct, tag=True):
+class ConfirmRecovery(msgspec.Struct):
     """Returns whether the member is still stopped, in this recovery, and has not diverged.
 
     `history` leads to `last_term`, the term of the highest log's last entry.
@@ -66,22 +48,13 @@ class ConfirmRecovery(msgspec.Struct, tag=True):
     last_term: int
 
 
-class StartMember(msgspec.Struct, tag=True):
+class StartMember(msgspec.Struct):
     """Start from the reported `log` at `term`; without a log, as a founding member."""
 
     recovery_id: str
     log: LogState | None
     term: int
     history: History
-
-
-class HashRequest(msgspec.Struct, tag=True):
-    """Returns KeyHash, or None unless the member is a voter that reaches a quorum.
-
-    The reply has an earlier revision only if the member's quorum has not committed `revision`.
-    """
-
-    revision: int
 
 
 class KeyHash(msgspec.Struct, frozen=True):
@@ -92,46 +65,52 @@ class KeyHash(msgspec.Struct, frozen=True):
     checksum: int
 
 
-Request = (
-    StatusRequest
-    | CandidacyRequest
-    | HistoryRequest
-    | JoinRecovery
-    | ConfirmRecovery
-    | StartMember
-    | HashRequest
-)
+GET_STATUS = Method(50, Empty, SupervisorStatus, TIMEOUT_SECONDS)
+"""No rule for starting a member depends on it."""
+GET_CANDIDACY = Method(51, Empty, bool, TIMEOUT_SECONDS)
+"""Replies whether the member may be a candidate now: it runs, and follows no leader."""
+GET_HISTORY = Method(52, Empty, History, TIMEOUT_SECONDS)
+GET_HASH = Method(53, int, KeyHash, TIMEOUT_SECONDS)
+"""Takes a revision. Declined unless the member is a voter that reaches a quorum.
+
+The reply has an earlier revision only if the member's quorum has not committed that one.
+"""
+JOIN_RECOVERY = Method(54, str, RecoveryReport, TIMEOUT_SECONDS)
+"""Takes a recovery ID, and stops the member. Declined if the member has a leader."""
+CONFIRM_RECOVERY = Method(55, ConfirmRecovery, bool, TIMEOUT_SECONDS)
+START_MEMBER = Method(56, StartMember, bool, TIMEOUT_SECONDS)
+
+PeerCall = Callable[[int, Method[Any, Any], Any], Awaitable[Any]]
+"""Calls a node's handler of a method, or raises ApiError within a few seconds."""
 
 
 class SupervisorPeers:
     """Sends requests to any node, this one included."""
 
-    def __init__(
-        self, node_index: int, voters: Set[int], send: Callable[[int, bytes], Awaitable[bytes]]
-    ) -> None:
+    def __init__(self, node_index: int, voters: Set[int], call: PeerCall) -> None:
         self.node_index = node_index
         self.voters = voters
         self.node_count = len(voters)
         self.other_indices = sorted(voters - {node_index})
-        self._send = send
+        self._call = call
 
     async def send_request(
-        self, node_index: int, request: Request, reply_type: type[Reply]
+        self, node_index: int, method: Method[Request, Reply], request: Request
     ) -> Reply | None:
         """Return None if the node declines or does not answer."""
         try:
-            reply = await self._send(node_index, msgspec.json.encode(request))
+            reply: Reply = await self._call(node_index, method, request)
         except ApiError:
             return None
-        return None if reply == b"null" else msgspec.json.decode(reply, type=reply_type)
+        return reply
 
     def stream_replies(
-        self, node_indices: Iterable[int], request: Request, reply_type: type[Reply]
+        self, node_indices: Iterable[int], method: Method[Request, Reply], request: Request
     ) -> "aclosing[AsyncGenerator[tuple[int, Reply]]]":
         """Iterate over (node index, reply) in order of arrival, inside `async with`."""
 
         async def request_reply(node_index: int) -> tuple[int, Reply | None]:
-            return node_index, await self.send_request(node_index, request, reply_type)
+            return node_index, await self.send_request(node_index, method, request)
 
         async def generate_replies() -> AsyncGenerator[tuple[int, Reply]]:
             tasks = [asyncio.create_task(request_reply(index)) for index in node_indices]
@@ -147,23 +126,23 @@ class SupervisorPeers:
         return aclosing(generate_replies())
 
     async def collect_replies(
-        self, node_indices: Iterable[int], request: Request, reply_type: type[Reply]
+        self, node_indices: Iterable[int], method: Method[Request, Reply], request: Request
     ) -> dict[int, Reply]:
-        async with self.stream_replies(node_indices, request, reply_type) as replies:
+        async with self.stream_replies(node_indices, method, request) as replies:
             return {node_index: reply async for node_index, reply in replies}
 
     async def may_have_candidate(self) -> bool:
         """Return False only if every other node denies that its member is a candidate."""
         with suppress(TimeoutError):
             async with asyncio.timeout(CANDIDACY_TIMEOUT_SECONDS):
-                replies = await self.collect_replies(self.other_indices, CandidacyRequest(), bool)
+                replies = await self.collect_replies(self.other_indices, GET_CANDIDACY, Empty())
                 return any(replies.get(index, True) for index in self.other_indices)
         return True
 
     async def fetch_history(self, node_index: int, term: int) -> History | None:
         """Return the history that leads to `term`, from `node_index` or else from any node."""
         for node_indices in ([node_index], self.other_indices):
-            replies = await self.collect_replies(node_indices, HistoryRequest(), History)
+            replies = await self.collect_replies(node_indices, GET_HISTORY, Empty())
             if (history := select_history(replies.values(), term)) is not None:
                 return history
         return None

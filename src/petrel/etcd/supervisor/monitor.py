@@ -8,27 +8,28 @@ import time
 import structlog
 
 from petrel.etcd.client import EtcdError
+from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.damage import is_damage_report
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import (
-    HashRequest,
     KeyHash,
-    StatusRequest,
     SupervisorPeers,
-    SupervisorStatus,
 )
 from petrel.etcd.supervisor.resource_errors import (
     is_resource_error,
     retry_after_resource_errors,
 )
 from petrel.etcd.supervisor.start_rules import get_quorum_size
+from petrel.etcd.supervisor.states import MemberState, MemberStatus
 from petrel.etcd.supervisor.timeline_guard import TimelineGuard
 from petrel.placement.membership import get_fault_tolerance
+from petrel.rpc.methods import Empty
 
 STARTUP_POLL_INTERVAL_SECONDS = 0.1
-PROBE_INTERVAL_SECONDS = 0.5
+PROBE_INTERVAL_SECONDS = 1.5
+LEADERLESS_PROBE_INTERVAL_SECONDS = 0.25
 HASH_INTERVAL_SECONDS = 10.0
 MAX_INCONCLUSIVE_COUNT = 6
 HASH_REUSE_SECONDS = 1.0
@@ -64,7 +65,7 @@ class MemberMonitor:
         self.has_leader = False
         self.has_committed = False
         self.is_verified = False
-        self.status = "The etcd member is starting."
+        self.status = MemberStatus(MemberState.STARTING)
         self._member = member
         self._admin = admin
         self._peers = peers
@@ -120,15 +121,18 @@ class MemberMonitor:
             self.has_leader = await self._admin.has_leader()
             self._guard.record_probe(self.has_leader)
             if not self.has_leader:
-                self.status = "The etcd member is running, but cannot reach a quorum."
+                self.status = MemberStatus(MemberState.LEADERLESS)
             elif self.is_serving:
-                self.status = "The etcd member is serving."
+                self.status = MemberStatus(MemberState.SERVING)
                 self._member.end_outage()
             elif self.is_verified:
-                self.status = "The etcd member is comparing its history with the other members."
-            await asyncio.sleep(
-                PROBE_INTERVAL_SECONDS if self.is_serving else STARTUP_POLL_INTERVAL_SECONDS
-            )
+                self.status = MemberStatus(MemberState.COMPARING_HISTORY)
+            if not self.is_serving:
+                await asyncio.sleep(STARTUP_POLL_INTERVAL_SECONDS)
+            elif self.has_leader:
+                await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            else:
+                await asyncio.sleep(LEADERLESS_PROBE_INTERVAL_SECONDS)
 
     async def _guard_timeline(self) -> None:
         """The next start compares the member's log with the cluster's history."""
@@ -142,7 +146,7 @@ class MemberMonitor:
             try:
                 await self._catch_up()
                 delay_seconds = min(1.5 * delay_seconds, MAX_COMPARISON_DELAY_SECONDS)
-                self.status = "The etcd member is comparing its data with the other members."
+                self.status = MemberStatus(MemberState.COMPARING_DATA)
                 match_count = get_fault_tolerance(self._peers.node_count)
                 is_match = await self._compare_hashes(self._peers.other_indices, match_count)
                 self.is_verified = bool(is_match)
@@ -150,11 +154,11 @@ class MemberMonitor:
                 if is_resource_error(error):
                     self._stall_count = 0
                 if isinstance(error, OSError):
-                    self.status = f"The etcd member cannot record its start: {error}."
+                    self.status = MemberStatus(MemberState.CANNOT_RECORD_START, str(error))
             await asyncio.sleep(0 if self.is_verified else delay_seconds)
         logger.info("etcd serving")
         self.has_leader = True
-        self.status = "The etcd member is serving."
+        self.status = MemberStatus(MemberState.SERVING)
         await self._repeat_comparisons()
 
     async def _repeat_comparisons(self) -> None:
@@ -193,8 +197,9 @@ class MemberMonitor:
         quorum_size = get_quorum_size(self._peers.node_count)
         own_hash = await self._admin.compute_key_hash()
         peer_hashes = []
-        request = HashRequest(own_hash.revision)
-        async with self._peers.stream_replies(node_indices, request, KeyHash) as replies:
+        async with self._peers.stream_replies(
+            node_indices, messages.GET_HASH, own_hash.revision
+        ) as replies:
             async for _, peer_hash in replies:
                 peer_hashes.append(peer_hash)
                 if peer_hashes.count(own_hash) >= match_count:
@@ -215,7 +220,7 @@ class MemberMonitor:
             if not (self.is_serving and self.has_leader):
                 peers = self._peers
                 statuses = await peers.collect_replies(
-                    peers.other_indices, StatusRequest(), SupervisorStatus
+                    peers.other_indices, messages.GET_STATUS, Empty()
                 )
             follower_count = sum(status.has_leader for status in statuses.values())
             is_stalled = follower_count >= get_quorum_size(self._peers.node_count)

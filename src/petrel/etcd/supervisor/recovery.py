@@ -7,12 +7,11 @@ from collections.abc import Callable, Set
 
 import structlog
 
+from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import (
     ConfirmRecovery,
-    JoinRecovery,
-    RecoveryReport,
     StartMember,
     SupervisorPeers,
     SupervisorStatus,
@@ -25,6 +24,7 @@ from petrel.etcd.supervisor.start_rules import (
     plan_recovery,
     rank_logs,
 )
+from petrel.etcd.supervisor.states import MemberState, MemberStatus
 from petrel.etcd.supervisor.timelines import (
     Timeline,
     get_timeline_number,
@@ -42,28 +42,26 @@ logger = structlog.get_logger()
 
 def get_blocking_reason(
     voters: Set[int], statuses: dict[int, SupervisorStatus], lost_nodes: set[int]
-) -> str | None:
+) -> MemberStatus | None:
     """Return why a recovery would fail, so that no member is stopped for it."""
     unreachable_nodes = list_unreachable_nodes(voters, statuses.keys(), lost_nodes)
     if all(status.can_bootstrap for status in statuses.values()):
         if missing_nodes := list_unreachable_nodes(voters, statuses.keys(), set()):
-            return f"The first start needs all nodes, and nodes {missing_nodes} do not answer."
+            return MemberStatus(MemberState.WAITING_FOR_FIRST_START, str(missing_nodes))
         return None
     log_count = sum(status.has_log for status in statuses.values())
     quorum_size = get_quorum_size(len(voters))
     if log_count >= quorum_size and not unreachable_nodes:
         return None
     if log_count >= quorum_size:
-        return (
-            f"There is no quorum, and nodes {unreachable_nodes} do not answer and may hold the "
-            "newest data: start them or, if their disks are gone, run `petrel node declare-lost`."
-        )
+        return MemberStatus(MemberState.WAITING_FOR_NEWEST_DATA, str(unreachable_nodes))
     empty_nodes = sorted(index for index, status in statuses.items() if not status.has_log)
     causes = {"do not answer": unreachable_nodes, "have no usable data": empty_nodes}
     details = " and ".join(f"nodes {nodes} {cause}" for cause, nodes in causes.items() if nodes)
-    return (
-        f"There is no quorum: {log_count} of the required {quorum_size} nodes have etcd data; "
-        f"{details or 'the others are declared lost'}."
+    return MemberStatus(
+        MemberState.WAITING_FOR_QUORUM,
+        f"{log_count} of the required {quorum_size} nodes have etcd data; "
+        f"{details or 'the others are declared lost'}",
     )
 
 
@@ -86,8 +84,8 @@ class RecoveryCoordinator:
     def reset_timer(self) -> None:
         self._possible_since = None
 
-    async def recover_if_due(self, statuses: dict[int, SupervisorStatus]) -> str:
-        """Return a status sentence. `statuses` includes this node and shows no leader."""
+    async def recover_if_due(self, statuses: dict[int, SupervisorStatus]) -> MemberStatus:
+        """`statuses` includes this node and shows no leader."""
         voters = self._peers.voters
         lost_nodes = set[int]().union(*(status.lost_nodes for status in statuses.values()))
         if blocking_reason := get_blocking_reason(voters, statuses, lost_nodes):
@@ -101,21 +99,19 @@ class RecoveryCoordinator:
         is_grace_over = waited_seconds > GRACE_PERIOD_SECONDS * backoff_factor
         running_count = sum(status.is_running and status.has_log for status in statuses.values())
         if not is_grace_over and running_count >= get_quorum_size(len(voters)):
-            return "The other etcd members are electing a leader."
+            return MemberStatus(MemberState.WAITING_FOR_ELECTION)
         # The stopped node with the lowest index goes first. It may reach fewer nodes than this one.
         coordinators = [i for i, s in statuses.items() if not s.is_running and not s.is_diverged]
         rank = sum(index < self._peers.node_index for index in coordinators)
         is_first = rank == 0 or waited_seconds > (1 + rank) * GRACE_PERIOD_SECONDS * backoff_factor
         if is_first and now > self._member.last_report_time + RETRY_DELAY_SECONDS * backoff_factor:
             await self._recover(list(statuses), lost_nodes)
-        return "The nodes are comparing their etcd logs."
+        return MemberStatus(MemberState.COMPARING_LOGS)
 
     async def _recover(self, node_indices: list[int], lost_nodes: set[int]) -> None:
         recovery_id = secrets.token_hex(16)
         peers = self._peers
-        reports = await peers.collect_replies(
-            node_indices, JoinRecovery(recovery_id), RecoveryReport
-        )
+        reports = await peers.collect_replies(node_indices, messages.JOIN_RECOVERY, recovery_id)
         if len(reports) < len(node_indices):
             return
         logs = {index: reports[index].log for index in sorted(reports)}
@@ -134,14 +130,18 @@ class RecoveryCoordinator:
             unreachable_nodes = tuple(list_unreachable_nodes(peers.voters, reports.keys(), set()))
             timeline = Timeline(recovery_id, base.last_term, base.last_index, unreachable_nodes)
             history = history | {number: timeline}
-        confirmations = await peers.collect_replies(reports, confirmation, bool)
+        confirmations = await peers.collect_replies(
+            reports, messages.CONFIRM_RECOVERY, confirmation
+        )
         if sum(confirmations.values()) < len(reports):
             return
         logger.info("etcd recovery", logs=list(logs.items()), starting_nodes=plan.node_indices)
 
         async def start_member(index: int) -> None:
             await peers.send_request(
-                index, StartMember(recovery_id, logs[index], plan.term, history), bool
+                index,
+                messages.START_MEMBER,
+                StartMember(recovery_id, logs[index], plan.term, history),
             )
 
         pending_indices = sorted(plan.node_indices, key=lambda i: self._nodes[i].etcd_peer_url)

@@ -8,11 +8,13 @@ import structlog
 
 from petrel.etcd.client import EtcdError
 from petrel.etcd.errors import EtcdFailure
+from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
 from petrel.etcd.supervisor.local_member import LocalMember
-from petrel.etcd.supervisor.messages import StatusRequest, SupervisorPeers, SupervisorStatus
+from petrel.etcd.supervisor.messages import SupervisorPeers
 from petrel.etcd.supervisor.replacement_rules import Action, plan_replacement_step
+from petrel.rpc.methods import Empty
 
 POLL_INTERVAL_SECONDS = 0.1
 # A learner may have to receive the whole database.
@@ -66,9 +68,7 @@ class Replacement:
         members = await admin.list_members()
         owner = None
         if record.owner_index is not None and record.owner_index != node_index:
-            owner = await self._peers.send_request(
-                record.owner_index, StatusRequest(), SupervisorStatus
-            )
+            owner = await self._peers.send_request(record.owner_index, messages.GET_STATUS, Empty())
         is_owner_active = owner is not None and owner.is_replacing
         step = plan_replacement_step(
             self._peers.node_count, node_index, self._member_id, record, members, is_owner_active

@@ -16,11 +16,14 @@ from pathlib import Path
 import structlog
 
 from petrel.etcd.client import EtcdError
+from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
-from petrel.etcd.supervisor.messages import StatusRequest, SupervisorPeers, SupervisorStatus
+from petrel.etcd.supervisor.messages import SupervisorPeers
 from petrel.etcd.supervisor.start_rules import get_quorum_size
+from petrel.rpc.methods import Empty
 
 PROBE_INTERVAL_SECONDS = 0.5
+FAST_DISK_PROBE_INTERVAL_SECONDS = 2.0
 SAMPLE_COUNT = 3
 MIN_SLOW_SYNC_SECONDS = 0.15
 # A burst slows every disk, and moving the leadership would then only drop proposals.
@@ -58,13 +61,16 @@ class SlowDiskDetector:
         """`admin` is the local member."""
         peers = self._peers
         while peers.other_indices:
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            is_fast = max(self._samples) <= MIN_SLOW_SYNC_SECONDS
+            await asyncio.sleep(
+                FAST_DISK_PROBE_INTERVAL_SECONDS if is_fast else PROBE_INTERVAL_SECONDS
+            )
             with contextlib.suppress(OSError):
                 self._samples.append(await asyncio.to_thread(self._time_sync))
             own_seconds, statuses = self.get_sync_seconds(), {}
             if own_seconds > MIN_SLOW_SYNC_SECONDS:
                 statuses = await peers.collect_replies(
-                    peers.other_indices, StatusRequest(), SupervisorStatus
+                    peers.other_indices, messages.GET_STATUS, Empty()
                 )
             peer_seconds = {i: s.sync_seconds for i, s in statuses.items() if s.is_serving}
             faster_index = find_faster_node(peers.node_count, own_seconds, peer_seconds)

@@ -7,16 +7,18 @@ commits for those of the new leader, and it would answer reads from its own hist
 import asyncio
 import random
 import time
+from contextlib import suppress
 
 import structlog
 
-from petrel.etcd.supervisor.messages import StatusRequest, SupervisorPeers, SupervisorStatus
+from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.messages import SupervisorPeers
 from petrel.placement.membership import get_fault_tolerance
+from petrel.rpc.methods import Empty
 
 # Longer than an election, and shorter than any outage in which an operator declares a node lost.
 MAX_LEADERLESS_SECONDS = 5.0
 CHECK_INTERVAL_SECONDS = 10.0
-POLL_INTERVAL_SECONDS = 0.1
 
 logger = structlog.get_logger()
 
@@ -29,6 +31,7 @@ class TimelineGuard:
         self._peers = peers
         self._has_leader = False
         self._confirmed_at = time.monotonic()
+        self._needs_confirmation = asyncio.Event()
 
     @property
     def is_confirmed(self) -> bool:
@@ -39,18 +42,19 @@ class TimelineGuard:
         self._has_leader = has_leader
         if has_leader and self.is_confirmed:
             self._confirmed_at = time.monotonic()
+        elif has_leader:
+            self._needs_confirmation.set()
 
     async def wait_for_newer_timeline(self) -> None:
         """Return once a serving node reports a timeline that began without this member."""
-        checked_at = time.monotonic()
         while True:
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CHECK_INTERVAL_SECONDS):
+                    await self._needs_confirmation.wait()
+            self._needs_confirmation.clear()
             node_indices = self._peers.other_indices
             if self.is_confirmed or not self._has_leader:
-                if time.monotonic() < checked_at + CHECK_INTERVAL_SECONDS:
-                    continue
                 node_indices = random.sample(node_indices, min(1, len(node_indices)))
-            checked_at = time.monotonic()
             if await self._compare_timelines(node_indices):
                 return
 
@@ -59,7 +63,7 @@ class TimelineGuard:
         had_leader = self._has_leader
         missing_count = get_fault_tolerance(self._peers.node_count)
         async with self._peers.stream_replies(
-            node_indices, StatusRequest(), SupervisorStatus
+            node_indices, messages.GET_STATUS, Empty()
         ) as replies:
             async for node_index, status in replies:
                 if status.is_serving and status.timeline > self._timeline:

@@ -1,7 +1,4 @@
-"""Rounds, receipts, manifests and audit records, whether they are in etcd or archived.
-
-Each method reads all that it needs from `snapshot` before its first `await`.
-"""
+"""Rounds, receipts, manifests and audit records, whether they are in etcd or archived."""
 
 import msgspec
 from cachetools import LRUCache

@@ -46,6 +46,10 @@ class BlobReconciler:
         """Blobs that a scrub could neither verify nor replace."""
         self._reconciled_state: object = None
 
+    @property
+    def has_repairs(self) -> bool:
+        return bool(self.repair_backlog or self._damaged)
+
     async def fetch_latest_teacher(self) -> None:
         if latest := get_latest_teacher(self._store.snapshot):
             for name in list_version_blobs(latest):

@@ -11,11 +11,12 @@ from typing import Any
 from petrel.metadata.epochs import Acknowledgements
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.server.concurrency import FanOut, SingleFlight, run_on_disk, run_with_fsync
+from petrel.rpc.connection import Payload
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import FanOut
+from petrel.server import methods
+from petrel.server.concurrency import SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
-from petrel.server.peer import methods
-from petrel.server.peer.connection import Payload
-from petrel.server.peer.peers import Peers
 from petrel.storage.blob_store import BlobKind, BlobMissingError, BlobName, BlobStore
 
 TRANSFER_CHUNK_SIZE = 2**21

@@ -4,11 +4,11 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 
 from petrel.protocol.errors import NotFoundError
+from petrel.rpc.connection import Payload
+from petrel.server import methods
 from petrel.server.batch_executor import BatchExecutor
 from petrel.server.concurrency import SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
-from petrel.server.peer import methods
-from petrel.server.peer.connection import Payload
 from petrel.server.resources import ResourceBudget
 from petrel.storage.fragment_store import Extent, FileName, FragmentStore, FragmentWrite
 

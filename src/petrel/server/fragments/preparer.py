@@ -16,10 +16,10 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import get_newest_round, list_backlog
+from petrel.rpc.peers import Peers
 from petrel.server.concurrency import run_on_disk
 from petrel.server.fragments.reader import READ_BATCH_FRAGMENT_COUNT, FragmentReader, SliceRead
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.peer.peers import Peers
 from petrel.server.round_plans import RoundPlanner, StoredUpload
 
 LOCAL_BATCH_UPLOAD_COUNT = 16

@@ -9,11 +9,11 @@ from cryptography.exceptions import InvalidTag
 from numpy.typing import NDArray
 
 from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.rpc.peers import Peers
+from petrel.server import methods
 from petrel.server.concurrency import run_on_cpu, run_on_disk
 from petrel.server.fragments.local import LocalFragments
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.peer import methods
-from petrel.server.peer.peers import Peers
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.fragment_store import FileName

@@ -1,6 +1,5 @@
 """The routes of manifests and teacher files. A file is served only through a committed manifest."""
 
-import asyncio
 from contextlib import suppress
 from functools import partial
 from typing import Annotated
@@ -9,6 +8,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.publication import (
     get_first_kept_version,
@@ -20,7 +20,6 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import MANIFEST_LENGTH_HEADER, Manifest
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.concurrency import SingleFlight
 from petrel.server.http.access import ALL_ROLES, Caller
 from petrel.server.http.files import (
     RANGE_HEADER,
@@ -54,7 +53,6 @@ class TeacherHandlers:
         self._store = store
         self._archive = archive
         self._reader = TeacherReader(blobs)
-        self._publication_waits = SingleFlight[int, None]()
 
     @route("GET", "/v1/teachers/latest", ALL_ROLES, responses=MANIFEST_RESPONSES)
     async def get_latest_manifest(
@@ -127,20 +125,12 @@ class TeacherHandlers:
         return await self._send_file(request, await self._reader.open_labels(manifest))
 
     async def _wait_for_version(self, after: int, timeout_seconds: float) -> None:
-        """All long polls share one watcher, so an upload's commit wakes none of them."""
-        store = self._store
+        def is_published(snapshot: Snapshot) -> bool:
+            return get_latest_version(snapshot) > after
 
-        async def wait_for_successor(version: int) -> None:
-            await store.wait_until(
-                lambda: get_latest_version(store.snapshot) != version, MAX_WAIT_SECONDS
-            )
-
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                while (version := get_latest_version(store.snapshot)) <= after:
-                    await self._publication_waits.run(version, partial(wait_for_successor, version))
-        except TimeoutError:
-            await store.read_snapshot()
+        await self._store.wait_until([records.LATEST_VERSION], is_published, timeout_seconds)
+        if not is_published(self._store.snapshot):
+            await self._store.read_snapshot()
 
     async def _send_with_patch(
         self, request: web.Request, version: records.Version

@@ -19,15 +19,15 @@ from petrel.protocol import messages
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
 from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE
+from petrel.rpc.tasks import spawn_task
 from petrel.server.blobs.receipts import Receipts, compute_key_digest
-from petrel.server.concurrency import spawn_task
 from petrel.server.http import digests
 from petrel.server.http.access import SITES, Caller, RateLimiter
 from petrel.server.http.admission import accept_body
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
 from petrel.server.http.responses import create_json_response
 from petrel.server.http.routes import Header, route
-from petrel.server.peer.methods import ResumeRequest, UploadOutcome
+from petrel.server.methods import ResumeRequest, UploadOutcome
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.resumption import ResumeRouter

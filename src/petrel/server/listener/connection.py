@@ -13,7 +13,7 @@ from contextlib import suppress
 from enum import Enum, auto
 from typing import Any
 
-from petrel.server.concurrency import spawn_task
+from petrel.rpc.tasks import spawn_task
 from petrel.server.listener.cpu_accounts import (
     ALLOWANCE_SECONDS,
     READ_SECONDS,

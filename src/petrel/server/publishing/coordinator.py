@@ -9,8 +9,8 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import publication, rounds
 from petrel.metadata.retention import find_first_kept_version
+from petrel.rpc.peers import Peers
 from petrel.server.blobs.archive import Archive
-from petrel.server.peer.peers import Peers
 from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.scheduling.scheduler import Scheduler
@@ -42,6 +42,9 @@ class Coordinator:
     async def advance_schedule(self) -> None:
         if self.is_active:
             await self._scheduler.advance_schedule()
+
+    def is_step_near(self) -> bool:
+        return self.is_active and self._scheduler.is_deadline_near()
 
     async def screen_uploads(self) -> None:
         if self.is_active:

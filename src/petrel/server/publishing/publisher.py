@@ -18,12 +18,12 @@ from petrel.protocol.errors import NotDurableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.protocol.signatures import sign_document
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import FanOut
+from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.concurrency import FanOut
 from petrel.server.config import NodeConfig
-from petrel.server.peer import methods
-from petrel.server.peer.methods import BuildKey, SyncOutcome, TeacherDigests
-from petrel.server.peer.peers import Peers
+from petrel.server.methods import BuildKey, SyncOutcome, TeacherDigests
 from petrel.server.publishing.closed_round import ClosedRound, get_statistics_purpose
 from petrel.server.publishing.task_scheduler import dispatch_tasks
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces

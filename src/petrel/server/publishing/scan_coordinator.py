@@ -14,9 +14,9 @@ from petrel.metadata.records import Round
 from petrel.metadata.rounds import list_backlog, list_rounds
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError, PostponedError
+from petrel.rpc.peers import Peers
+from petrel.server import methods
 from petrel.server.concurrency import run_on_cpu
-from petrel.server.peer import methods
-from petrel.server.peer.peers import Peers
 from petrel.server.publishing.closed_round import get_statistics_purpose
 from petrel.server.publishing.exclusions import Exclusion, add_exclusions
 from petrel.server.publishing.scan_worker import ScanWorker
@@ -120,7 +120,8 @@ class ScanCoordinator:
         geometry = self._planner.get_plan(round_).geometry
         uploads = self._store.snapshot.get_all(records.UPLOADS.select_round(round_.number))
         await self._store.wait_until(
-            lambda: bool(list_backlog(self._store.snapshot)),
+            [records.ROUNDS],
+            list_backlog,
             len(uploads)
             * geometry.image_count
             * geometry.finding_count

@@ -7,11 +7,11 @@ from petrel.aggregation.collusion_scan import ImageSelector, RoundScan
 from petrel.etcd.store import MetadataStore
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.errors import NotFoundError, PostponedError
+from petrel.rpc.connection import Payload
+from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
-from petrel.server.peer import methods
-from petrel.server.peer.connection import Payload
-from petrel.server.peer.methods import ScanRequest
+from petrel.server.methods import ScanRequest
 from petrel.server.publishing.closed_round import get_statistics_purpose, read_statistics
 from petrel.server.publishing.workspace import RoundWorkspace, ScanProgress, Workspaces
 from petrel.storage.encryption import Keyring

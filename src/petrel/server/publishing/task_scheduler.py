@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError, UnavailableError
-from petrel.server.concurrency import spawn_task
+from petrel.rpc.tasks import spawn_task
 
 TAKEOVER_DELAY_SECONDS = 0.5
 

@@ -3,10 +3,10 @@
 from itertools import accumulate, pairwise
 
 from petrel.protocol.errors import ConflictError
+from petrel.rpc.connection import Payload
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.epoch import StorageEpoch
-from petrel.server.peer.connection import Payload
-from petrel.server.peer.methods import BuildKey, Empty, SliceHeader, SyncOutcome
+from petrel.server.methods import BuildKey, Empty, SliceHeader, SyncOutcome
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.teacher_build import TeacherBuild
 from petrel.server.publishing.teacher_slices import TeacherSlice

@@ -8,10 +8,11 @@ from itertools import takewhile
 import structlog
 
 from petrel.placement.geometry import Geometry
+from petrel.rpc.tasks import spawn_task
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.concurrency import TaskCache, run_on_disk, run_with_fsync, spawn_task
+from petrel.server.concurrency import TaskCache, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
-from petrel.server.peer.methods import BuildKey, SyncOutcome
+from petrel.server.methods import BuildKey, SyncOutcome
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.teacher_builder import TeacherBuilder
 from petrel.server.publishing.teacher_slices import TeacherSlice

@@ -8,7 +8,7 @@ from petrel.aggregation import get_teacher_codes
 from petrel.placement.geometry import Geometry
 from petrel.protocol.codes import decode_codes
 from petrel.protocol.teacher_files import apply_delta, build_labels_header
-from petrel.server.peer.methods import TeacherDigests
+from petrel.server.methods import TeacherDigests
 from petrel.server.publishing.parent_state import ParentState
 from petrel.server.publishing.teacher_slices import TeacherSlice
 from petrel.storage.blob_store import BlobKind, BlobStore

@@ -16,11 +16,12 @@ from petrel.metadata import records
 from petrel.metadata.publication import get_latest_version
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.errors import NotDurableError
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import FanOut
+from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.concurrency import FanOut, run_on_cpu
-from petrel.server.peer import methods
-from petrel.server.peer.methods import AnalysisRequest, BuildKey, ShardRequest
-from petrel.server.peer.peers import Peers
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.methods import AnalysisRequest, BuildKey, ShardRequest
 from petrel.server.publishing.closed_round import get_statistics_purpose, read_statistics_blob
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.teacher_assembly import TeacherAssembly, pack_slice

@@ -10,7 +10,7 @@ from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import RoundState
 from petrel.server.concurrency import TaskCache
 from petrel.server.fragments.reader import FragmentReader
-from petrel.server.peer.methods import AnalysisRequest, BuildKey
+from petrel.server.methods import AnalysisRequest, BuildKey
 from petrel.server.publishing.closed_round import ClosedRound, load_closed_round
 from petrel.server.publishing.parent_state import ParentState
 from petrel.server.publishing.round_job import RoundJob

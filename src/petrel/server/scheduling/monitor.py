@@ -9,9 +9,9 @@ from datetime import UTC, datetime
 from petrel.metadata.schedule import ARRIVAL_GRACE, Observation
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import UnavailableError
-from petrel.server.concurrency import FanOut
-from petrel.server.peer.methods import GET_SCHEDULE_REPORT, Empty
-from petrel.server.peer.peers import Peers
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import FanOut
+from petrel.server.methods import GET_SCHEDULE_REPORT, Empty
 from petrel.server.scheduling.reports import (
     MIN_OUTAGE_SECONDS,
     UNKNOWN_SECONDS,
@@ -29,6 +29,8 @@ MAX_LOOP_LAG_SECONDS = 0.05
 MAX_SENDER_PAUSE_SECONDS = 5.0
 COORDINATOR_POLL_SECONDS = 1.0
 POLL_SECONDS = 5.0
+QUIET_POLL_FACTOR = 8
+FREQUENT_POLL_DURATION_SECONDS = 6.0
 LATE_REPORT_SECONDS = 0.25
 
 
@@ -48,6 +50,10 @@ class ScheduleMonitor:
         self._overloaded_until = 0.0
         self._reports: dict[int, ReceivedReport] = {}
         self._polled_at = -UNKNOWN_SECONDS
+        self._polled_state: object = None
+        self._own_clock_offset = 0.0
+        self._is_frequent_until = 0.0
+        self._should_poll = asyncio.Event()
         self._clock_offset: float | None = None
         self._clock_jumped_at: float | None = None
 
@@ -88,14 +94,28 @@ class ScheduleMonitor:
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )
 
+    def poll_frequently(self) -> None:
+        self._is_frequent_until = time.monotonic() + FREQUENT_POLL_DURATION_SECONDS
+
+    def _is_poll_due(self, now: float) -> bool:
+        """Reports change little, except around an outage, a step of a clock or the deadline."""
+        clock_offset, nodes = time.time() - now, self._peers.list_operational_nodes()
+        state = (nodes, self._history.recovered_at)
+        if state != self._polled_state or abs(clock_offset - self._own_clock_offset) > 1:
+            self._polled_state, self._own_clock_offset = state, clock_offset
+            self.poll_frequently()
+        is_coordinator = self._peers.get_coordinator() == self._peers.node_index
+        interval_seconds = COORDINATOR_POLL_SECONDS if is_coordinator else POLL_SECONDS
+        if now > self._is_frequent_until:
+            interval_seconds *= QUIET_POLL_FACTOR
+        return now - self._polled_at >= interval_seconds
+
     async def _poll_nodes(self) -> None:
         while True:
-            is_coordinator = self._peers.get_coordinator() == self._peers.node_index
-            interval_seconds = COORDINATOR_POLL_SECONDS if is_coordinator else POLL_SECONDS
-            if time.monotonic() - self._polled_at >= interval_seconds:
-                with suppress(UnavailableError):
-                    await self.observe_cluster()
-            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            await self._should_poll.wait()
+            with suppress(UnavailableError):
+                await self.observe_cluster()
+            self._should_poll.clear()
 
     async def _sample_service(self) -> None:
         while True:
@@ -106,6 +126,8 @@ class ScheduleMonitor:
                 self._overloaded_until = now + 4 * SAMPLE_INTERVAL_SECONDS
             if self._is_serving():
                 self._history.record_service(now)
+            if self._is_poll_due(now):
+                self._should_poll.set()
 
     async def _request_report(self, node_index: int) -> ReceivedReport:
         report = await self._peers.call(node_index, GET_SCHEDULE_REPORT, Empty())

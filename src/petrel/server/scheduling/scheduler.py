@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from datetime import timedelta
 
 import structlog
 
@@ -15,6 +16,7 @@ from petrel.server.fragments.reader import FragmentReader
 from petrel.server.round_plans import RoundPlanner, build_roster_matrix
 from petrel.server.scheduling.monitor import ScheduleMonitor
 
+NEAR_TIME = timedelta(seconds=3)
 SCREENING_PAUSE_FACTOR = 4
 """Failing uploads that keep arriving then occupy a fifth of a core at most."""
 
@@ -36,7 +38,19 @@ class Scheduler:
         self._failed_inputs: tuple[int, int, int] | None = None
         """The round number, upload count and min_uploads of the last insufficient screening."""
 
+    def is_deadline_near(self) -> bool:
+        """Whether the passing of time may soon close the open round."""
+        snapshot = self._store.snapshot
+        round_, now = rounds.get_newest_round(snapshot), self._monitor.get_time()
+        upload_count = snapshot.count_records(records.UPLOADS.select_round(round_.number))
+        is_near = now > round_.deadline - NEAR_TIME or abs(now - round_.window_start) < NEAR_TIME
+        return is_near and upload_count >= rounds.get_min_uploads(
+            snapshot, round_, self._planner.rule
+        )
+
     async def advance_schedule(self) -> None:
+        if self.is_deadline_near():
+            self._monitor.poll_frequently()
         estimate, rule = self._monitor.estimate_observation(), self._planner.rule
         if estimate is None:
             return

@@ -4,14 +4,13 @@ An attempt costs as much as its proxy set has cells, however small or wrong its 
 counts the attempts of all gateways in its mirror, so a site gains nothing by changing nodes.
 """
 
-import asyncio
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Table
-from petrel.metadata import migrations, records
+from petrel.metadata import records
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.listener.token_bucket import TokenBucket
@@ -24,7 +23,6 @@ MAX_CELLS_PER_BYTE = 4
 # For the further attempts of all sites on this node: about a twentieth of one core.
 SHARED_CELLS_PER_SECOND = 2_000_000
 SHARED_BURST_CELLS = 20_000_000
-OBSERVATION_INTERVAL_SECONDS = 0.1
 
 
 @dataclass
@@ -41,16 +39,11 @@ class AttemptBudget:
         self._round_number = 0
         self._histories = defaultdict[str, _History](_History)
 
-    async def run(self) -> None:
+    async def record_attempts(self) -> None:
         """Record the attempts of other gateways, which the mirror holds only while they live."""
-        while True:
-            snapshot, revision = self._store.snapshot, self._store.snapshot.revision
-            if migrations.is_current(snapshot):
-                for site_name, live_attempts in snapshot.get_all(self._select_attempts()).items():
-                    self._histories[site_name].attempt_ids.update(a.id for a in live_attempts)
-            await asyncio.sleep(OBSERVATION_INTERVAL_SECONDS)
-            if self._store.snapshot.revision == revision:
-                await self._store.wait_for_change(FREE_ATTEMPT_INTERVAL_SECONDS)
+        table = self._select_attempts()
+        for site_name, live_attempts in self._store.snapshot.get_all(table).items():
+            self._histories[site_name].attempt_ids.update(attempt.id for attempt in live_attempts)
 
     def check_attempt(self, site_name: str, body_length: int, attempt_id: str | None) -> None:
         """Raise RATE_LIMITED, or admit the attempt.

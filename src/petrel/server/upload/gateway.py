@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.aggregation import create_vote_hasher
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import attempts, records
 from petrel.metadata.attempts import AlreadySaved, UploadRequest
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
@@ -25,7 +26,7 @@ from petrel.protocol.upload_body import get_max_body_size
 from petrel.server.blobs.receipts import Receipts, encrypt_receipt
 from petrel.server.config import ProxySetConfig
 from petrel.server.fragments.reader import FragmentReader
-from petrel.server.peer.methods import UploadOutcome
+from petrel.server.methods import UploadOutcome
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload.adoption import restore_body
 from petrel.server.upload.body_reader import BodyReader
@@ -85,7 +86,7 @@ class Gateway:
         async with session.continue_at(0):
             admission = await self._decide_unless_saved(
                 request,
-                self._store.run_transaction(attempts.register_attempt, request, attempt),
+                self._store.run_optimistic_transaction(attempts.register_attempt, request, attempt),
             )
             if isinstance(admission, AlreadySaved):
                 session.change_state(VerifyingRetry(admission.round_number))
@@ -120,7 +121,9 @@ class Gateway:
         """End sessions that are idle or no longer live, and abort attempts without a session."""
         sessions = [session for session in self.sessions.values() if not session.is_busy]
         # A read includes the registration of `sessions`. The aborts below are conditional.
-        snapshot = await self._store.read_snapshot() if sessions else self._store.snapshot
+        snapshot = self._store.snapshot
+        if not all(_is_live(snapshot, session) for session in sessions):
+            snapshot = await self._store.read_snapshot()
         round_ = get_newest_round(snapshot)
         site_by_attempt = {
             attempt.id: site_name
@@ -297,7 +300,13 @@ class Gateway:
             layout.data_count,
             vote_digest,
         )
-        earlier = await self._store.run_transaction(
+        earlier = await self._store.run_optimistic_transaction(
             attempts.commit_attempt, request, upload, acknowledgements, layout.is_durable
         )
         return earlier or document
+
+
+def _is_live(snapshot: Snapshot, session: UploadSession) -> bool:
+    table = records.ATTEMPTS.select_round(get_newest_round(snapshot).number)
+    live_attempts = snapshot.get(table, session.request.site_name) or []
+    return any(attempt.id == session.attempt_id for attempt in live_attempts)

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from petrel.protocol.errors import ApiError, ErrorRecord
 from petrel.rpc.batch_queue import BatchQueue
-from petrel.server.peer import methods
-from petrel.server.peer.peers import Peers
+from petrel.rpc.peers import Peers
+from petrel.server import methods
 from petrel.storage.fragment_store import Extent, FileName
 
 MAX_BATCH_BYTES = 4 * 2**20

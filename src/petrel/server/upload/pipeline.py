@@ -9,9 +9,10 @@ from typing import Any, TypeVar
 from blake3 import blake3
 
 from petrel.metadata.epochs import Acknowledgements
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import spawn_task
 from petrel.server.batch_executor import BatchExecutor
-from petrel.server.concurrency import run_on_cpu, spawn_task
-from petrel.server.peer.peers import Peers
+from petrel.server.concurrency import run_on_cpu
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader

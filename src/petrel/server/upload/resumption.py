@@ -5,10 +5,10 @@ from msgspec.structs import replace
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.protocol.errors import OutcomeUnconfirmedError, UnavailableError
-from petrel.server.peer import methods
-from petrel.server.peer.connection import Payload
-from petrel.server.peer.methods import ResumeRequest, UploadOutcome
-from petrel.server.peer.peers import Peers
+from petrel.rpc.connection import Payload
+from petrel.rpc.peers import Peers
+from petrel.server import methods
+from petrel.server.methods import ResumeRequest, UploadOutcome
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.session import create_missing_upload_error
 from petrel.storage.encryption import Keyring

@@ -5,9 +5,9 @@ from collections.abc import Mapping
 
 from petrel.metadata.epochs import Acknowledgements
 from petrel.protocol.errors import ApiError, NotDurableError, NotFoundError, StorageFullError
-from petrel.server.concurrency import FanOut
-from petrel.server.peer import methods
-from petrel.server.peer.peers import Peers
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import FanOut
+from petrel.server import methods
 from petrel.server.round_plans import StoredUpload
 from petrel.server.upload.outbox import Outboxes
 from petrel.server.upload.stripe_encoder import EncodedStripe

@@ -17,6 +17,7 @@ from petrel.metadata.membership import get_membership
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol.admin_messages import NodeReport
+from petrel.rpc.peers import Peers
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.http.access import OBSERVERS
 from petrel.server.http.openapi import Content
@@ -24,7 +25,6 @@ from petrel.server.http.operator import reports
 from petrel.server.http.operator.resource_metrics import ResourceCollector
 from petrel.server.http.routes import route
 from petrel.server.node_reports import NodeReporter
-from petrel.server.peer.peers import Peers
 
 
 @dataclass(frozen=True)

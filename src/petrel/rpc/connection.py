@@ -5,9 +5,9 @@ straight into its final buffer; docs/architecture.md explains why this is not HT
 """
 
 import asyncio
-import itertools
 import socket
 import struct
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import cast
 
@@ -16,7 +16,7 @@ import numpy as np
 
 from petrel.protocol.errors import ApiError, ErrorRecord, UnavailableError
 from petrel.rpc import handshake
-from petrel.server.concurrency import spawn_task
+from petrel.rpc.tasks import spawn_task
 
 FRAME_HEADER = struct.Struct("<BQII")
 """Frame type, request ID, message size, payload size. Types above ERROR are method IDs."""
@@ -35,12 +35,13 @@ class Connection(asyncio.BufferedProtocol):
     """Senders bound the bytes that they have in flight; the connection itself does not."""
 
     def __init__(self, dispatch: Dispatcher) -> None:
-        self.total_received_bytes = 0
+        self.received_at = 0.0
+        self.request_count = 0
+        self.report_loss: Callable[[], None] = lambda: None
         self.protocol_version: int | None = None
         self._dispatch = dispatch
         self._peer_address: tuple[str, int] | None = None
         self._transport: asyncio.Transport | None = None
-        self._request_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[tuple[memoryview, memoryview]]] = {}
         self._header: tuple[int, int, int, int] | None = None
         self._buffer = memoryview(bytearray(FRAME_HEADER.size))
@@ -50,13 +51,24 @@ class Connection(asyncio.BufferedProtocol):
     def is_open(self) -> bool:
         return self._transport is not None
 
+    @property
+    def has_pending_requests(self) -> bool:
+        return bool(self._replies)
+
+    def get_retransmission_count(self) -> int:
+        """Return the number of consecutive retransmission timeouts, `tcpi_retransmits`."""
+        if self._transport is None or self._transport.is_closing():
+            return 0
+        peer_socket: socket.socket = self._transport.get_extra_info("socket")
+        return peer_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[2]
+
     async def send_request(
         self, method_id: int, message: bytes, payload: Payload
     ) -> tuple[memoryview, memoryview]:
         """Return the reply's message and payload; raise the peer's ApiError or UnavailableError."""
         if self._transport is None:
             raise UnavailableError(f"peer {self._peer_address} is disconnected")
-        request_id = next(self._request_ids)
+        request_id = self.request_count = self.request_count + 1
         reply = self._replies[request_id] = asyncio.Future()
         try:
             self._send_frame(method_id, request_id, message, payload)
@@ -84,6 +96,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
+        self.report_loss()
         for reply in self._replies.values():
             if not reply.done():
                 reply.set_exception(UnavailableError(f"peer {self._peer_address} is disconnected"))
@@ -92,7 +105,7 @@ class Connection(asyncio.BufferedProtocol):
         return self._buffer[self._received_size :]
 
     def buffer_updated(self, nbytes: int) -> None:
-        self.total_received_bytes += nbytes
+        self.received_at = time.monotonic()
         self._received_size += nbytes
         if self._received_size < len(self._buffer):
             return

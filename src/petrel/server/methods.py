@@ -1,44 +1,14 @@
 """The methods of the peer API. Site data and per-site statistics cross it only as ciphertext."""
 
-from dataclasses import dataclass
-from typing import Generic, TypeVar
-
 from msgspec import Struct
 
 from petrel.protocol.admin_messages import NodeReport
 from petrel.protocol.messages import UploadProgress
+from petrel.rpc.methods import Empty as Empty
+from petrel.rpc.methods import Method
 from petrel.server.scheduling.reports import ScheduleReport
 from petrel.storage.blob_store import BlobKind, BlobName
 from petrel.storage.fragment_store import Extent, FileName
-
-Request = TypeVar("Request")
-Reply = TypeVar("Reply")
-
-
-@dataclass(frozen=True)
-class Method(Generic[Request, Reply]):
-    """Bulk methods use their own connection, so that they do not delay the others."""
-
-    id: int
-    request_type: type[Request]
-    reply_type: type[Reply]
-    timeout_seconds: float
-    is_bulk: bool = False
-
-
-class Empty(Struct, frozen=True):
-    pass
-
-
-class NodeStatus(Struct, frozen=True):
-    """`is_operational`: the node reaches the quorum and has a current storage epoch."""
-
-    node_index: int
-    is_operational: bool
-    reason: str
-    usable_bytes: int
-    has_slow_disk: bool = False
-    is_diverged: bool = False
 
 
 class SyncRequest(Struct, frozen=True):
@@ -128,9 +98,6 @@ class ScanRequest(Struct, frozen=True):
 
 FragmentList = list[tuple[FileName, Extent]]
 
-GET_STATUS = Method(2, Empty, NodeStatus, 2)
-PROBE_BULK_CONNECTION = Method(GET_STATUS.id, Empty, NodeStatus, 10, is_bulk=True)
-CALL_SUPERVISOR = Method(3, bytes, bytes, 2)
 WRITE_FRAGMENTS = Method(4, FragmentList, Empty, 30, is_bulk=True)
 SYNC_FRAGMENTS = Method(5, SyncRequest, int, 60)
 """Replies with the storage epoch."""

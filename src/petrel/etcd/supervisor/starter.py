@@ -1,0 +1,128 @@
+"""Starting a stopped member: beside a quorum, as a replacement, or through a recovery."""
+
+import time
+from collections.abc import Callable
+from dataclasses import replace
+
+from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.etcd.supervisor.local_member import LocalMember
+from petrel.etcd.supervisor.messages import SupervisorStatus
+from petrel.etcd.supervisor.recovery import RecoveryCoordinator
+from petrel.etcd.supervisor.replacement import Replacement
+from petrel.etcd.supervisor.start_rules import get_restart_term
+from petrel.etcd.supervisor.states import MemberState, MemberStatus
+from petrel.rpc.addresses import NodeAddress
+from petrel.rpc.methods import Empty
+
+DAMAGE_RETRY_SECONDS = 30.0
+# etcd allocates two log segments of 64 MB when it starts.
+MIN_FREE_BYTES = 160 * 2**20
+
+
+class MemberStarter:
+    def __init__(
+        self,
+        nodes: list[NodeAddress],
+        member: LocalMember,
+        peers: messages.SupervisorPeers,
+        get_admin: Callable[[int], EtcdAdmin],
+        set_status: Callable[[MemberStatus], None],
+    ) -> None:
+        self.is_replacing = False
+        self._member = member
+        self._peers = peers
+        self._get_admin = get_admin
+        self._set_status = set_status
+        self._recovery = RecoveryCoordinator(nodes, member, peers, get_admin)
+        self._used_peer_indices: set[int] = set()
+        self._damage_retry_time: float | None = None
+
+    def record_exit(self, was_verified: bool) -> None:
+        self._recovery.reset_timer()
+        if was_verified:
+            self._used_peer_indices.clear()
+
+    async def try_to_start(self) -> None:
+        """Raises EtcdError or OSError; it can then be repeated."""
+        member, recovery = self._member, self._recovery
+        # A barrier counts only if the member was stopped, at this generation, before it began.
+        generation = member.gate.generation
+        statuses, peer_index = await self._select_peer(lambda status: status.has_leader)
+        member.lost_nodes -= statuses.keys()
+        if not member.gate.is_barrier_valid(generation) or member.is_running:
+            return
+        if peer_index is not None:
+            recovery.reset_timer()
+            member.end_outage()
+            await self._start_with_quorum(member, peer_index, generation)
+            return
+        status = await recovery.recover_if_due(statuses)
+        self._set_status(replace(status, corruption_reason=member.corruption_reason))
+        self._expire_damage(member)
+
+    def _expire_damage(self, member: LocalMember) -> None:
+        """Without a quorum there is no replacement, so periodically clear `corruption_reason`."""
+        if member.corruption_reason is None:
+            self._damage_retry_time = None
+        elif self._damage_retry_time is None:
+            self._damage_retry_time = time.monotonic() + DAMAGE_RETRY_SECONDS
+        elif time.monotonic() > self._damage_retry_time:
+            member.corruption_reason = self._damage_retry_time = None
+
+    async def _start_with_quorum(
+        self, member: LocalMember, peer_index: int, generation: int
+    ) -> None:
+        self._damage_retry_time = None
+        admin = self._get_admin(peer_index)
+        term = (await admin.commit_barrier()).term
+        history = await self._peers.fetch_history(peer_index, term)
+        if history is None or not await member.adopt_history(generation, history, term):
+            return
+        marker = member.directory.read_marker()
+        if member.has_usable_log() and marker is not None and not member.needs_replacement:
+            for voter in await admin.list_members():
+                is_own = voter.node_index == self._peers.node_index and not voter.is_learner
+                if is_own and marker.member_id in (None, voter.member_id):
+                    min_term = get_restart_term(
+                        term, await admin.get_commit_index(), await self._peers.may_have_candidate()
+                    )
+                    await member.restart_after_barrier(generation, min_term)
+                    return
+        if not await member.discard_after_barrier(generation):
+            return
+        if (free_bytes := member.directory.get_free_bytes()) < MIN_FREE_BYTES:
+            raise OSError(
+                f"{member.directory.path} has {free_bytes} of {MIN_FREE_BYTES} bytes free"
+            )
+        self._set_status(MemberStatus(MemberState.JOINING))
+        self.is_replacing = True
+        try:
+            await Replacement(member, self._peers, generation).run(self._find_serving_peer)
+        finally:
+            self.is_replacing = False
+
+    async def _find_serving_peer(self) -> EtcdAdmin | None:
+        _, peer_index = await self._select_peer(lambda s: s.is_serving and s.has_leader)
+        return None if peer_index is None else self._get_admin(peer_index)
+
+    async def _select_peer(
+        self, is_suitable: Callable[[SupervisorStatus], bool]
+    ) -> tuple[dict[int, SupervisorStatus], int | None]:
+        """Return the statuses and a suitable node; without one, the status of all that answer.
+
+        Successive calls take turns, since a node that answers first may still have a slow member.
+        """
+        statuses = {}
+        node_indices = self._peers.voters
+        async with self._peers.stream_replies(
+            node_indices, messages.GET_STATUS, Empty()
+        ) as replies:
+            async for index, status in replies:
+                statuses[index] = status
+                if is_suitable(status) and index not in self._used_peer_indices:
+                    self._used_peer_indices.add(index)
+                    return statuses, index
+        suitable_indices = [index for index, status in statuses.items() if is_suitable(status)]
+        self._used_peer_indices = set(suitable_indices[:1])
+        return statuses, next(iter(suitable_indices), None)

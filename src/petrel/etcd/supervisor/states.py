@@ -1,0 +1,47 @@
+"""The states of a node's etcd member, and their sentences for operators."""
+
+from dataclasses import dataclass
+from enum import Enum
+
+
+class MemberState(Enum):
+    """A value is the state's sentence, without its full stop; `{}` takes the detail."""
+
+    LOCATING_BINARY = "The node is locating the etcd executable"
+    WAITING_FOR_LOCK = "The node is waiting for the lock on its etcd directory"
+    CONTACTING_PEERS = "The node is contacting the other nodes"
+    WAITING_FOR_FIRST_START = "The first start needs all nodes, and nodes {} do not answer"
+    WAITING_FOR_NEWEST_DATA = (
+        "There is no quorum, and nodes {} do not answer and may hold the newest data: start them "
+        "or, if their disks are gone, run `petrel node declare-lost`"
+    )
+    WAITING_FOR_QUORUM = "There is no quorum: {}"
+    WAITING_FOR_ELECTION = "The other etcd members are electing a leader"
+    WAITING_FOR_BARRIER = "The etcd member waits for a write by the others: {}"
+    COMPARING_LOGS = "The nodes are comparing their etcd logs"
+    JOINING = "The node is joining the etcd cluster as a new member"
+    STARTING = "The etcd member is starting"
+    LEADERLESS = "The etcd member is running, but cannot reach a quorum"
+    COMPARING_DATA = "The etcd member is comparing its data with the other members"
+    COMPARING_HISTORY = "The etcd member is comparing its history with the other members"
+    SERVING = "The etcd member is serving"
+    STOPPED = "The etcd member has stopped: {}"
+    CANNOT_START = "The etcd member cannot start: {}"
+    CANNOT_RECORD_START = "The etcd member cannot record its start: {}"
+    CANNOT_RECOVER = "The etcd member cannot take part in a recovery: {}"
+    DIVERGED = (
+        "This node holds commits that the cluster lacks: {}. It keeps them and serves nothing; "
+        "see 'Diverged nodes' in docs/recovery.md"
+    )
+
+
+@dataclass(frozen=True)
+class MemberStatus:
+    state: MemberState
+    detail: str = ""
+    corruption_reason: str | None = None
+    """Why the local data is unusable."""
+
+    def format_message(self) -> str:
+        suffix = f" (here, {self.corruption_reason})" if self.corruption_reason else ""
+        return f"{self.state.value.format(self.detail)}{suffix}."

@@ -1,0 +1,108 @@
+"""Deciding that one peer has failed. That closes its connections, and fails every call to it.
+
+A peer's kernel acknowledges TCP segments however busy its process is. Repeated retransmission
+timeouts therefore show a lost machine within a second, without suspecting a saturated one. A
+process that is paused or hung is found later, by the timeout of the status exchange.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import structlog
+
+from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.rpc.connection import Connection
+from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, Empty, NodeStatus
+from petrel.rpc.tasks import spawn_task
+from petrel.rpc.transport import PeerTimeoutError, PeerTransport
+
+MAX_RETRANSMISSION_COUNT = 2
+"""Consecutive timeouts. The kernel adapts each to the round-trip time; two take at least 0.6 s."""
+MIN_SILENCE_SECONDS = 0.5
+CHECK_INTERVAL_SECONDS = 0.1
+LATE_REPLY_SECONDS = 0.02
+BULK_PROBE_INTERVAL_SECONDS = 2.0
+IDLE_BULK_PROBE_INTERVAL_SECONDS = 30.0
+
+logger = structlog.get_logger()
+
+
+class FailureDetector:
+    """Watches one pair of open connections."""
+
+    def __init__(
+        self, transport: PeerTransport, node_index: int, control: Connection, bulk: Connection
+    ) -> None:
+        self._transport = transport
+        self._node_index = node_index
+        self._control = control
+        self._bulk = bulk
+        self._bulk_probe: asyncio.Task[None] | None = None
+        self._probed_at = time.monotonic()
+        self._probed_request_count = 0
+
+    @property
+    def is_connected(self) -> bool:
+        return self._control.is_open and self._bulk.is_open
+
+    def get_contact_time(self, status_time: float) -> float:
+        """The peer's own requests do not show that a call of this node can be answered."""
+        return self._control.received_at if self._control.has_pending_requests else status_time
+
+    async def exchange_status(
+        self, own_status: NodeStatus, get_last_contact_time: Callable[[], float]
+    ) -> NodeStatus:
+        """Return the peer's status. Raises ApiError once the peer has failed."""
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def check_machine() -> None:
+            nonlocal timer
+            heard_at = max(get_last_contact_time(), self._bulk.received_at)
+            if (
+                self._control.get_retransmission_count() >= MAX_RETRANSMISSION_COUNT
+                and time.monotonic() - heard_at > MIN_SILENCE_SECONDS
+            ):
+                self._control.close()
+            else:
+                timer = loop.call_later(CHECK_INTERVAL_SECONDS, check_machine)
+
+        timer = loop.call_later(MIN_SILENCE_SECONDS, check_machine)
+        try:
+            while True:
+                started_at = time.monotonic()
+                with suppress(PeerTimeoutError):
+                    return await self._transport.call(self._node_index, EXCHANGE_STATUS, own_status)
+                await self._require_traffic(self._control, started_at)
+        finally:
+            timer.cancel()
+
+    def probe_bulk_connection_if_due(self) -> None:
+        """Close the bulk connection if it stalls while the other one still answers."""
+        bulk = self._bulk
+        is_used = bulk.has_pending_requests or bulk.request_count != self._probed_request_count
+        interval = BULK_PROBE_INTERVAL_SECONDS if is_used else IDLE_BULK_PROBE_INTERVAL_SECONDS
+        is_probing = self._bulk_probe is not None and not self._bulk_probe.done()
+        if not is_probing and time.monotonic() > self._probed_at + interval:
+            self._probed_at, self._probed_request_count = time.monotonic(), bulk.request_count + 1
+            self._bulk_probe = spawn_task(self._probe_bulk_connection())
+
+    async def _probe_bulk_connection(self) -> None:
+        started_at = time.monotonic()
+        try:
+            with suppress(PeerTimeoutError):
+                await self._transport.call(self._node_index, PROBE_BULK_CONNECTION, Empty())
+            await self._require_traffic(self._bulk, started_at)
+        except ApiError:
+            if self._bulk.is_open:
+                logger.warning("bulk connection stalled", peer=self._node_index)
+                self._bulk.close()
+
+    async def _require_traffic(self, connection: Connection, started_at: float) -> None:
+        if connection.received_at < started_at:
+            # If this node stalled, its timers fire before it reads the replies that wait.
+            await asyncio.sleep(LATE_REPLY_SECONDS)
+        if connection.received_at < started_at:
+            raise UnavailableError(f"node {self._node_index} is silent")

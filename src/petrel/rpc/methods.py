@@ -1,0 +1,53 @@
+"""How a method of the peer API is described, and the methods of the failure detector.
+
+Method IDs are unique across this module, `etcd/supervisor/messages.py` and `server/methods.py`.
+"""
+
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from msgspec import Struct
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
+
+
+@dataclass(frozen=True)
+class Method(Generic[Request, Reply]):
+    """Bulk methods use their own connection, so that they do not delay the others."""
+
+    id: int
+    request_type: type[Request]
+    reply_type: type[Reply]
+    timeout_seconds: float
+    is_bulk: bool = False
+
+
+class Empty(Struct, frozen=True):
+    pass
+
+
+class NodeStatus(Struct, frozen=True, array_like=True):
+    """`is_operational`: the node reaches the quorum and has a current storage epoch.
+
+    `is_ready`: it also has the latest teacher, and reaches enough operational nodes.
+    """
+
+    node_index: int
+    is_operational: bool
+    is_ready: bool
+    usable_bytes: int
+    has_slow_disk: bool = False
+    is_diverged: bool = False
+
+    def is_equivalent(self, other: "NodeStatus") -> bool:
+        """Whether only the free space differs, and neither disk or both are full."""
+        return self._get_flags() == other._get_flags()
+
+    def _get_flags(self) -> tuple[bool, ...]:
+        is_full = self.usable_bytes == 0
+        return self.is_operational, self.is_ready, is_full, self.has_slow_disk, self.is_diverged
+
+
+EXCHANGE_STATUS = Method(2, NodeStatus, NodeStatus, 2)
+PROBE_BULK_CONNECTION = Method(3, Empty, Empty, 10, is_bulk=True)

@@ -1,0 +1,179 @@
+"""This node's view of its peers. The view affects scheduling, not safety.
+
+Each pair of nodes exchanges statuses once per interval, whichever asks first, and at once after
+a change.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+
+import structlog
+
+from petrel.protocol.errors import ApiError
+from petrel.rpc import handshake
+from petrel.rpc.addresses import NodeAddress, PeerCertificates
+from petrel.rpc.failure_detector import FailureDetector
+from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, NodeStatus
+from petrel.rpc.transport import PeerTransport
+
+SAMPLE_INTERVAL_SECONDS = 0.25
+# Lengthens the intervals on large clusters, where the requests would take a tenth of a core.
+MAX_STATUS_REQUESTS_PER_SECOND = 40
+REQUESTER_PREFERENCE_FACTOR = 1.25
+"""The higher index of a pair waits this much longer, so that their requests do not cross."""
+UPGRADE_POLL_SECONDS = 0.02
+SUSPENSION_SECONDS = 10.0
+
+logger = structlog.get_logger()
+
+
+class Peers(PeerTransport):
+    def __init__(
+        self, node_index: int, addresses: list[NodeAddress], certificates: PeerCertificates
+    ) -> None:
+        super().__init__(node_index, addresses, certificates)
+        self.statuses: dict[int, NodeStatus] = {}
+        """The last status of each reachable node."""
+        self._contact_times: dict[int, float] = {}
+        self._subscribers: set[asyncio.Event] = set()
+        self._suspended_until: dict[int, float] = {}
+        self._interval_seconds = SAMPLE_INTERVAL_SECONDS
+        self._min_interval_seconds = len(addresses) / MAX_STATUS_REQUESTS_PER_SECOND
+        self._exchange_requests = {
+            index: asyncio.Event() for index in range(len(addresses)) if index != node_index
+        }
+
+    async def run(
+        self,
+        bind_host: str,
+        get_status: Callable[[], NodeStatus],
+        get_interval_seconds: Callable[[], float],
+    ) -> None:
+        """Serve calls, and exchange `get_status()` with each peer at the given interval."""
+
+        async def answer_status(status: NodeStatus) -> NodeStatus:
+            # A node is reachable only once this one has connected to it.
+            if status.node_index in self.statuses and status.node_index != self.node_index:
+                self._record_status(status)
+            return self.statuses[self.node_index]
+
+        self.register_call(EXCHANGE_STATUS, answer_status)
+        self.register_call(PROBE_BULK_CONNECTION, lambda request: asyncio.sleep(0, request))
+        self._record_status(get_status())
+        server = await self.start_server(bind_host)
+        try:
+            monitors = map(self._monitor_node, self._exchange_requests)
+            await asyncio.gather(self._sample_status(get_status, get_interval_seconds), *monitors)
+        finally:
+            server.close()
+
+    @contextmanager
+    def subscribe(self, event: asyncio.Event) -> Iterator[None]:
+        """Set `event` whenever a node appears, fails or changes its state."""
+        self._subscribers.add(event)
+        try:
+            yield
+        finally:
+            self._subscribers.discard(event)
+
+    async def wait_for_upgrade(self) -> None:
+        """Return once a node of this version serves, or no node of an older version responds."""
+        logged_reason = None
+        while not self.list_operational_nodes():
+            reason = handshake.describe_pending_upgrade(self.protocol_versions)
+            if reason is None and len(self.protocol_versions) == len(self.addresses):
+                return
+            if reason not in (None, logged_reason):
+                logger.warning("upgrade pending", reason=reason)
+            logged_reason = reason
+            await asyncio.sleep(UPGRADE_POLL_SECONDS)
+
+    def list_operational_nodes(self) -> list[int]:
+        return sorted(index for index, status in self.statuses.items() if status.is_operational)
+
+    def list_writable_nodes(self) -> list[int]:
+        return [i for i in self.list_operational_nodes() if self.statuses[i].usable_bytes > 0]
+
+    def get_coordinator(self) -> int | None:
+        """Return the lowest healthy index. Nodes whose views differ may both coordinate.
+
+        Only a ready node reaches enough others to publish, so one that is not must not hold
+        the role while the others defer to it.
+        """
+
+        def get_rank(index: int) -> tuple[bool, bool, bool]:
+            status = self.statuses[index]
+            return not status.is_ready, status.has_slow_disk, status.usable_bytes == 0
+
+        return min(self.list_operational_nodes(), key=get_rank, default=None)
+
+    def suspend_node(self, node_index: int) -> None:
+        """Avoid a node that was slow or failed to store data, where others suffice."""
+        self._suspended_until[node_index] = time.monotonic() + SUSPENSION_SECONDS
+
+    def is_suspended(self, node_index: int) -> bool:
+        return time.monotonic() < self._suspended_until.get(node_index, 0)
+
+    async def _sample_status(
+        self, get_status: Callable[[], NodeStatus], get_interval_seconds: Callable[[], float]
+    ) -> None:
+        while True:
+            previous_seconds = self._interval_seconds
+            self._interval_seconds = max(get_interval_seconds(), self._min_interval_seconds)
+            if self._record_status(get_status()) or self._interval_seconds < previous_seconds:
+                for event in self._exchange_requests.values():
+                    event.set()
+            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+
+    async def _monitor_node(self, node_index: int) -> None:
+        while True:
+            with suppress(ApiError, OSError), ExitStack() as cleanup:
+                connections = await self.connect_node(node_index, cleanup)
+                for connection in connections:
+                    connection.report_loss = self._exchange_requests[node_index].set
+                await self._exchange_statuses(
+                    node_index, FailureDetector(self, node_index, *connections)
+                )
+            if self.statuses.pop(node_index, None):
+                logger.warning("peer unreachable", peer=node_index)
+                self._notify_subscribers()
+            await asyncio.sleep(max(SAMPLE_INTERVAL_SECONDS, self._min_interval_seconds))
+
+    async def _exchange_statuses(self, node_index: int, detector: FailureDetector) -> None:
+        """Return or raise ApiError once the node has failed."""
+        is_requested = self._exchange_requests[node_index]
+        is_requested.set()
+        factor = 1 if self.node_index < node_index else REQUESTER_PREFERENCE_FACTOR
+        while detector.is_connected:
+            detector.probe_bulk_connection_if_due()
+            contact_time = detector.get_contact_time(self._contact_times.get(node_index, 0))
+            silent_seconds = time.monotonic() - contact_time
+            remaining_seconds = factor * self._interval_seconds - silent_seconds
+            if remaining_seconds > 0 and not is_requested.is_set():
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(remaining_seconds):
+                        await is_requested.wait()
+                continue
+            is_requested.clear()
+            status = await detector.exchange_status(
+                self.statuses[self.node_index], lambda: self._contact_times.get(node_index, 0)
+            )
+            if status.node_index != node_index:
+                logger.error("wrong peer", expected=node_index, actual=status.node_index)
+                return
+            self._record_status(status)
+
+    def _record_status(self, status: NodeStatus) -> bool:
+        """Return whether the view has changed."""
+        previous = self.statuses.get(status.node_index)
+        self.statuses[status.node_index] = status
+        self._contact_times[status.node_index] = time.monotonic()
+        if has_changed := previous is None or not previous.is_equivalent(status):
+            self._notify_subscribers()
+        return has_changed
+
+    def _notify_subscribers(self) -> None:
+        for event in self._subscribers:
+            event.set()

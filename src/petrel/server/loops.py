@@ -1,0 +1,83 @@
+"""Background loops that sleep until a table of the metadata, or the view of the peers, changes."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+import structlog
+
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Table
+from petrel.metadata import migrations, records
+from petrel.protocol.errors import ApiError, IncompatibleError
+from petrel.rpc.peers import Peers
+
+RETRY_DELAY_SECONDS = 0.2
+INCOMPATIBILITY_LOG_INTERVAL_SECONDS = 60
+
+logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class Loop:
+    """`step` runs after each change of `tables` or of the peers, and else every `idle_seconds`.
+
+    It is repeated every `poll_seconds` while `is_pending`, which covers what no change announces:
+    time, the disk and unfinished work. `pause_seconds` follows each run, and so merges changes.
+    """
+
+    step: Callable[[], Awaitable[None]]
+    tables: Collection[Table[Any]] = ()
+    pause_seconds: float = 0
+    is_pending: Callable[[], object] = lambda: False
+    poll_seconds: float = 0
+    idle_seconds: float = 15
+    needs_cluster: bool = True
+    """Whether the first run waits until the cluster exists in the current format."""
+
+
+async def run_loop(loop: Loop, store: MetadataStore, peers: Peers) -> None:
+    """Run until cancelled. A step that raises ApiError is repeated; any other error ends it."""
+    if loop.needs_cluster:
+        await store.wait_until([records.CLUSTER], migrations.is_current)
+    has_changed, failures = asyncio.Event(), _FailureLog(loop.step.__qualname__)
+    with store.subscribe(loop.tables, has_changed), peers.subscribe(has_changed):
+        while True:
+            has_changed.clear()
+            try:
+                await loop.step()
+                failures.record_success()
+            except ApiError as error:
+                failures.record_failure(error)
+                has_changed.set()
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+            await asyncio.sleep(loop.pause_seconds)
+            timeout_seconds = loop.poll_seconds if loop.is_pending() else loop.idle_seconds
+            if timeout_seconds:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(timeout_seconds):
+                        await has_changed.wait()
+
+
+class _FailureLog:
+    """Logs a run of equal errors once, and an IncompatibleError, which persists, every minute."""
+
+    def __init__(self, step_name: str) -> None:
+        self._step_name = step_name
+        self._last_detail: str | None = None
+        self._next_log_time = 0.0
+
+    def record_success(self) -> None:
+        self._last_detail = None
+
+    def record_failure(self, error: ApiError) -> None:
+        is_new, self._last_detail = error.detail != self._last_detail, error.detail
+        if not isinstance(error, IncompatibleError):
+            if is_new:
+                logger.warning("step postponed", step=self._step_name, reason=error.detail)
+        elif is_new or time.monotonic() >= self._next_log_time:
+            logger.error("step incompatible", step=self._step_name, reason=error.detail)
+            self._next_log_time = time.monotonic() + INCOMPATIBILITY_LOG_INTERVAL_SECONDS

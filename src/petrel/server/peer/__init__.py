@@ -1,1 +1,0 @@
-"""The peer API: transport, methods and membership view."""
