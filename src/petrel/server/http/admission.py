@@ -52,12 +52,14 @@ async def admit_request(request: web.Request, handler: Handler) -> web.StreamRes
         # SDKs and load balancers take a failed probe for a failed node.
         is_poll = is_site and request.method == "GET" and request.path.startswith("/v1/")
         is_refused = is_poll and account.is_in_debt and scheduler.is_contended
-        # The handshake's turn covers a first request, whose token may be too new for the mirror.
-        if client != ANONYMOUS or connection.request_count > 1:
+        # An anonymous request may be a load balancer's, or have a token too new for the mirror.
+        # It never waits for the shared account: past the allowance, it costs a new handshake.
+        is_unpaid = client == ANONYMOUS and account.is_in_debt
+        if not is_unpaid:
             await account.acquire(REQUEST_SECONDS)
         response = _create_overload_response() if is_refused else await handler(request)
-        # In each of these cases, the start of the next request is unknown.
-        is_last = (
+        is_last = (is_unpaid and connection.request_count > 1) or (
+            # In each of these cases, the start of the next request is unknown.
             is_chunked
             or request.get(EXPECTS_CONTINUE, False)
             or "Upgrade" in request.headers

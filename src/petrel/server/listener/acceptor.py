@@ -9,7 +9,7 @@ import resource
 import select
 import socket
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 
 import structlog
@@ -53,7 +53,10 @@ class Acceptor:
         self._listening_socket = listening_socket
         self._registry = registry
         self._start_connection = start_connection
-        self._silent_since: dict[socket.socket, float] = {}
+        self._silent_since = OrderedDict[socket.socket, float]()
+        self._silent_by_descriptor: dict[int, tuple[socket.socket, str]] = {}
+        # The event loop's own poller costs six more system calls for each socket.
+        self._silence_poller = select.epoll()
         self._queue: deque[tuple[socket.socket, str]] = deque()
         self._suspect_queue: deque[tuple[socket.socket, str]] = deque()
         self._is_queued = asyncio.Event()
@@ -63,6 +66,7 @@ class Acceptor:
     async def run(self) -> None:
         """Serve until cancelled; then close the listening socket and the waiting ones."""
         self._listening_socket.setblocking(False)
+        self._loop.add_reader(self._silence_poller, self._queue_handshakes)
         try:
             await asyncio.gather(
                 self._accept_sockets(), self._start_handshakes(), self._expire_connections()
@@ -70,6 +74,8 @@ class Acceptor:
         finally:
             self._loop.remove_reader(self._listening_socket)
             self._listening_socket.close()
+            self._loop.remove_reader(self._silence_poller)
+            self._silence_poller.close()
             self._close_old_sockets(0, 0)
             for accepted, _ in self._queue + self._suspect_queue:
                 accepted.close()
@@ -101,9 +107,9 @@ class Acceptor:
                 break
             except OSError as error:
                 return f"accept failed: {error.strerror}"
-            accepted.setblocking(False)
             self._silent_since[accepted] = time.monotonic()
-            self._loop.add_reader(accepted, self._queue_handshake, accepted, address)
+            self._silent_by_descriptor[accepted.fileno()] = accepted, address
+            self._silence_poller.register(accepted, select.EPOLLIN | select.EPOLLONESHOT)
         return reason
 
     def _count_sockets(self) -> int:
@@ -129,26 +135,30 @@ class Acceptor:
             pass
 
     def _close_oldest_socket(
-        self, start_times: dict[socket.socket, float], min_age_seconds: float
+        self, start_times: OrderedDict[socket.socket, float], min_age_seconds: float
     ) -> bool:
         """Return False if none has reached `min_age_seconds`."""
         oldest = next(iter(start_times), None)
         if oldest is None or time.monotonic() - start_times[oldest] < min_age_seconds:
             return False
         del start_times[oldest]
-        self._loop.remove_reader(oldest)
+        self._silent_by_descriptor.pop(oldest.fileno(), None)
         oldest.close()
         return True
 
-    def _queue_handshake(self, accepted: socket.socket, address: str) -> None:
-        del self._silent_since[accepted]
-        self._loop.remove_reader(accepted)
-        if _is_abandoned(accepted):
-            accepted.close()
-            return
-        is_suspect = self._registry.is_suspect(address)
-        (self._suspect_queue if is_suspect else self._queue).append((accepted, address))
-        self._is_queued.set()
+    def _queue_handshakes(self) -> None:
+        for descriptor, _ in self._silence_poller.poll(0):
+            # A subprocess that is being started keeps a closed socket in the poller for a moment.
+            if (entry := self._silent_by_descriptor.pop(descriptor, None)) is None:
+                continue
+            accepted, address = entry
+            del self._silent_since[accepted]
+            if _is_abandoned(accepted):
+                accepted.close()
+                continue
+            is_suspect = self._registry.is_suspect(address)
+            (self._suspect_queue if is_suspect else self._queue).append(entry)
+            self._is_queued.set()
 
     async def _start_handshakes(self) -> None:
         while True:
@@ -174,6 +184,7 @@ class Acceptor:
         if _is_abandoned(accepted):
             accepted.close()
         else:
+            accepted.setblocking(False)
             self._start_connection(accepted, address)
 
     async def _expire_connections(self) -> None:

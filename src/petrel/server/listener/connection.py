@@ -17,6 +17,7 @@ from petrel.rpc.tasks import spawn_task
 from petrel.server.listener.cpu_accounts import (
     ALLOWANCE_SECONDS,
     READ_SECONDS,
+    SMALL_WRITE_SECONDS,
     CpuAccount,
 )
 from petrel.server.listener.handshakes import CURRENT_HANDSHAKE, HandshakeCost
@@ -150,8 +151,10 @@ class PublicConnection(asyncio.BufferedProtocol):
     def get_write_size(self) -> int:
         """Return how many bytes of a file to write at once. A stalled reader holds about 3 times
         as many."""
-        has_slot = self._registry.request_bulk_slot(self, self._client)
-        return BULK_WRITE_BYTES if has_slot else TLS_RECORD_BYTES
+        if self._registry.request_bulk_slot(self, self._client):
+            return BULK_WRITE_BYTES
+        self.get_account().charge(SMALL_WRITE_SECONDS)
+        return TLS_RECORD_BYTES
 
     def connection_made(self, transport: Any) -> None:
         self._transport = transport
@@ -184,13 +187,13 @@ class PublicConnection(asyncio.BufferedProtocol):
         return _read_buffer[: self._chunked_read_size] if self._is_reading_chunks else _read_buffer
 
     def buffer_updated(self, byte_count: int) -> None:
-        is_head = self._state is State.HEAD
+        is_head, is_held = self._state is State.HEAD, self._state is State.HOLD
         self._process_input(bytes(_read_buffer[:byte_count]))
         if is_head and self.request_count == 0 and self._state is not State.DISCARD:
             self._handshake.add_cpu_time(time.thread_time() - self._read_started_at)
             return
-        if self._state is State.HOLD and self.is_idle:
-            return  # Reading is paused, and the request's client is not known yet.
+        if is_held or (is_head and self._state is State.HOLD):
+            return  # The client may not be known yet. `_resume_input` charges the held bytes.
         self._check_input_size()
         account = self._charge_read(byte_count, 0 if is_head else READ_SECONDS)
         if not is_head and account.is_in_debt and self._repayment is None:

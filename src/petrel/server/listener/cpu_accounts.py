@@ -11,6 +11,7 @@ from petrel.server.listener.token_bucket import TokenBucket
 # Estimated costs, for work that is spread over several tasks.
 REQUEST_SECONDS = 4e-4
 READ_SECONDS = 5e-5
+SMALL_WRITE_SECONDS = 2e-4
 SENT_BYTE_SECONDS = 1e-9
 
 ALLOWANCE_SECONDS = 50 * REQUEST_SECONDS
@@ -18,9 +19,10 @@ ALLOWANCE_REFILL_PER_SECOND = REQUEST_SECONDS
 FREE_HANDSHAKE_COUNT = 32
 FREE_HANDSHAKES_PER_SECOND = 0.05
 SHARED_CPU_FRACTION = 0.1
-SHARED_BURST_SECONDS = 0.02
-# The most that one client repays before the next client's turn.
+# The most that one client repays before its share is computed again.
 QUANTUM_SECONDS = 1e-3
+# uvloop rounds a shorter sleep to none.
+MIN_WAIT_SECONDS = 1e-3
 CONTENDED_CLIENT_COUNT = 16
 
 
@@ -49,17 +51,18 @@ class CpuAccount:
 
     async def acquire(self, cpu_seconds: float) -> None:
         """Wait until the debt is repaid, then charge `cpu_seconds`."""
-        async with self._lock:
-            while (debt_seconds := -self._balance.get_level()) > 0:
-                repaid_seconds = min(debt_seconds, QUANTUM_SECONDS)
-                await self._scheduler.acquire_shared_time(repaid_seconds)
-                self.charge(-repaid_seconds)
-            self.charge(cpu_seconds)
+        if self.is_in_debt:
+            async with self._lock:
+                while (debt_seconds := -self._balance.get_level()) > 0:
+                    repaid_seconds = min(debt_seconds, QUANTUM_SECONDS)
+                    await self._scheduler.acquire_shared_time(repaid_seconds)
+                    self.charge(-repaid_seconds)
+        self.charge(cpu_seconds)
 
     async def acquire_response_bytes(self, byte_count: int) -> None:
         self._free_response_bytes -= byte_count
-        if self._free_response_bytes < 0:
-            await self.acquire(READ_SECONDS + byte_count * SENT_BYTE_SECONDS)
+        is_free = self._free_response_bytes >= 0
+        await self.acquire(0 if is_free else READ_SECONDS + byte_count * SENT_BYTE_SECONDS)
 
 
 class CpuScheduler:
@@ -67,8 +70,6 @@ class CpuScheduler:
         self._free_response_bytes = free_response_bytes
         self._accounts: dict[str, CpuAccount] = {}
         self._round_number = 0
-        self._shared_time = TokenBucket(SHARED_BURST_SECONDS, SHARED_CPU_FRACTION)
-        self._lock = asyncio.Lock()
         self._waiting_client_count = 0
 
     @property
@@ -86,12 +87,10 @@ class CpuScheduler:
         return self._accounts[client]
 
     async def acquire_shared_time(self, cpu_seconds: float) -> None:
-        """The lock is FIFO and each account has one waiter in it, so clients take turns."""
+        """Each account has one waiter and an equal share, so a small debt is a short wait."""
         self._waiting_client_count += 1
         try:
-            async with self._lock:
-                if wait_seconds := self._shared_time.get_wait_seconds():
-                    await asyncio.sleep(wait_seconds)
-                self._shared_time.charge(cpu_seconds)
+            cpu_fraction = SHARED_CPU_FRACTION / self._waiting_client_count
+            await asyncio.sleep(max(MIN_WAIT_SECONDS, cpu_seconds / cpu_fraction))
         finally:
             self._waiting_client_count -= 1

@@ -13,8 +13,9 @@ HANDSHAKE_BURST_SECONDS = 3.0
 # Below this use of the event loop there is nothing to protect, and sites may just be slow.
 IDLE_CPU_FRACTION = 0.6
 IDLE_INTERVAL_SECONDS = 0.5
-# Charged in advance. The true cost depends on the key, OpenSSL and the client's choice of group.
-DEPOSIT_SECONDS = 1e-3
+# For creating and closing the transport, and a first request. The handshake itself is timed:
+# its cost depends on the key, OpenSSL and the group.
+CONNECTION_SECONDS = 1e-3
 
 
 class HandshakeBudget(TokenBucket):
@@ -39,20 +40,15 @@ class HandshakeCost:
 
     def __init__(self, budget: TokenBucket) -> None:
         self.charged_seconds = 0.0
-        self._measured_seconds = 0.0
         self._budget = budget
-        self._set_charge(DEPOSIT_SECONDS)
+        self.add_cpu_time(CONNECTION_SECONDS)
 
     def add_cpu_time(self, cpu_seconds: float) -> None:
-        self._measured_seconds += cpu_seconds
-        self._set_charge(max(DEPOSIT_SECONDS, self._measured_seconds))
+        self._budget.charge(cpu_seconds)
+        self.charged_seconds += cpu_seconds
 
     def refund(self) -> None:
-        self._set_charge(0)
-
-    def _set_charge(self, cpu_seconds: float) -> None:
-        self._budget.charge(cpu_seconds - self.charged_seconds)
-        self.charged_seconds = cpu_seconds
+        self.add_cpu_time(-self.charged_seconds)
 
 
 CURRENT_HANDSHAKE = ContextVar[HandshakeCost]("current_handshake")

@@ -2,6 +2,7 @@
 
 import socket
 import time
+from collections import OrderedDict
 from typing import Protocol
 
 from petrel.server.listener.cpu_accounts import CpuScheduler
@@ -10,7 +11,8 @@ from petrel.server.listener.pools import Evictable, FairPool
 
 ANONYMOUS = ""
 
-MAX_ANONYMOUS_COUNT = 1024
+# Each holds 256 KiB or more. If all stall, their eviction still admits 170 handshakes per second.
+MAX_ANONYMOUS_COUNT = 512
 # Two round trips of a slow link. A younger connection is never evicted for a new one.
 AUTHENTICATION_GRACE_SECONDS = 3.0
 # An upload or download, and a liveness probe or a retry.
@@ -34,7 +36,7 @@ class ConnectionRegistry:
         self.scheduler = scheduler
         self.handshake_time = HandshakeBudget()
         self.connections: set[Registered] = set()
-        self.parked_since: dict[socket.socket, float] = {}
+        self.parked_since = OrderedDict[socket.socket, float]()
         """The unread sockets of evicted connections that were in use, without their TLS state.
 
         A reset would destroy an unread refusal, and bring the client back for another handshake.

@@ -16,10 +16,6 @@ class TokenBucket:
         refill = (time.monotonic() - self._updated_at) * self._refill_per_second
         return min(self._capacity, self._level + refill)
 
-    def get_wait_seconds(self) -> float:
-        """Return the time until the level is no longer negative."""
-        return max(0, -self.get_level()) / self._refill_per_second
-
     def charge(self, amount: float) -> None:
         """A negative `amount` is a credit."""
         self._level, self._updated_at = self.get_level() - amount, time.monotonic()
