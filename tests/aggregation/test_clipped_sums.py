@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from petrel.aggregation.clipped_sums import VARIANTS, Voters, compute_clipped_sums
+from petrel.aggregation.clipped_sums import VARIANTS, Voters, compute_clipped_sums, unpack_votes
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
 
 
@@ -37,6 +37,25 @@ def test_kernel_equals_numpy(variant, max_weight, site_count, image_count):
     actual = compute_clipped_sums(votes, tables, Voters.from_weights(weights), *bounds, variant)
 
     assert np.array_equal(actual, compute_expected_sums(votes, tables, weights, *bounds))
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+@pytest.mark.parametrize("max_weight", [1, 32])
+@pytest.mark.parametrize(("site_count", "image_count"), [(1, 1), (7, 63), (600, 4227), (1500, 130)])
+def test_kernel_equals_numpy_on_4_bit_votes(variant, max_weight, site_count, image_count):
+    rng = np.random.default_rng(site_count)
+    pairs = rng.integers(0, 256, (site_count, 3, (image_count + 3) // 2), np.uint8)[:, 1, 1:]
+    votes = np.stack([pairs & 15, pairs >> 4], axis=2).reshape(site_count, -1)[:, :image_count]
+    tables = rng.integers(0, 256, (site_count, 16), np.uint8)
+    tables[:, 15] = NAN_CODE
+    weights = rng.integers(0, max_weight + 1, site_count)
+    bounds = np.sort(rng.integers(0, MAX_CODE + 1, (2, image_count), np.uint8), axis=0)
+
+    actual = compute_clipped_sums(pairs, tables, Voters.from_weights(weights), *bounds, variant)
+
+    assert np.array_equal(actual, compute_expected_sums(votes, tables, weights, *bounds))
+    expected_codes = np.take_along_axis(tables, votes, axis=1)
+    assert np.array_equal(unpack_votes(pairs, tables, image_count), expected_codes)
 
 
 @pytest.mark.parametrize("variant", VARIANTS)

@@ -10,6 +10,7 @@ from petrel.aggregation import combine_shard, convert_version_2_state, get_teach
 from petrel.aggregation.release import Tile
 from petrel.aggregation.state import get_centers
 from petrel.aggregation.statistics import MAX_WEIGHT
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics
 
@@ -67,10 +68,13 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
             has_deadband=precision == 1,
             priors=np.minimum(3 * weights, MAX_WEIGHT),
         )
-        votes = generate_votes(rng, shape)
+        rows = FOUR_BIT_FORMAT.encode_block(generate_votes(rng, shape).reshape(-1, 40))
+        rows = rows.reshape(*shape[:2], -1)
+        parts = [FOUR_BIT_FORMAT.extract_votes(rows, np.arange(40))]
+        votes, levels = FOUR_BIT_FORMAT.read_tile(rows)
 
-        expected = release_images(inputs, statistics, NOISE_KEY, np.arange(7, 47), votes, state)
-        state = combine_shard(inputs, statistics, NOISE_KEY, 7, votes, state)
+        expected = release_images(inputs, statistics, NOISE_KEY, np.arange(7, 47), parts, state)
+        state = combine_shard(inputs, statistics, NOISE_KEY, 7, votes, state, levels)
 
         assert np.array_equal(state, expected)
 

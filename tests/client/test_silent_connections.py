@@ -7,14 +7,17 @@ import time
 from contextlib import suppress
 
 import msgspec
+import numpy as np
 import pytest
 
 from petrel import Client
 from petrel.client import transport, upload_transfer
 from petrel.client.endpoint import Endpoint
+from petrel.protocol.upload_body import build_votes_body
 from tests.client.network import create_predictions
 
 PREDICTIONS = create_predictions(2000)
+BODY_SIZE = len(build_votes_body(PREDICTIONS.astype(np.float16).T))
 
 
 class RelayedConnection(socketserver.BaseRequestHandler):
@@ -89,22 +92,22 @@ def record_requests(monkeypatch, on_request=lambda method: None):
 
 
 def test_upload_resumes_from_its_offset(client, relay, monkeypatch):
-    monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 4000)
+    monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 2000)
 
     def silence_second_chunk(method):
-        if method == "PATCH" and requests[1:] == [("PATCH", 0), ("PATCH", 4000)]:
-            relay.silence_connections(after_byte_count=1000)
+        if method == "PATCH" and requests[1:] == [("PATCH", 0), ("PATCH", 2000)]:
+            relay.silence_connections(after_byte_count=500)
 
     requests = record_requests(monkeypatch, silence_second_chunk)
     started_at = time.monotonic()
     client.upload_predictions(PREDICTIONS)
     assert time.monotonic() - started_at < transport.RESPONSE_TIMEOUT_SECONDS
-    assert requests == [("POST", 0), ("PATCH", 0), ("PATCH", 4000), ("PATCH", 4000)]
+    assert requests == [("POST", 0), ("PATCH", 0), ("PATCH", 2000), ("PATCH", 2000)]
 
 
 @pytest.mark.parametrize(
     ("silenced_method", "byte_count"),
-    [("GET", 0), ("POST", 0), ("PATCH", 0), ("PATCH", PREDICTIONS.size + 200)],
+    [("GET", 0), ("POST", 0), ("PATCH", 0), ("PATCH", BODY_SIZE + 200)],
     ids=["lookup", "creation", "body", "receipt"],
 )
 def test_upload_is_saved_whichever_request_goes_silent(

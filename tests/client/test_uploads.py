@@ -1,5 +1,6 @@
 """The SDK reports the exact outcome of an upload, whatever happens to its requests."""
 
+import hashlib
 import json
 import math
 import re
@@ -13,19 +14,21 @@ import numpy as np
 import pytest
 
 from petrel import Client, NotSavedError, OutcomeUnknownError, PredictionError
-from petrel.client import transport, upload, upload_transfer
+from petrel.client import site, transport, upload, upload_transfer
+from petrel.protocol.codes import encode_by_finding
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.upload_body import build_codes_body, build_votes_body
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 
 PREDICTIONS = create_predictions(1000)
-BODY_SIZE = 8 + 3 + PREDICTIONS.size
+BODY_SIZE = len(build_votes_body(PREDICTIONS.astype(np.float16).T))
 GATEWAY_PAGE = b"<html><body><h1>Gateway error</h1></body></html>"
 
 
 @pytest.fixture
 def small_chunks(monkeypatch):
-    monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 1000)
-    monkeypatch.setattr(upload_transfer, "MAX_CHUNK_BYTES", 1000)
+    monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 500)
+    monkeypatch.setattr(upload_transfer, "MAX_CHUNK_BYTES", 500)
 
 
 def list_offsets(interceptor):
@@ -76,14 +79,14 @@ def test_upload_resumes_after_a_cut_at_the_acknowledged_byte(
     credentials, interceptor, small_chunks
 ):
     def cut_chunk(exchange):
-        if exchange.headers["Upload-Offset"] == "2000":
-            return exchange.forward(exchange.body[:500])
+        if exchange.headers["Upload-Offset"] == "1000":
+            return exchange.forward(exchange.body[:250])
         return exchange.relay()
 
     interceptor.hook = cut_chunk
     with Client(interceptor.route(credentials)) as client:
         client.upload_predictions(PREDICTIONS)
-    assert list_offsets(interceptor) == [0, 1000, 2000, 2500, 3500, 4500, 5500]
+    assert list_offsets(interceptor) == [0, 500, 1000, 1250, 1750, 2250, 2750]
 
 
 def test_restarted_job_continues_the_upload(credentials, interceptor, small_chunks):
@@ -92,7 +95,24 @@ def test_restarted_job_continues_the_upload(credentials, interceptor, small_chun
         Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
     interceptor.hook = lambda exchange: exchange.relay()
     Client(interceptor.route(credentials)).upload_predictions(PREDICTIONS)
-    assert list_offsets(interceptor) == list(range(0, BODY_SIZE, 1000))
+    assert list_offsets(interceptor) == list(range(0, BODY_SIZE, 500))
+
+
+def test_upload_that_an_8_bit_client_left_unresolved_counts_once(
+    network, credentials, interceptor, monkeypatch
+):
+    round_number = network.get_round_number()
+    fail_from_first_patch(interceptor, should_forward=True)
+    with monkeypatch.context() as patch, pytest.raises(OutcomeUnknownError):
+        patch.setattr(site, "build_body", lambda _, __, loaded: build_codes_body(loaded.codes))
+        Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
+    with Client(credentials) as client:
+        receipt = client.upload_predictions(PREDICTIONS)
+    assert receipt.round == round_number
+    assert (
+        receipt.sha256
+        == hashlib.sha256(build_codes_body(encode_by_finding(PREDICTIONS))).hexdigest()
+    )
 
 
 def test_lost_receipt_is_unknown_and_a_retry_in_the_next_round_counts_once(
@@ -169,7 +189,7 @@ def test_upload_moves_to_another_node_when_its_node_goes_silent(
     release = threading.Event()
 
     def stall_from_chunk(exchange):
-        if exchange.headers["Upload-Offset"] == "3000":
+        if exchange.headers["Upload-Offset"] == "1500":
             interceptor.hook = lambda exchange: release.wait()
             return release.wait()
         return exchange.relay()

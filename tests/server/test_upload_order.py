@@ -11,6 +11,7 @@ from blake3 import blake3
 from petrel.metadata.records import Attempt, Round
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.settings import Settings
+from petrel.protocol.votes import get_block_image_count
 from petrel.server import methods
 from petrel.server.config import ProxySetConfig
 from petrel.server.resources import ResourceBudget
@@ -22,6 +23,7 @@ from petrel.server.upload.priority import PrioritySemaphore, get_priority
 from petrel.storage.encryption import Keyring
 
 IMAGE_COUNT, FINDINGS, CHUNK_BYTES = 200_000, [str(index) for index in range(10)], 2**18
+BLOCK_BYTES = 2 * len(FINDINGS) * get_block_image_count(IMAGE_COUNT, len(FINDINGS))
 PLANNER = RoundPlanner(ProxySetConfig("id", IMAGE_COUNT, FINDINGS), Keyring("id", bytes(32)))
 
 
@@ -67,7 +69,7 @@ def send_body(body, round_record):
 
 @pytest.fixture
 def round_record():
-    return Round(1, None, Settings(), 1, 1, None, membership=create_first_membership(5))
+    return Round(1, None, Settings(), 2, 3, None, membership=create_first_membership(5))
 
 
 async def test_simultaneous_uploads_finish_one_after_another(tmp_path, body, send_body):
@@ -92,8 +94,8 @@ async def test_stalled_uploads_stay_within_the_budget_and_change_no_other(
     resources.free_buffer_bytes = 2**20
     for index in range(8):
         await send_body(resources, str(index), stop_offset=10 * CHUNK_BYTES)
-    # Only the incomplete shard of each upload cannot move to disk.
-    assert -8 * CHUNK_BYTES <= resources.free_buffer_bytes < 0
+    # Only the incomplete block of each upload cannot move to disk.
+    assert -8 * BLOCK_BYTES <= resources.free_buffer_bytes < 0
     await send_body(resources, "complete")
     assert resources.peers.files[1, "complete"] == alone.peers.files[1, "complete"]
 

@@ -1,10 +1,12 @@
 """The placement of fragments, checked against a direct count of the fragments that survive."""
 
 import random
+from dataclasses import replace
 from itertools import combinations, pairwise
 
 import pytest
 
+from petrel.aggregation.vote_formats import VOTE_FORMATS
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import Membership, create_first_membership, get_fault_tolerance
 from petrel.placement.placement import Placement
@@ -17,10 +19,10 @@ GEOMETRY = Geometry(image_count=283, finding_count=3, shard_image_count=10, samp
 for_each_redundancy = pytest.mark.parametrize("redundancy", ["replicated", "coded"])
 
 
-def create_layout(redundancy, node_count, holders):
+def create_layout(redundancy, node_count, holders, geometry=GEOMETRY):
     placement = Placement(create_first_membership(node_count))
     data_count = placement.choose_data_count(redundancy, len(holders))
-    return Layout(GEOMETRY, placement, tuple(holders), data_count)
+    return Layout(geometry, placement, tuple(holders), data_count)
 
 
 def list_layouts(redundancy, node_count):
@@ -95,14 +97,16 @@ def test_records_of_a_file_do_not_overlap(redundancy):
         assert first.offset + RECORD_HEADER_SIZE + first.size <= second.offset
 
 
-def test_placement_of_stored_uploads_is_unchanged():
+@pytest.mark.parametrize(("code_table_version", "sample_size"), [(1, 64), (2, 88)])
+def test_placement_of_stored_uploads_is_unchanged(code_table_version, sample_size):
     """A saved upload records only its holders and k, so a change needs a new format version."""
-    stripes = create_layout("coded", 7, [0, 1, 3, 4, 5, 6]).stripes
+    geometry = replace(GEOMETRY, vote_format=VOTE_FORMATS[code_table_version])
+    stripes = create_layout("coded", 7, [0, 1, 3, 4, 5, 6], geometry).stripes
     assert [(stripe.nodes, stripe.extent) for stripe in [*stripes[:3], stripes[-1]]] == [
         ((0, 1, 3, 4, 5, 6), (0, 144)),
         ((4, 3, 5, 6, 0, 1), (160, 144)),
         ((4, 5, 6, 0, 1, 3), (320, 144)),
-        ((0, 1, 3, 4, 5, 6), (2400, 64)),
+        ((0, 1, 3, 4, 5, 6), (2400, sample_size)),
     ]
 
 

@@ -26,6 +26,7 @@ VotePacker = Callable[[Probabilities, Thresholds], Rows]
 ABSTENTION = 15
 RANGE_SIZE = 4
 RANGE_IMAGE_COUNT = 128
+MAX_BLOCK_CELL_COUNT = 163_840
 POSITIONS_PER_CODE = 256
 MAX_POSITION = MAX_CODE * POSITIONS_PER_CODE
 DEFAULT_RANGE = (10837, 43349)
@@ -38,7 +39,7 @@ LEVEL_OFFSETS = np.array([-3.5, -1.25, *range(10), 10.25, 12, 15, np.nan], np.fl
 
 def get_block_image_count(image_count: int, finding_count: int) -> int:
     """Return a power of two, such that a block is small enough for a gateway to buffer."""
-    max_count = max(4096, round_down_to_power_of_two(2**18 // finding_count))
+    max_count = max(4096, round_down_to_power_of_two(MAX_BLOCK_CELL_COUNT // finding_count))
     return min(max_count, max(RANGE_IMAGE_COUNT, round_down_to_power_of_two(image_count // 8)))
 
 
