@@ -109,10 +109,11 @@ def test_reference_labels_take_the_weight_from_a_colluding_majority():
     rng = np.random.default_rng(1)
     logits[:90] = -signal + rng.normal(-4, 1, (90, 4000))
     codes, labels = encode_logits(logits), rng.random(4000) < expit(signal)
+    inputs = replace(create_inputs(140), fault_budgets=[90])
 
-    without_labels = analyze(create_inputs(140), codes[:, :2000])
+    without_labels = analyze(inputs, codes[:, :2000])
     with_labels = analyze(
-        create_inputs(140),
+        inputs,
         codes[:, :2000],
         reference_votes=codes[:, 3500:],
         reference_labels=labels[3500:],
@@ -120,6 +121,42 @@ def test_reference_labels_take_the_weight_from_a_colluding_majority():
 
     assert not without_labels.is_eligible[90:].any()
     assert with_labels.is_eligible[:, 0].tolist() == [False] * 90 + [True] * 50
+
+
+def test_colluders_who_know_the_truth_cannot_recalibrate_a_trusted_finding_with_references():
+    signal, logits = generate_logits(200, 4000)
+    rng = np.random.default_rng(1)
+    truth = signal + rng.normal(0, 1.5, 4000)
+    logits[:30] = 3 + 0.3 * (truth + 2)
+    codes, labels = encode_logits(logits), rng.random(4000) < expit(truth)
+
+    without_labels = analyze(create_inputs(200), codes[:, :2000])
+    with_labels = analyze(
+        create_inputs(200),
+        codes[:, :2000],
+        reference_votes=codes[:, 2000:],
+        reference_labels=labels[2000:],
+    )
+
+    assert np.array_equal(with_labels.tables, without_labels.tables)
+    assert with_labels.weights[:30].sum() < 0.3 * with_labels.weights.sum()
+
+
+def test_reference_labels_never_give_a_finding_its_quorum():
+    """The 110 honest sites would pass screening only if the labels discredited the others."""
+    signal, logits = generate_logits(180, 4000)
+    rng = np.random.default_rng(1)
+    logits[:70] = np.where(rng.random((70, 4000)) < 0.1, np.nan, -4 - signal)
+    logits[70:] += rng.normal(0, 4, (110, 4000))
+    logits[70:, :2000][rng.random((110, 2000)) < 0.6] = np.nan
+    inputs = replace(create_inputs(180, min_contributors=100), fault_budgets=[30])
+    codes, labels = encode_logits(logits), rng.random(4000) < expit(signal)
+
+    statistics = analyze(
+        inputs, codes[:, :2000], reference_votes=codes[:, 2000:], reference_labels=labels[2000:]
+    )
+
+    assert statistics.is_eligible.sum() < 100
 
 
 def combine_sparse_finding(logits):

@@ -5,6 +5,7 @@ and never reduces the fault budget, so the guarantee of `release` holds even if 
 """
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -54,6 +55,15 @@ class FindingSample:
         return np.broadcast_to(levels, (len(self.votes), levels.shape[-1]))
 
 
+class _Screening(NamedTuple):
+    fit: ConsensusFit
+    priors: NDArray[np.int64]
+    """[site]: the weights of the consensus and of all medians; 0 if the site does not count."""
+    categories: Codes
+    rejected_weights: NDArray[np.int64]
+    """[site]: the prior that an uncorrelated site would have had; 0 for the others."""
+
+
 @dataclass(frozen=True)
 class _CalibratedSample:
     tables: Codes
@@ -68,16 +78,17 @@ def analyze_finding(
     """Analyze one finding for teacher `version`. The result is as confidential as uploads."""
     inputs = inputs.select_finding(finding_index)
     sites = np.zeros((len(sample.votes), 1), SITE_DTYPE)
-    categories = sites["category"][:, 0]
     scores = StandardScores(sample.votes, sample.get_levels())
-    fit, priors = _screen_sites(inputs, sample, scores, categories)
-    calibration = _calibrate_sites(inputs, sample, scores, fit, priors, categories)
+    screening, reference_weights = _screen_with_references(inputs, sample, scores)
+    fit, priors, categories, _ = screening
+    calibration = _calibrate_sites(inputs, sample, scores, screening)
     if calibration is None:
         categories[priors > 0] = Category.DISPUTED
+        sites["category"][:, 0] = categories
         return SiteStatistics(sites, [FindingParameters()]).to_bytes()
 
     calibrated = _apply_calibration(inputs, sample, calibration, priors)
-    weights = priors * weighting.compute_skill_weights(fit.correlations, priors)
+    weights = reference_weights * weighting.compute_skill_weights(fit.correlations, priors)
     if inputs.settings.enable_collusion_filter:
         residuals = weighting.Residuals(
             apply_tables(calibrated.tables, sample.votes),
@@ -90,6 +101,7 @@ def analyze_finding(
         categories[factors < 1 / 2] = Category.CORRELATED_GROUP
         weights *= factors
     categories[inputs.is_excluded[:, 0] & (priors > 0)] = Category.EXCLUDED
+    sites["category"][:, 0] = categories
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
     sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
 
@@ -116,40 +128,53 @@ def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics
     )
 
 
-def _screen_sites(
-    inputs: RoundInputs, sample: FindingSample, scores: StandardScores, categories: Codes
-) -> tuple[ConsensusFit, NDArray[np.int64]]:
-    """Fill `categories`. Return the fit, and weights that are 0 for a site that does not count."""
-    is_enabled = inputs.settings.enable_screening
-    if is_enabled:
+def _screen_with_references(
+    inputs: RoundInputs, sample: FindingSample, scores: StandardScores
+) -> tuple[_Screening, Doubles]:
+    """Return the screening, and the weights that the reference labels give the counted sites.
+
+    Colluders who know the truth can win nearly all of that weight. So it chooses the consensus
+    and the calibration only of a finding that has too few voters to be trusted either way.
+    """
+    categories = np.full(len(sample.votes), Category.ELIGIBLE, np.uint8)
+    if inputs.settings.enable_screening:
         categories[scores.deviations < MIN_DEVIATION_LOGITS] = Category.CONSTANT
         categories[scores.vote_counts < MIN_VOTE_SHARE * sample.votes.shape[1]] = Category.ABSTAINED
     categories[~inputs.may_vote[:, 0]] = Category.NOT_PERMITTED
-    rows = np.flatnonzero(categories == Category.ELIGIBLE)
-    priors = np.zeros(len(categories), np.int64)
-    priors[rows] = MAX_WEIGHT
-    if len(rows) and sample.reference_votes is not None and sample.reference_labels is not None:
-        reference_scores = apply_tables(scores.tables[rows], sample.reference_votes[rows])
-        factors = compute_reference_weights(reference_scores, sample.reference_labels)
-        priors[rows] = np.rint(MAX_WEIGHT * factors).clip(min=1)
-    fit = scores.fit_consensus(priors)
-    if is_enabled:
-        if (fit.correlations[rows] < MIN_CORRELATION).any():
-            fit = scores.fit_consensus(priors * (fit.correlations >= MIN_CORRELATION))
-        rejected_rows = rows[fit.correlations[rows] < MIN_CORRELATION]
-        categories[rejected_rows], priors[rejected_rows] = Category.UNCORRELATED, 0
-    return fit, priors
+    is_candidate = categories == Category.ELIGIBLE
+    screening = _screen_sites(inputs, scores, categories, MAX_WEIGHT * is_candidate)
+    if sample.reference_votes is None or sample.reference_labels is None or not is_candidate.any():
+        return screening, screening.priors / MAX_WEIGHT
+
+    reference_scores = apply_tables(scores.tables, sample.reference_votes)[is_candidate]
+    factors = compute_reference_weights(reference_scores, sample.reference_labels)
+    weights = np.zeros(len(categories), np.int64)
+    weights[is_candidate] = np.rint(MAX_WEIGHT * factors).clip(min=1)
+    trusted_count = inputs.trusted_vote_counts[0]
+    if np.count_nonzero(screening.priors) < trusted_count:
+        weighted = _screen_sites(inputs, scores, categories, weights)
+        if np.count_nonzero(weighted.priors) < trusted_count:
+            return weighted, weighted.priors / MAX_WEIGHT
+    return screening, weighting.cap_reference_weights(weights, screening.priors)
+
+
+def _screen_sites(
+    inputs: RoundInputs, scores: StandardScores, categories: Codes, weights: NDArray[np.int64]
+) -> _Screening:
+    """Reject the sites with positive `weights` that do not follow their weighted consensus."""
+    fit, is_rejected = scores.fit_consensus(weights), np.zeros(len(weights), np.bool_)
+    if inputs.settings.enable_screening and weights[fit.correlations < MIN_CORRELATION].any():
+        fit = scores.fit_consensus(weights * (fit.correlations >= MIN_CORRELATION))
+        is_rejected = (weights > 0) & (fit.correlations < MIN_CORRELATION)
+    categories = np.where(is_rejected, np.uint8(Category.UNCORRELATED), categories)
+    return _Screening(fit, weights * ~is_rejected, categories, weights * is_rejected)
 
 
 def _calibrate_sites(
-    inputs: RoundInputs,
-    sample: FindingSample,
-    scores: StandardScores,
-    fit: ConsensusFit,
-    priors: NDArray[np.int64],
-    categories: Codes,
+    inputs: RoundInputs, sample: FindingSample, scores: StandardScores, screening: _Screening
 ) -> Calibration | None:
     """Return None if no vote may count."""
+    fit, priors, _, rejected_weights = screening
     if not priors.any():
         return None
     is_enabled = inputs.settings.enable_calibration
@@ -162,7 +187,7 @@ def _calibrate_sites(
         fit,
         scores.compute_mean_probabilities(),
         priors,
-        categories == Category.UNCORRELATED,
+        rejected_weights,
         _apply_calibration(inputs, sample, calibration, priors).centers,
     )
 

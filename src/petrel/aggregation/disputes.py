@@ -15,7 +15,7 @@ from petrel.aggregation.calibration import Calibration, compute_quantile
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.consensus import ConsensusFit
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Doubles, Mask
+from petrel.aggregation.levels import Doubles
 from petrel.aggregation.state import CENTER_BITS
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, get_decoding_table
 
@@ -35,17 +35,15 @@ def shrink_calibration(
     fit: ConsensusFit,
     mean_probabilities: Doubles,
     priors: NDArray[np.int64],
-    is_uncorrelated: Mask,
+    rejected_weights: NDArray[np.int64],
     centers: Integers,
 ) -> Calibration | None:
     """Return a more cautious calibration, or None if the finding is disputed.
 
-    The `is_uncorrelated` sites failed screening, but they are the honest ones if colluders made
+    Sites with `rejected_weights` failed screening, but they are the honest ones if colluders made
     the consensus. `centers` are those of the sample under `calibration`.
     """
-    # Reference labels lower the weight of the sites that they contradict, here too.
-    is_disputing = is_uncorrelated & (mean_probabilities > MIN_MEAN_PROBABILITY)
-    weights = np.where(is_disputing, priors[priors > 0].min(), priors)
+    weights = priors + rejected_weights * (mean_probabilities > MIN_MEAN_PROBABILITY)
     voter_count = int(np.count_nonzero(weights))
     honest_count = max(inputs.settings.min_contributors, voter_count - inputs.fault_budgets[0])
     share = min(honest_count / voter_count, 1) / 2

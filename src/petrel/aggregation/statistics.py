@@ -19,8 +19,8 @@ MAX_WEIGHT = 32
 SITE_DTYPE = np.dtype(
     [("category", "u1"), ("weight", "u1"), ("prior", "u1"), ("gain", "<f4"), ("offset", "<f4")]
 )
-"""A calibrated code is gain * logit + offset. `prior` is the weight that the reference labels alone
-give. Both weights are 0 if and only if the site's votes do not count."""
+"""A calibrated code is gain * logit + offset. `prior` is equal for the counted sites, unless
+reference labels weight a provisional finding. Both weights are 0 exactly if no vote counts."""
 
 
 class Category(IntEnum):

@@ -68,6 +68,12 @@ def compute_skill_weights(correlations: Doubles, priors: NDArray[np.int64]) -> D
     )
 
 
+def cap_reference_weights(weights: NDArray[np.int64], priors: NDArray[np.int64]) -> Doubles:
+    """Give half of the counted sites full weight, so that a minority cannot take nearly all."""
+    cap = compute_quantile(weights.astype(np.float64), priors) if priors.any() else 1
+    return np.asarray(np.minimum(weights / cap, 1) * (priors > 0))
+
+
 def compute_group_weights(
     residuals: Residuals, priors: NDArray[np.int64], group_size: int, order: NDArray[np.uint64]
 ) -> Doubles:
