@@ -21,7 +21,7 @@ GROUPS = {
         *("extreme/rank", "masked/error-up", "quiet/halves", "selective/2%", "withhold/decoy"),
         *("searched/level-down", "tuned/flat-up", "varying/late", "sparse/*"),
     ),
-    "reference": ("extreme/rank", "masked/rank", "quiet/halves"),
+    "reference": ("extreme/rank", "masked/rank", "quiet/halves", "independent/accurate-offset"),
     **{
         f"{count}-sites": (*SPREAD_ATTACKS, "withhold/positives", "varying/on-off", "independent/*")
         for count in SMALL_SITE_COUNTS

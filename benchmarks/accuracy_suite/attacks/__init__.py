@@ -13,6 +13,7 @@ import numpy as np
 from accuracy_suite.attacks import displacement
 from accuracy_suite.attacks.context import Attack, AttackContext
 from accuracy_suite.attacks.displacement import EXTREME_PUSH, Displacement
+from accuracy_suite.attacks.independent import INDEPENDENT_ATTACKS
 from accuracy_suite.attacks.schedules import Scheduled, SparseFindingsOnly
 from accuracy_suite.attacks.tuned import (
     BalancedSigns,
@@ -120,3 +121,4 @@ ATTACKS |= {
     }.items()
 }
 ATTACKS["sparse/push"] = SparseFindingsOnly(Displacement(1.5))
+ATTACKS |= INDEPENDENT_ATTACKS
