@@ -1,6 +1,7 @@
 /* Weighted sums of clipped votes. clipped_sums.py documents the arguments.
  *
- * The loops are plain C that the compiler vectorizes once per instruction set. */
+ * The loops are plain C that the compiler vectorizes once per instruction set, except for the
+ * look-ups and the AVX2 loop over 4-bit votes. */
 #include <Python.h>
 #include <stdint.h>
 #include <string.h>
@@ -9,8 +10,8 @@
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 
-enum { NAN_CODE = 255, TABLE_SIZE = 256, BLOCK_IMAGE_COUNT = 2048, MAX_RUN_LENGTH = 255 };
-enum { PACKED_TABLE_SIZE = 16, PREFETCH_DISTANCE = 2 };
+enum { NAN_CODE = 255, TABLE_SIZE = 256, BLOCK_IMAGE_COUNT = 4096, MAX_RUN_LENGTH = 255 };
+enum { PACKED_TABLE_SIZE = 16, PREFETCH_DISTANCE = 2, GROUP_ROW_COUNT = 8 };
 enum { VOTES, TABLES, ROWS, WEIGHTS, LOWER_BOUNDS, UPPER_BOUNDS, OUTPUT, BUFFER_COUNT };
 enum { WEIGHTED_SUMS, TOTAL_WEIGHTS, VOTE_COUNTS, BELOW_COUNTS, ABOVE_COUNTS, OUTPUT_COUNT };
 
@@ -50,8 +51,8 @@ INLINE void unpack_scalar(const uint8_t *table, const uint8_t *pairs, const uint
 }
 
 INLINE void add_row(Run *restrict run, const uint8_t *restrict votes, const uint8_t *restrict lower,
-                    const uint8_t *restrict upper, Py_ssize_t count) {
-    for (Py_ssize_t i = 0; i < count; i++) {
+                    const uint8_t *restrict upper, Py_ssize_t first, Py_ssize_t count) {
+    for (Py_ssize_t i = first; i < count; i++) {
         uint8_t vote = votes[i], raised = MAX(vote, lower[i]), clipped = MIN(raised, upper[i]);
         run->sums[i] += clipped;
         run->abstentions[i] += vote == NAN_CODE;
@@ -84,101 +85,50 @@ INLINE const uint8_t *get_codes(const Job *job, Py_ssize_t index, Py_ssize_t sta
     return job->votes + row * job->site_stride + (start >> job->is_packed);
 }
 
-INLINE void sum_rows(const Job *job, Lookup look_up, Py_ssize_t table_size) {
+/* Like add_row for `row_count` packed rows from `index`. Returns how many images it has added. */
+typedef Py_ssize_t GroupAdder(const Job *job, Run *run, Py_ssize_t index, int row_count,
+                              Py_ssize_t start, Py_ssize_t count);
+
+INLINE void sum_rows(const Job *job, Lookup look_up, GroupAdder add_group, Py_ssize_t table_size) {
     _Alignas(64) uint8_t votes[BLOCK_IMAGE_COUNT];
     _Alignas(64) Run run;
     for (Py_ssize_t start = 0; start < job->image_count; start += BLOCK_IMAGE_COUNT) {
         Py_ssize_t count = MIN(BLOCK_IMAGE_COUNT, job->image_count - start);
         for (Py_ssize_t index = 0; index < job->row_count;) {
             int32_t weight = job->weights[index], length = 0;
+            while (length < MAX_RUN_LENGTH && index + length < job->row_count &&
+                   job->weights[index + length] == weight) {
+                length++;
+            }
             memset(&run, 0, sizeof(run));
-            do {
-                look_up(job->tables + job->rows[index] * table_size, get_codes(job, index, start),
-                        get_codes(job, index + PREFETCH_DISTANCE, start), votes, count);
-                index++;
-                add_row(&run, votes, job->lower_bounds + start, job->upper_bounds + start, count);
-            } while (++length < MAX_RUN_LENGTH && index < job->row_count &&
-                     job->weights[index] == weight);
+            Py_ssize_t done = 0, stop = index + length;
+            for (Py_ssize_t first = index; add_group && first < stop; first += GROUP_ROW_COUNT) {
+                int row_count = MIN(GROUP_ROW_COUNT, stop - first);
+                done = add_group(job, &run, first, row_count, start, count);
+            }
+            for (; done < count && index < stop; index++) {
+                look_up(job->tables + job->rows[index] * table_size,
+                        get_codes(job, index, start + done),
+                        get_codes(job, index + PREFETCH_DISTANCE, start + done), votes + done,
+                        count - done);
+                add_row(&run, votes, job->lower_bounds + start, job->upper_bounds + start, done,
+                        count);
+            }
+            index = stop;
             add_run(job, &run, start, count, length, weight);
         }
     }
 }
 
-INLINE void run_job(const Job *job, Lookup look_up, Lookup unpack) {
-    if (job->is_packed) sum_rows(job, unpack, PACKED_TABLE_SIZE);
-    else sum_rows(job, look_up, TABLE_SIZE);
+INLINE void run_job(const Job *job, Lookup look_up, Lookup unpack, GroupAdder add_group) {
+    if (job->is_packed) sum_rows(job, unpack, add_group, PACKED_TABLE_SIZE);
+    else sum_rows(job, look_up, NULL, TABLE_SIZE);
 }
 
-static void run_portable(const Job *job) { run_job(job, look_up_scalar, unpack_scalar); }
+static void run_portable(const Job *job) { run_job(job, look_up_scalar, unpack_scalar, NULL); }
 
 #if defined(__x86_64__)
-#include <immintrin.h>
-#define AVX2 __attribute__((target("avx2")))
-#define AVX512 __attribute__((target("avx512bw,avx512vl,avx512vbmi")))
-
-AVX512 INLINE void look_up_avx512(const uint8_t *table, const uint8_t *codes,
-                                  const uint8_t *later_codes, uint8_t *output, Py_ssize_t count) {
-    __m512i parts[4];
-    memcpy(parts, table, sizeof(parts));
-    for (Py_ssize_t i = 0; i < count; i += 64) {
-        __builtin_prefetch(later_codes + i, 0, 2);
-        __mmask64 is_valid = ~0ULL >> MAX(i + 64 - count, 0);
-        __m512i indices = _mm512_maskz_loadu_epi8(is_valid, codes + i);
-        __m512i low = _mm512_permutex2var_epi8(parts[0], indices, parts[1]);
-        __m512i high = _mm512_permutex2var_epi8(parts[2], indices, parts[3]);
-        __m512i values = _mm512_mask_blend_epi8(_mm512_movepi8_mask(indices), low, high);
-        _mm512_storeu_si512(output + i, values);
-    }
-}
-
-AVX512 INLINE void unpack_avx512(const uint8_t *table, const uint8_t *pairs,
-                                 const uint8_t *later_pairs, uint8_t *output, Py_ssize_t count) {
-    __m512i entries = _mm512_broadcast_i32x4(_mm_loadu_si128((const __m128i *)table));
-    Py_ssize_t i = 0;
-    for (; i + 64 <= count; i += 64) {
-        __builtin_prefetch(later_pairs + i / 2, 0, 2);
-        __m512i words = _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)(pairs + i / 2)));
-        __m512i indices = (words | _mm512_slli_epi16(words, 4)) & _mm512_set1_epi8(15);
-        _mm512_storeu_si512(output + i, _mm512_shuffle_epi8(entries, indices));
-    }
-    unpack_scalar(table, pairs + i / 2, later_pairs, output + i, count - i);
-}
-
-AVX512 static void run_avx512(const Job *job) { run_job(job, look_up_avx512, unpack_avx512); }
-
-/* A shuffle reads 16 entries, and gives 0 for an index with its top bit set. */
-AVX2 INLINE void look_up_avx2(const uint8_t *table, const uint8_t *codes,
-                              const uint8_t *later_codes, uint8_t *output, Py_ssize_t count) {
-    Py_ssize_t i = 0;
-    for (; i + 32 <= count; i += 32) {
-        __builtin_prefetch(later_codes + i, 0, 2);
-        __m256i indices = _mm256_loadu_si256((const __m256i *)(codes + i));
-        __m256i values = _mm256_setzero_si256();
-        for (int part = 0; part < TABLE_SIZE; part += 16) {
-            __m128i entries = _mm_loadu_si128((const __m128i *)(table + part));
-            __m256i selectors = _mm256_adds_epu8(indices, _mm256_set1_epi8(128 - 16));
-            values |= _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(entries), selectors);
-            indices = _mm256_sub_epi8(indices, _mm256_set1_epi8(16));
-        }
-        _mm256_storeu_si256((__m256i *)(output + i), values);
-    }
-    look_up_scalar(table, codes + i, later_codes + i, output + i, count - i);
-}
-
-AVX2 INLINE void unpack_avx2(const uint8_t *table, const uint8_t *pairs, const uint8_t *later_pairs,
-                             uint8_t *output, Py_ssize_t count) {
-    __m256i entries = _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)table));
-    Py_ssize_t i = 0;
-    for (; i + 32 <= count; i += 32) {
-        __builtin_prefetch(later_pairs + i / 2, 0, 2);
-        __m256i words = _mm256_cvtepu8_epi16(_mm_loadu_si128((const __m128i *)(pairs + i / 2)));
-        __m256i indices = (words | _mm256_slli_epi16(words, 4)) & _mm256_set1_epi8(15);
-        _mm256_storeu_si256((__m256i *)(output + i), _mm256_shuffle_epi8(entries, indices));
-    }
-    unpack_scalar(table, pairs + i / 2, later_pairs, output + i, count - i);
-}
-
-AVX2 static void run_avx2(const Job *job) { run_job(job, look_up_avx2, unpack_avx2); }
+#include "_clipped_sums_x86.h"
 #endif
 
 typedef struct {
@@ -195,7 +145,7 @@ static void detect_variants(void) {
 #if defined(__x86_64__)
     if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
         __builtin_cpu_supports("avx512vbmi")) {
-        variants[variant_count++] = (Variant){"avx512", run_avx512, unpack_avx512};
+        variants[variant_count++] = (Variant){"avx512", run_avx512, unpack_avx2};
     }
     if (__builtin_cpu_supports("avx2")) {
         variants[variant_count++] = (Variant){"avx2", run_avx2, unpack_avx2};
@@ -281,7 +231,9 @@ static PyObject *fill_unpacked(PyObject *Py_UNUSED(module), PyObject *arguments)
     Py_ssize_t image_count;
     PyObject *source, *result = NULL;
     Py_buffer pairs = {0}, tables, output;
-    if (!PyArg_ParseTuple(arguments, "Oy*nw*", &source, &tables, &image_count, &output)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "Oy*nw*", &source, &tables, &image_count, &output)) {
+        return NULL;
+    }
     if (PyObject_GetBuffer(source, &pairs, PyBUF_STRIDES) == 0) {
         if (has_valid_rows(&pairs, &tables, image_count) &&
             tables.len == pairs.shape[0] * PACKED_TABLE_SIZE &&
