@@ -2,6 +2,7 @@
 
 import io
 import json
+import time
 
 import numpy as np
 import pytest
@@ -51,8 +52,12 @@ class History:
         self.teachers, self.documents, self.trusted_labels, self.all_labels = [], [], [], []
         for number in range(1, ROUND_COUNT + 1):
             uploads = create_uploads(number)
-            for index, client in enumerate(clients):
-                client.upload_predictions(uploads[index])
+            *first_indices, last_index = np.random.default_rng(number).permutation(SITE_COUNT)
+            for index in first_indices:
+                clients[index].upload_predictions(uploads[index])
+            # Nodes cache slices in the order of arrival, and then combine them in place.
+            time.sleep(0.6 * (number % 2))
+            clients[last_index].upload_predictions(uploads[last_index])
             self.teachers.append(
                 self.client.wait_for_teacher(number, 120, include_provisional=True)
             )

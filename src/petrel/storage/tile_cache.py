@@ -1,11 +1,19 @@
-"""Decrypted slices of one round in memory, arranged so that one copy yields a shard's tile."""
+"""Decrypted slices of one round in memory, arranged as the tiles of their shards."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.placement.geometry import Geometry
+
+
+class CachedMatrix(NamedTuple):
+    """`slices[row_indices[i]]` belongs to upload i. It must not be modified."""
+
+    slices: NDArray[np.uint8]
+    row_indices: list[int]
 
 
 class TileCache:
@@ -47,6 +55,24 @@ class TileCache:
     def confirm_slice(self, attempt_id: str, slice_index: int) -> None:
         row = self._reserved_rows[slice_index][attempt_id]
         self._confirmed_rows.setdefault(slice_index, {})[attempt_id] = row
+
+    def add_slice(
+        self, attempt_id: str, slice_index: int, content: memoryview, free_bytes: int
+    ) -> None:
+        """Reserve, fill and confirm a row, unless the writer has reserved it or it does not fit."""
+        if attempt_id not in self._reserved_rows.get(slice_index, ()) and (
+            row := self.reserve_slice(attempt_id, slice_index, free_bytes)
+        ):
+            row[:] = content
+            self.confirm_slice(attempt_id, slice_index)
+
+    def get_matrix(self, attempt_ids: Sequence[str], slice_index: int) -> CachedMatrix | None:
+        """Return the slices without a copy, if the matrix has exactly those of `attempt_ids`."""
+        confirmed = self._confirmed_rows.get(slice_index, {})
+        rows = [confirmed.get(attempt_id, -1) for attempt_id in attempt_ids]
+        if not rows or sorted(rows) != list(range(len(rows))):
+            return None
+        return CachedMatrix(self._matrices[slice_index][: len(rows)], rows)
 
     def copy_slices(
         self, attempt_ids: Sequence[str], slice_index: int, tile: NDArray[np.uint8]

@@ -19,7 +19,9 @@ from petrel.server.round_plans import StoredUpload
 from petrel.storage.fragment_store import FileName
 from petrel.storage.layout import Stripe
 from petrel.storage.stripe_code import Buffer
+from petrel.storage.tile_cache import CachedMatrix
 
+MAX_UNCACHED_SHARE = 0.25
 READ_BATCH_FRAGMENT_COUNT = 16
 CONCURRENT_BATCH_COUNT = 6
 # After this time a node is suspended, and is only asked if the others do not suffice.
@@ -80,6 +82,24 @@ class FragmentReader:
     @property
     def node_index(self) -> int:
         return self._peers.node_index
+
+    async def read_cached_matrix(
+        self, uploads: list[StoredUpload], slice_index: int
+    ) -> CachedMatrix | None:
+        """Return one slice of every upload in arrival order, or None unless nearly all are cached.
+
+        The last uploads before a close are not cached yet, and are added here. Raises ApiError.
+        """
+        missing = [upload for upload in uploads if not self._cache.has_slice(upload, slice_index)]
+        if len(missing) > MAX_UNCACHED_SHARE * len(uploads):
+            return None
+        if missing:
+            slice_size = missing[0].layout.geometry.get_slice_size(slice_index)
+            rows = np.empty((len(missing), slice_size), np.uint8)
+            await self.read_slices(missing, slice_index, rows)
+            for upload, row in zip(missing, rows, strict=True):
+                self._cache.add_slice(upload, slice_index, row.data)
+        return self._cache.get_matrix(uploads, slice_index)
 
     async def read_slices(
         self, uploads: list[StoredUpload], slice_index: int, rows: NDArray[np.uint8]

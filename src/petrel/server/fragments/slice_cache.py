@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.spill_file import SpillFile
 from petrel.storage.stripe_code import Buffer
-from petrel.storage.tile_cache import TileCache
+from petrel.storage.tile_cache import CachedMatrix, TileCache
 
 
 class SliceCache:
@@ -65,6 +65,18 @@ class SliceCache:
     def confirm_slice(self, upload: StoredUpload, slice_index: int) -> None:
         self.peak_memory_bytes = max(self.peak_memory_bytes, self.memory_bytes)
         self._tiles[upload.name.round_number].confirm_slice(upload.name.attempt_id, slice_index)
+
+    def add_slice(self, upload: StoredUpload, slice_index: int, content: memoryview) -> None:
+        """Add to a round that is cached. It is safe beside the task that reserves slices."""
+        number, attempt_id = upload.name
+        if number in self._tiles:
+            free_bytes = self._max_memory_bytes - self.memory_bytes
+            self._tiles[number].add_slice(attempt_id, slice_index, content, free_bytes)
+
+    def get_matrix(self, uploads: list[StoredUpload], slice_index: int) -> CachedMatrix | None:
+        tiles = self._tiles.get(uploads[0].name.round_number) if uploads else None
+        attempt_ids = [upload.name.attempt_id for upload in uploads]
+        return tiles.get_matrix(attempt_ids, slice_index) if tiles else None
 
     def copy_slices(
         self, uploads: list[StoredUpload], slice_index: int, tile: NDArray[np.uint8]

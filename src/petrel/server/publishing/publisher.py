@@ -108,7 +108,7 @@ class Publisher:
         encrypted = await dispatch_tasks(
             findings,
             peers.list_operational_nodes(),
-            workspace.plan.placement,
+            workspace.finding_placement,
             len(findings),
             lambda node, index: peers.call(
                 node,

@@ -43,6 +43,26 @@ class RoundJob:
             )
         return self._sample
 
+    async def read_finding_sample(self, finding_index: int) -> Codes:
+        """Return [site, byte] of `get_sample`, without a copy of the other findings."""
+        if cached := await self._read_cached_tile(self.geometry.sample_slice_index):
+            slices, row_indices = cached
+            return slices[row_indices, finding_index]
+        return (await self.get_sample())[:, finding_index]
+
+    @asynccontextmanager
+    async def read_unordered_tile(self, shard_index: int) -> AsyncIterator[tuple[Codes, list[int]]]:
+        """Like `read_tile`, but in any order of the sites; also yield the row of each site.
+
+        A cached tile is then used in place, which saves the copy and its page faults.
+        """
+        if cached := await self._read_cached_tile(shard_index):
+            async with self._tile_slots:
+                yield cached
+        else:
+            async with self.read_tile(shard_index) as tile:
+                yield tile, list(range(len(tile)))
+
     @asynccontextmanager
     async def read_tile(self, shard_index: int) -> AsyncIterator[Codes]:
         """Yield a pooled buffer with the shard's slices [site, finding, byte].
@@ -59,3 +79,9 @@ class RoundJob:
             await self._reader.read_slices(self._uploads, shard_index, tile.reshape(shape[0], -1))
             yield tile
             self._free_buffers.append(buffer)
+
+    async def _read_cached_tile(self, slice_index: int) -> tuple[Codes, list[int]] | None:
+        if (cached := await self._reader.read_cached_matrix(self._uploads, slice_index)) is None:
+            return None
+        shape = (len(self._uploads), self.geometry.finding_count, -1)
+        return cached.slices.reshape(shape), cached.row_indices

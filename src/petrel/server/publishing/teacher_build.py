@@ -59,11 +59,15 @@ class TeacherBuild:
             self._slice_added.set()
             self._slice_added = asyncio.Event()
 
-    async def wait_until_synced(self) -> SyncOutcome:
-        """Raises ApiError. The next call then writes the files again, as after a new epoch."""
+    async def wait_for_slices(self) -> None:
+        """Return once all slices are here, or none has arrived for LATE_SLICE_TIMEOUT_SECONDS."""
         with suppress(TimeoutError):
             while not self._is_complete:
                 await asyncio.wait_for(self._slice_added.wait(), LATE_SLICE_TIMEOUT_SECONDS)
+
+    async def wait_until_synced(self) -> SyncOutcome:
+        """Raises ApiError. The next call then writes the files again, as after a new epoch."""
+        await self.wait_for_slices()
         if not self._is_complete:
             shards = range(self._geometry.shard_count)
             return SyncOutcome(0, None, [index for index in shards if index not in self.slices])

@@ -63,7 +63,8 @@ class Worker:
             key = BuildKey(number, parent_version, statistics_sha256)
             workspace.own_shard_runs.start(key, partial(self._combine_own_shards, workspace, key))
             return
-        for index in self._list_own_tasks(workspace, workspace.plan.geometry.finding_count):
+        finding_count = workspace.plan.geometry.finding_count
+        for index in workspace.finding_placement.list_shards(self._peers.node_index, finding_count):
             request = AnalysisRequest(number, parent_version, index)
             workspace.analyses.start(request, partial(self._compute_analysis, workspace, request))
 
@@ -83,15 +84,13 @@ class Worker:
         await deliveries.run(request.shard_index, deliver)
         return methods.Empty()
 
-    def _list_own_tasks(self, workspace: RoundWorkspace, task_count: int) -> list[int]:
-        return workspace.plan.placement.list_shards(self._peers.node_index, task_count)
-
     async def _compute_analysis(self, workspace: RoundWorkspace, request: AnalysisRequest) -> bytes:
-        index = request.finding_index
+        index, started_at = request.finding_index, time.monotonic()
         sample, parent = await asyncio.gather(
-            workspace.job.get_sample(), self._parents.load_state(request.parent_version)
+            workspace.job.read_finding_sample(index),
+            self._parents.load_state(request.parent_version),
         )
-        votes, levels = workspace.plan.geometry.vote_format.read_sample(sample[:, index])
+        votes, levels = workspace.plan.geometry.vote_format.read_sample(sample)
         parent_sample = parent.cells[workspace.plan.sample_indices, index]
         analysis = await run_on_cpu(
             aggregation.analyze_finding,
@@ -101,11 +100,13 @@ class Worker:
             index,
             aggregation.FindingSample(votes, parent_sample, levels),
         )
+        seconds = round(time.monotonic() - started_at, 3)
+        logger.info("finding analyzed", round=request.round_number, finding=index, seconds=seconds)
         return self._keyring.seal(get_statistics_purpose(request.round_number), analysis)
 
     async def _combine_own_shards(self, workspace: RoundWorkspace, key: BuildKey) -> None:
-        started_at = time.monotonic()
-        shards = iter(self._list_own_tasks(workspace, workspace.plan.geometry.shard_count))
+        started_at, cpu_started_at, plan = time.monotonic(), time.process_time(), workspace.plan
+        shards = iter(plan.placement.list_shards(self._peers.node_index, plan.geometry.shard_count))
 
         async def combine_remaining_shards() -> None:
             for shard_index in shards:
@@ -113,8 +114,12 @@ class Worker:
 
         count = workspace.concurrent_shard_count
         await asyncio.gather(*(combine_remaining_shards() for _ in range(count)))
-        seconds = round(time.monotonic() - started_at, 3)
-        logger.info("own shards combined", round=key.round_number, seconds=seconds)
+        logger.info(
+            "own shards combined",
+            round=key.round_number,
+            seconds=round(time.monotonic() - started_at, 3),
+            node_cpu_seconds=round(time.process_time() - cpu_started_at, 3),
+        )
 
     async def _deliver_slice(self, workspace: RoundWorkspace, key: BuildKey, index: int) -> None:
         """A slice that its previous owner has sent here is not computed again."""
@@ -141,13 +146,14 @@ class Worker:
         shared = await workspace.shard_inputs.run(key, partial(self._load_inputs, workspace, key))
         images = workspace.plan.geometry.get_image_range(shard_index)
         parent = shared.parent.cells[images.start : images.stop]
-        async with workspace.job.read_tile(shard_index) as rows:
+        async with workspace.job.read_unordered_tile(shard_index) as (rows, row_indices):
+            statistics = shared.get_reordered_statistics(row_indices)
 
             def combine_votes() -> TeacherSlice:
                 votes, levels = workspace.plan.geometry.vote_format.read_tile(rows)
                 state = aggregation.combine_shard(
                     workspace.closed.inputs,
-                    shared.statistics,
+                    statistics,
                     shared.noise_key,
                     images.start,
                     votes,

@@ -2,10 +2,14 @@
 
 from dataclasses import dataclass, field
 
+import numpy as np
+from msgspec.structs import replace
+
 from petrel.aggregation import SiteStatistics
 from petrel.aggregation.collusion_scan import ImageSelector
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.placement.placement import Placement
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import RoundState
 from petrel.server.concurrency import TaskCache
@@ -26,6 +30,14 @@ class ShardInputs:
     statistics: SiteStatistics
     noise_key: bytes
     parent: ParentState
+    _reordered: dict[tuple[int, ...], SiteStatistics] = field(default_factory=dict)
+
+    def get_reordered_statistics(self, row_indices: list[int]) -> SiteStatistics:
+        """Move site i to row `row_indices[i]`. The sums are integers, so no result changes."""
+        if (key := tuple(row_indices)) not in self._reordered:
+            sites = self.statistics.sites[np.argsort(row_indices)]
+            self._reordered[key] = SiteStatistics(sites, self.statistics.findings)
+        return self._reordered[key]
 
 
 @dataclass
@@ -48,6 +60,12 @@ class RoundWorkspace:
     scans: dict[int, ScanProgress] = field(default_factory=dict)
     """By the owner of the scanned shards."""
     is_evicted: bool = False
+
+    @property
+    def finding_placement(self) -> Placement:
+        """The last nodes get the surplus findings, because the first one coordinates."""
+        membership = self.closed.round.membership
+        return Placement(replace(membership, node_ids=membership.node_ids[::-1]))
 
     @property
     def concurrent_shard_count(self) -> int:
@@ -84,7 +102,10 @@ class Workspaces:
         return self._workspaces[key]
 
     async def evict_finished_rounds(self) -> None:
+        """A commit may overtake the last slices; without them, this node would fetch every file."""
         for key in [key for key in self._workspaces if not self._is_needed(*key)]:
+            for build in list(self._workspaces[key].builds.values()):
+                await build.wait_for_slices()
             workspace = self._workspaces.pop(key)
             workspace.is_evicted = True
             for build in workspace.builds.values():
