@@ -13,6 +13,9 @@ ITERATION_COUNT = 12
 LEARNING_RATE = 0.25
 TOLERANCE = 0.3
 """In standard errors. A site that opposes the labels by less keeps its weight."""
+INVERTED_Z_SCORE = -3
+INVERTED_PENALTY = 10
+"""A site that ranks the negatives above the positives starts with almost no weight."""
 NEWTON_STEP_COUNT = 8
 RIDGE = 0.1
 
@@ -23,19 +26,25 @@ def compute_reference_weights(scores: Codes, labels: Mask) -> Doubles:
     The consensus improves as weights fall, so the comparison is repeated. The last bits of the
     result depend on the CPU; the caller rounds them away.
     """
-    weights, penalties = np.ones(len(scores)), np.zeros(len(scores))
     if labels.all() or not labels.any():
-        return weights
+        return np.ones(len(scores))
     has_voted = (scores != NAN_CODE).astype(np.float64)
     values = (scores - float(MEAN_SCORE)) / SCORES_PER_DEVIATION * has_voted
+    centered = values - values.sum(axis=1, keepdims=True) / has_voted.sum(1, keepdims=True).clip(1)
+    z_scores = _compute_z_scores(centered * has_voted, labels - labels.mean())
+    penalties = INVERTED_PENALTY * (z_scores < INVERTED_Z_SCORE).astype(np.float64)
     for _ in range(ITERATION_COUNT):
-        consensus = weights @ values / np.maximum(weights @ has_voted, 1e-9)
-        errors = labels - _fit_probabilities(consensus, labels)
-        residuals = (values - consensus).clip(-1, 1) * has_voted
-        standard_errors = np.sqrt(np.square(residuals) @ np.square(errors)) + 1e-9
-        penalties -= LEARNING_RATE * np.minimum(residuals @ errors / standard_errors + TOLERANCE, 0)
         weights = np.exp(penalties.min() - penalties)
-    return weights
+        consensus = weights @ values / np.maximum(weights @ has_voted, 1e-9)
+        residuals = (values - consensus).clip(-1, 1) * has_voted
+        z_scores = _compute_z_scores(residuals, labels - _fit_probabilities(consensus, labels))
+        penalties -= LEARNING_RATE * np.minimum(z_scores + TOLERANCE, 0)
+    return np.asarray(np.exp(penalties.min() - penalties))
+
+
+def _compute_z_scores(values: Doubles, errors: Doubles) -> Doubles:
+    """Return the evidence that each row of `values` [site, image] rises with `errors` [image]."""
+    return np.asarray(values @ errors / (np.sqrt(np.square(values) @ np.square(errors)) + 1e-9))
 
 
 def _fit_probabilities(consensus: Doubles, labels: Mask) -> Doubles:
