@@ -59,10 +59,13 @@ class MetadataStore:
         await asyncio.gather(self._mirror_changes(), self._serve_reads())
 
     @property
+    def read_age_seconds(self) -> float:
+        """Since the last linearizable read; infinite if a read or the watch has failed since."""
+        return asyncio.get_running_loop().time() - self._confirmed_at
+
+    @property
     def is_quorum_check_due(self) -> bool:
-        """Whether the last linearizable read is old, or a read or the watch has failed since."""
-        age_seconds = asyncio.get_running_loop().time() - self._confirmed_at
-        return age_seconds > QUORUM_CHECK_INTERVAL_SECONDS
+        return self.read_age_seconds > QUORUM_CHECK_INTERVAL_SECONDS
 
     async def read_snapshot(self) -> Snapshot:
         """Return a snapshot with every write committed before this call; raise UnavailableError."""
@@ -176,8 +179,7 @@ class MetadataStore:
         A node without a quorum would answer "unknown" instead of "not saved", and without the
         watch the mirror may be of a history that a recovery has replaced.
         """
-        age_seconds = asyncio.get_running_loop().time() - self._confirmed_at
-        is_recent = age_seconds < MAX_OPTIMISTIC_AGE_SECONDS
+        is_recent = self.read_age_seconds < MAX_OPTIMISTIC_AGE_SECONDS
         if not is_recent or self._watch_timeout is None or not self._is_member_serving():
             return None
         transaction = Transaction(self.snapshot)

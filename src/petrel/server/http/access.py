@@ -62,10 +62,10 @@ class Authorizer:
         self,
         roles: Collection[Role],
         handler: AuthorizedHandler,
-        needs_quorum: bool,
+        max_read_age_seconds: float,
         accepts_body: bool,
     ) -> Handler:
-        """With `needs_quorum`, `handler` starts after a linearizable read of the metadata.
+        """Call `handler` after a linearizable read, or within `max_read_age_seconds` of one.
 
         Without `accepts_body`, the handler calls `accept_body` itself, after its own checks.
         """
@@ -75,7 +75,10 @@ class Authorizer:
                 raise ApiError(
                     ErrorCode.INVALID_TOKEN, "expected the header Authorization: Bearer TOKEN"
                 )
-            if needs_quorum or self._store.snapshot.get(records.TOKENS, digest) is None:
+            is_recent = (
+                max_read_age_seconds > 0 and self._store.read_age_seconds <= max_read_age_seconds
+            )
+            if not is_recent or self._store.snapshot.get(records.TOKENS, digest) is None:
                 await self._store.read_snapshot()
             snapshot = self._store.snapshot
             if not migrations.is_current(snapshot):

@@ -39,7 +39,7 @@ class Route:
     operation: Operation
     roles: Collection[Role]
     """Empty if the route needs no token."""
-    needs_quorum: bool
+    max_read_age_seconds: float
     accepts_body: bool
     checks_proof: bool
     parameters: Mapping[str, Parameter]
@@ -76,7 +76,7 @@ def route(
     responses: Mapping[int, Content] | None = None,
     raw_headers: Sequence[Parameter] = (),
     raw_body: Content | None = None,
-    needs_quorum: bool = True,
+    max_read_age_seconds: float = 0,
     accepts_body: bool = True,
     checks_proof: bool = False,
 ) -> Callable[[Handler], Handler]:
@@ -84,7 +84,7 @@ def route(
 
     `responses` replaces the return annotation. `raw_headers` and `raw_body` describe what is
     read from the request directly. With `checks_proof`, the router verifies a cluster key's proof.
-    `Authorizer.require_role` defines `needs_quorum` and `accepts_body`.
+    `Authorizer.require_role` defines `max_read_age_seconds` and `accepts_body`.
     """
 
     def attach_route(handler: Handler) -> Handler:
@@ -114,7 +114,7 @@ def route(
         handler.__dict__["route"] = Route(
             operation,
             roles,
-            needs_quorum,
+            max_read_age_seconds,
             accepts_body,
             checks_proof,
             parameters,

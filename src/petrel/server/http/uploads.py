@@ -148,7 +148,7 @@ class UploadHandlers:
         self, caller: Caller, round: RoundNumber, upload_id: UploadId
     ) -> UploadProgress:
         """The offset at which an interrupted upload continues."""
-        gateway_index = self._find_gateway(caller, round, upload_id)
+        gateway_index = await self._find_gateway(caller, round, upload_id)
         query = ResumeRequest(caller.name, upload_id, None)
         return (await self.resume_router.resume_upload(gateway_index, query)).progress
 
@@ -159,6 +159,8 @@ class UploadHandlers:
         responses={**RECEIPTS, 202: Content("More bytes are expected.", UploadProgress)},
         raw_headers=[CONTENT_DIGEST_HEADER],
         raw_body=Content("The next bytes of the body.", media_types=[BINARY_MEDIA_TYPE]),
+        # A chunk saves nothing, and the commit is conditional on the token.
+        max_read_age_seconds=1,
         accepts_body=False,
     )
     async def continue_upload(
@@ -175,7 +177,7 @@ class UploadHandlers:
             raise InvalidInputError(
                 f"{digests.REPR_DIGEST} belongs on the POST; a PATCH takes {digests.CONTENT_DIGEST}"
             )
-        gateway_index = self._find_gateway(caller, round, upload_id)
+        gateway_index = await self._find_gateway(caller, round, upload_id)
         outcome = await self.resume_router.resume_upload(
             gateway_index, ResumeRequest(caller.name, upload_id, None)
         )
@@ -244,9 +246,13 @@ class UploadHandlers:
             raise
         return session
 
-    def _find_gateway(self, caller: Caller, round_number: int, upload_id: str) -> int:
-        snapshot = self.store.snapshot
-        return self.resume_router.find_gateway(snapshot, round_number, caller.name, upload_id)
+    async def _find_gateway(self, caller: Caller, round_number: int, upload_id: str) -> int:
+        find_gateway = self.resume_router.find_gateway
+        try:
+            return find_gateway(self.store.snapshot, round_number, caller.name, upload_id)
+        except ApiError:  # The mirror may lack the registration.
+            snapshot = await self.store.read_snapshot()
+            return find_gateway(snapshot, round_number, caller.name, upload_id)
 
     async def _read_chunk(self, request: web.Request) -> bytes:
         """Return the next bytes of the body, or none at its end."""

@@ -17,6 +17,8 @@ from petrel.server.round_plans import RoundPlanner, build_roster_matrix
 from petrel.server.scheduling.monitor import ScheduleMonitor
 
 NEAR_TIME = timedelta(seconds=3)
+SCREENING_RETRY_SECONDS = 10
+SCREENING_LEAD_TIME = timedelta(seconds=60)
 SCREENING_PAUSE_FACTOR = 4
 """Failing uploads that keep arriving then occupy a fifth of a core at most."""
 
@@ -37,6 +39,7 @@ class Scheduler:
         self._reader = reader
         self._failed_inputs: tuple[int, int, int] | None = None
         """The round number, upload count and min_uploads of the last insufficient screening."""
+        self._failed_at = 0.0
 
     def is_deadline_near(self) -> bool:
         """Whether the passing of time may soon close the open round."""
@@ -73,6 +76,7 @@ class Scheduler:
         if (
             upload_count < min_uploads
             or inputs == self._failed_inputs
+            or self._is_retry_premature(round_)
             or rounds.has_screened_uploads(snapshot, round_, min_uploads)
         ):
             return
@@ -81,12 +85,21 @@ class Scheduler:
             rosters = rounds.get_rosters(snapshot, round_.number, rule)
             uploads = list(snapshot.get_all(table).values())
             if await self._count_passing(round_, uploads, rosters, min_uploads) < min_uploads:
-                self._failed_inputs = inputs
+                self._failed_inputs, self._failed_at = inputs, time.monotonic()
                 logger.info("too few uploads pass screening", round=round_.number)
                 await asyncio.sleep(SCREENING_PAUSE_FACTOR * (time.monotonic() - started_at))
                 return
         await self._store.run_transaction(
             rounds.record_screening, Screening(round_.number, min_uploads), self._monitor.get_time()
+        )
+
+    def _is_retry_premature(self, round_: Round) -> bool:
+        """Only the deadline needs the result, so until shortly before it a burst goes first."""
+        return (
+            self._failed_inputs is not None
+            and self._failed_inputs[0] == round_.number
+            and time.monotonic() < self._failed_at + SCREENING_RETRY_SECONDS
+            and self._monitor.get_time() < round_.deadline - SCREENING_LEAD_TIME
         )
 
     async def _count_passing(

@@ -1,5 +1,6 @@
 """Prometheus metrics. None is labelled by site or derived from an unpublished vote."""
 
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
@@ -42,7 +43,7 @@ class MetricsHandlers:
         "/metrics",
         OBSERVERS,
         responses={200: Content("The text format.", media_types=["text/plain"])},
-        needs_quorum=False,
+        max_read_age_seconds=math.inf,
     )
     async def get_metrics(self) -> web.Response:
         """This node's Prometheus metrics. They are its own view, and need no quorum."""
