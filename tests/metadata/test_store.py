@@ -1,11 +1,14 @@
 """Group commit against a real etcd."""
 
 import asyncio
+import math
 
 import pytest
 
+from petrel.etcd import store as store_module
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Table
+from petrel.etcd.transaction import Table, Transaction
+from petrel.protocol.errors import ConflictError
 from tests.metadata.member_cluster import MemberCluster
 
 COUNTERS = Table("counters", int)
@@ -60,3 +63,40 @@ async def test_batches_stay_within_the_request_limits_of_etcd(store, key_count, 
 
     await asyncio.gather(*(store.run_transaction(write_texts, index) for index in range(66)))
     assert (await store.read_snapshot()).count_records(TEXTS) == 66 * key_count
+
+
+async def test_snapshot_and_its_derived_values_outlive_later_commits(store):
+    await store.run_transaction(claim_counter, "a", 1)
+    earlier = await store.read_snapshot()
+    assert earlier.get_all(COUNTERS) == {"a": 1}
+
+    await store.run_transaction(Transaction.put, TEXTS, "unrelated", "text")
+    assert (await store.read_snapshot()).get_all(COUNTERS) is earlier.get_all(COUNTERS)
+    await store.run_transaction(Transaction.put, COUNTERS, "a", 2)
+    await store.run_transaction(claim_counter, "b", 3)
+
+    assert (await store.read_snapshot()).get_all(COUNTERS) == {"a": 2, "b": 3}
+    assert (earlier.get(COUNTERS, "a"), earlier.get_all(COUNTERS)) == (1, {"a": 1})
+    assert earlier.count_records(TEXTS) == 0
+
+
+@pytest.mark.parametrize("stale_outcome", ["write", "error", "no write"])
+async def test_optimistic_decision_on_a_stale_mirror_is_repeated(store, monkeypatch, stale_outcome):
+    await store.run_transaction(claim_counter, "a", 1)
+    stale = await store.read_snapshot()
+    await store.run_transaction(Transaction.put, COUNTERS, "a", 2)
+    current, values = await store.read_snapshot(), []
+    monkeypatch.setattr(store_module, "MAX_OPTIMISTIC_AGE_SECONDS", math.inf)
+
+    def double_counter(transaction):
+        store.snapshot = current
+        values.append(value := transaction.get(COUNTERS, "a"))
+        if value == 1 and stale_outcome == "error":
+            raise ConflictError("the counter is 1")
+        if value == 2 or stale_outcome == "write":
+            transaction.put(COUNTERS, "a", 2 * value)
+
+    store.snapshot = stale
+    await store.run_optimistic_transaction(double_counter)
+    assert values == [1, 2]
+    assert (await store.read_snapshot()).get(COUNTERS, "a") == 4

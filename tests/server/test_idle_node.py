@@ -29,6 +29,6 @@ def test_idle_node_sends_etcd_little_besides_the_leader_probe(tmp_path):
         started_at, initial_count = time.monotonic(), count_etcd_reads(cluster)
         time.sleep(5)
         read_count = count_etcd_reads(cluster) - initial_count
-        # Per second: 2 leader probes, 0.2 quorum checks and 0.2 compaction checks. A slow machine
+        # Per second: 0.67 leader probes and 0.12 quorum and compaction checks. A slow machine
         # only lowers these rates, and the constant allows for each loop's first pass.
-        assert 0 < read_count <= 2.4 * (time.monotonic() - started_at) + 8
+        assert 0 < read_count <= 0.8 * (time.monotonic() - started_at) + 8
