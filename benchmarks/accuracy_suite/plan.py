@@ -20,6 +20,7 @@ GROUPS = {
     "no-rosters": (
         *("extreme/rank", "masked/error-up", "quiet/halves", "selective/2%", "withhold/decoy"),
         *("searched/level-down", "tuned/flat-up", "varying/late", "sparse/*"),
+        "independent/accurate-offset",
     ),
     "reference": ("extreme/rank", "masked/rank", "quiet/halves", "independent/accurate-offset"),
     **{
