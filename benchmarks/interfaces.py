@@ -1,11 +1,12 @@
 """Time every command and SDK call on a local three-node cluster, at a small and at the full size.
 
-    python benchmarks/interfaces.py [--repeats 3] [--size small --size full]
+    python benchmarks/interfaces.py [--repeats 3] [--size small --size full] [--files-only]
 
 Prints a Markdown table of median and slowest seconds. All sites are enrolled, but only two upload:
 benchmarks/round.py measures loaded rounds.
 """
 
+import gzip
 import itertools
 import os
 import statistics
@@ -53,6 +54,15 @@ class Size:
     finding_count: int
 
 
+PREDICTION_FILES = {
+    "float16 npy": "p.npy",
+    "float32 npy": "float32.npy",
+    "compressed npz with IDs": "p.npz",
+    "parquet": "p.parquet",
+    "csv": "p.csv",
+    "shuffled csv": "shuffled.csv",
+    "csv.gz": "p.csv.gz",
+}
 SIZES = {"small": Size(10, 1000, 4), "full": Size(600, 1_000_000, 20)}
 
 
@@ -114,6 +124,11 @@ class Session:
         self._table = pa.table(columns, ["image_id", *proxy_set.findings])
         np.save(self._directory / "p.npy", self._predictions.astype(np.float16))
         pyarrow.csv.write_csv(self._table, self._directory / "p.csv")
+        np.save(self._directory / "float32.npy", self._predictions)
+        image_ids = np.array(proxy_set.image_ids)
+        np.savez_compressed(self._directory / "p.npz", p=self._predictions, image_ids=image_ids)
+        content = gzip.compress((self._directory / "p.csv").read_bytes(), compresslevel=1)
+        (self._directory / "p.csv.gz").write_bytes(content)
         order = np.random.default_rng(0).permutation(proxy_set.image_count)
         pyarrow.csv.write_csv(self._table.take(order), self._directory / "shuffled.csv")
         pyarrow.parquet.write_table(self._table, self._directory / "p.parquet")
@@ -123,27 +138,27 @@ class Session:
             self._cluster.operator.close_round(receipt.round)
             client.wait_for_teacher(receipt.round, 600)
 
-    def time_site_calls(self, repeat_index: int) -> None:
-        new_site = f"site-{2 + repeat_index}"
+    def time_file_commands(self, new_site: str) -> None:
         self.time_command("--help")
         self.time_command("check, first run", site=new_site)
         self.time_command("proxy-set export", "--output template.csv", new_site)
         self.time_command("download, first run", "--output t.npy", new_site)
-        for suffix in ("csv", "parquet"):
+        for suffix in ("npy", "csv", "parquet"):
             self.time_command(f"download, cached, to {suffix}", f"--output t.{suffix}", new_site)
-        self.time_command("validate, npy", "p.npy", new_site)
-        self.time_command("validate, csv", "p.csv", new_site)
-        self.time_command("validate, shuffled csv", "shuffled.csv", new_site)
+        for label, name in PREDICTION_FILES.items():
+            self.time_command(f"validate, {label}", name, new_site)
+            self.time_command(f"upload, {label}", name, new_site)
+            self._cluster.operator.abandon_round(self._cluster.operator.get_current_round().round)
 
+    def time_site_calls(self, new_site: str) -> None:
         client = self.time_call("`Client.from_credentials`", self.create_client, "site-0")
         proxy_set = self.time_call("`get_proxy_set`", client.get_proxy_set)
         self.time_call("`get_site`", client.get_site)
         self.time_call("`get_current_round`", client.get_current_round)
         self.time_call("`get_latest_teacher`, cached", client.get_latest_teacher)
-        sources = {"npy": self._predictions, "parquet": self._table, "csv": self._predictions}
-        for suffix, source in sources.items():
-            self.time_command(f"upload, {suffix}", f"p.{suffix}", new_site)
-            label = f"`upload_predictions`, {'table' if source is self._table else 'array'}"
+        for kind, source in {"array": self._predictions, "table": self._table}.items():
+            self.create_client(new_site).upload_predictions(self._predictions)
+            label = f"`upload_predictions`, {kind}"
             receipt = self.time_call(label, client.upload_predictions, source)
             self.time_command("round close")
             self.create_client("site-1").wait_for_teacher(receipt.round, 600)
@@ -252,7 +267,7 @@ def wait_for_readiness(cluster: LocalCluster, node_index: int, expected_detail: 
         time.sleep(0.05)
 
 
-def measure_size(size: Size, repeat_count: int) -> dict[str, list[float]]:
+def measure_size(size: Size, repeat_count: int, files_only: bool) -> dict[str, list[float]]:
     with tempfile.TemporaryDirectory(prefix="petrel-interfaces-") as name:
         directory = Path(name)
         cluster = LocalCluster(
@@ -262,9 +277,11 @@ def measure_size(size: Size, repeat_count: int) -> dict[str, list[float]]:
             session = Session(directory, size, cluster)
             session.prepare_files()
             for repeat_index in range(repeat_count):
-                session.time_site_calls(repeat_index)
-                session.time_operator_commands()
-        for _ in range(repeat_count):
+                session.time_file_commands(f"site-{2 + repeat_index}")
+                if not files_only:
+                    session.time_site_calls(f"site-{2 + repeat_index}")
+                    session.time_operator_commands()
+        for _ in range(0 if files_only else repeat_count):
             session.time_cluster_lifecycle()
         return session.seconds
 
@@ -272,8 +289,9 @@ def measure_size(size: Size, repeat_count: int) -> dict[str, list[float]]:
 @click.command(help=__doc__)
 @click.option("--repeats", "repeat_count", type=click.IntRange(1, 8), default=3)
 @click.option("--size", "size_names", type=click.Choice(SIZES), multiple=True, default=list(SIZES))
-def main(repeat_count: int, size_names: tuple[str, ...]) -> None:
-    results = [measure_size(SIZES[name], repeat_count) for name in size_names]
+@click.option("--files-only", is_flag=True, help="Only validate, upload and download each type.")
+def main(repeat_count: int, size_names: tuple[str, ...], files_only: bool) -> None:
+    results = [measure_size(SIZES[name], repeat_count, files_only) for name in size_names]
     click.echo(f"| Call | {' | '.join(f'{name}: median (slowest), s' for name in size_names)} |")
     click.echo("|---" * (len(size_names) + 1) + "|")
     for label in results[0]:
