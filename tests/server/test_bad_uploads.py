@@ -12,7 +12,13 @@ from urllib.parse import urlsplit
 import numpy as np
 import pytest
 
-from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE, get_max_body_size
+from petrel.protocol.upload_body import (
+    CODES_MAGIC,
+    CODES_MEDIA_TYPE,
+    VOTES_MEDIA_TYPE,
+    build_votes_body,
+    get_max_body_size,
+)
 from petrel.simulation.local_cluster import LocalCluster
 from tests.server.raw_http import format_digest
 
@@ -37,6 +43,9 @@ def replace_last_value(value, dtype=np.float16):
 BODY = serialize(VALUES.astype(np.float16))
 CODES = {"Content-Type": CODES_MEDIA_TYPE}
 CODES_BODY = CODES_MAGIC + b"\1" * SHAPE[1] + bytes(VALUES.size)
+VOTES = {"Content-Type": VOTES_MEDIA_TYPE}
+VOTES_BODY = build_votes_body(VALUES.astype(np.float16).T)
+INVALID_RANGES_BODY = VOTES_BODY[:13] + b"\xff" * 20 + VOTES_BODY[33:]
 
 BAD_BODIES = {
     "too few rows": (serialize(VALUES[1:]), 422, "invalid_shape", "(29999, 5)"),
@@ -104,6 +113,9 @@ BAD_REQUESTS = {
     ),
     "npy as codes": (CODES, BODY, 422, "invalid_format", "PETRELC1"),
     "truncated codes": (CODES, CODES_BODY[:-1], 400, "truncated_body", "truncated"),
+    "codes as votes": (VOTES, CODES_BODY, 422, "invalid_format", "PETRELV1"),
+    "truncated votes": (VOTES, VOTES_BODY[:-1], 400, "truncated_body", "truncated"),
+    "invalid range": (VOTES, INVALID_RANGES_BODY, 422, "invalid_value", "start <= stop"),
 }
 
 

@@ -67,7 +67,7 @@ RECEIPTS = {
 }
 PREDICTIONS = Content(
     "A .npy array [image_count, finding_count] of float16 or float32 probabilities, with NaN for "
-    "an abstention; or the SDK's 8-bit codes.",
+    "an abstention; or the SDK's 4-bit votes, or 8-bit codes.",
     media_types=[BINARY_MEDIA_TYPE, *MAGIC_BY_MEDIA_TYPE],
 )
 
