@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from petrel.aggregation._vote_packing import fill_pairs
 from petrel.aggregation.clipped_sums import unpack_votes
 from petrel.aggregation.inputs import get_shard_image_count
-from petrel.aggregation.levels import Floats, apply_tables
+from petrel.aggregation.levels import Floats, apply_tables, build_tables
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol import votes
 from petrel.protocol.aggregation_settings import AggregationSettings
@@ -30,6 +30,7 @@ from petrel.protocol.votes import RANGE_SIZE, Probabilities, Rows, Thresholds
 
 Indices = NDArray[np.int64]
 SAMPLE_HEADER_SIZE = 8
+MAX_SCAN_GAIN = 3
 
 
 class VoteFormat(ABC):
@@ -127,13 +128,12 @@ class FourBitFormat(VoteFormat):
         return rows[..., RANGE_SIZE:], votes.compute_levels(votes.get_ranges(rows))
 
     def expand_tile(self, rows: Rows, image_count: int, statistics: SiteStatistics) -> Codes:
-        """The codes are calibrated, or a narrow range would hide a site's votes from the scan."""
         pairs, levels = self.read_tile(rows)
-        return unpack_votes(pairs, statistics.build_tables(levels), image_count)
+        return unpack_votes(pairs, _build_scan_tables(levels, statistics), image_count)
 
     def expand_sample(self, rows: Rows, statistics: SiteStatistics) -> Codes:
         codes, levels = self.read_sample(rows)
-        return np.stack(list(map(apply_tables, statistics.build_tables(levels), codes)))
+        return np.stack(list(map(apply_tables, _build_scan_tables(levels, statistics), codes)))
 
     def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
         selected = votes.get_votes(rows[..., RANGE_SIZE:], image_indices)
@@ -236,6 +236,21 @@ def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     pairs = np.empty((len(probabilities), (probabilities.shape[1] + 1) // 2), np.uint8)
     fill_pairs(probabilities, thresholds, pairs)
     return pairs
+
+
+def _build_scan_tables(levels: Floats, statistics: SiteStatistics) -> Codes:
+    """Map `levels` to 8-bit logit codes, unless these would hide votes that calibration magnifies.
+
+    Such a site gets half of its calibrated scale. At the full scale, sites that saturate together
+    look like colluders.
+    """
+    gains, offsets = statistics.sites["gain"], statistics.sites["offset"]
+    is_magnified = gains > MAX_SCAN_GAIN * CODES_PER_LOGIT
+    return build_tables(
+        levels,
+        np.where(is_magnified, gains / 2, CODES_PER_LOGIT),
+        np.where(is_magnified, offsets / 2 + MAX_CODE / 4, -MIN_LOGIT * CODES_PER_LOGIT),
+    )
 
 
 def _decode_in_order(codes: Codes) -> Probabilities:
