@@ -143,11 +143,16 @@ def _screen_with_references(
     categories[~inputs.may_vote[:, 0]] = Category.NOT_PERMITTED
     is_candidate = categories == Category.ELIGIBLE
     screening = _screen_sites(inputs, scores, categories, MAX_WEIGHT * is_candidate)
-    if sample.reference_votes is None or sample.reference_labels is None or not is_candidate.any():
+    labels = sample.reference_labels
+    if (
+        sample.reference_votes is None
+        or labels is None
+        or not (labels.any() and is_candidate.any())
+    ):
         return screening, screening.priors / MAX_WEIGHT
 
     reference_scores = apply_tables(scores.tables, sample.reference_votes)[is_candidate]
-    factors = compute_reference_weights(reference_scores, sample.reference_labels)
+    factors = compute_reference_weights(reference_scores, labels)
     weights = np.zeros(len(categories), np.int64)
     weights[is_candidate] = np.rint(MAX_WEIGHT * factors).clip(min=1)
     trusted_count = inputs.trusted_vote_counts[0]

@@ -16,6 +16,10 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),
     "node": ("node:node", "Run one node, or declare silent nodes lost."),
     "site": ("site:site", "Enrol, list, schedule, rotate and revoke sites."),
+    "reference-labels": (
+        "reference_labels:reference_labels",
+        "Set trusted labels of a few images.",
+    ),
     "round": ("round:round_group", "Show, close or abandon a round."),
     "status": ("status:show_status", "Show the nodes, the round and the latest teacher."),
     "config": ("config:config", "Read or change the cluster's settings."),

@@ -19,6 +19,7 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.cli.site_table import Rosters, match_findings, read_site_table
+from petrel.cli.tier_forecast import describe_tiers
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import MAX_SITES_PER_REQUEST, SiteDetails, check_new_name
 from petrel.protocol.credentials import Credentials
@@ -78,7 +79,7 @@ def add_sites(
     summary = f"Enrolled {new_count} site{'' if new_count == 1 else 's'}"
     if new_count < len(rosters):
         summary += f"; {len(rosters) - new_count} already enrolled"
-    return documents, f"{summary}. Credentials are in {output_directory}."
+    return documents, f"{summary}. Credentials are in {output_directory}.{describe_tiers(client)}"
 
 
 @site.command("list")
@@ -134,7 +135,8 @@ def approve_findings(
             changes.setdefault(None if roster is None else tuple(roster), []).append(name)
     for changed_names in changes.values():
         client.approve_findings(changed_names, rosters[changed_names[0]])
-    return _format_sites([site for site in client.list_sites() if site.name in rosters])
+    sites, table = _format_sites([site for site in client.list_sites() if site.name in rosters])
+    return sites, table + describe_tiers(client)
 
 
 @site.command("schedule")

@@ -5,9 +5,12 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import ArrayLike
 
 from petrel.client.errors import ProblemError
+from petrel.client.proxy_set import ProxySet, download_proxy_set
 from petrel.client.transport import Transport
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.accounting import PrivacyReport
@@ -20,7 +23,9 @@ from petrel.protocol.cluster_key import (
     find_cluster_key,
 )
 from petrel.protocol.credentials import Credentials, generate_token, hash_token, read_credentials
+from petrel.protocol.errors import InvalidInputError
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
+from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
 
 T = TypeVar("T")
 
@@ -73,6 +78,31 @@ class OperatorClient:
 
     def get_proxy_set(self) -> ProxySetInfo:
         return self.transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
+
+    def download_proxy_set(self) -> ProxySet:
+        return download_proxy_set(self.get_proxy_set(), self.transport)
+
+    def list_findings(self) -> list[messages.FindingReport]:
+        """Return each finding's roster size and quorum in the newest round."""
+        return self._get("findings", list[messages.FindingReport])
+
+    def count_reference_labels(self) -> ReferenceLabelsReport:
+        return self._get("reference-labels", ReferenceLabelsReport)
+
+    def set_reference_labels(self, labels: ArrayLike | None) -> ReferenceLabelsReport:
+        """Replace the labels [image, finding] from the next round: 0, 1, or NaN for no label.
+
+        None removes them. Raises InvalidInputError before it sends invalid labels.
+        """
+        info = self.get_proxy_set()
+        shape = (info.image_count, len(info.findings))
+        array = np.empty((0, shape[1])) if labels is None else np.asarray(labels, np.float32)
+        if labels is not None and array.shape != shape:
+            raise InvalidInputError(
+                f"labels has shape {array.shape}; expected [image, finding] = {shape}"
+            )
+        change = ReferenceLabels.from_array(array).to_change(info.id)
+        return self._post("reference-labels", change, ReferenceLabelsReport)
 
     def get_current_round(self) -> RoundInfo:
         return self.transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo)

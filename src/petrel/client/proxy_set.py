@@ -77,10 +77,17 @@ def load_proxy_set(info: ProxySetInfo, transport: Transport, state: StateDirecto
     """Return the proxy set from the cache or the cluster, verified against its ID."""
     path = state.get_proxy_set_path(info.id)
     content = state.read_cache(path)
-    if content is None or compute_proxy_set_id(content, info.findings) != info.id:
-        max_size = info.image_count * MAX_IMAGE_ID_BYTES
-        content = download_file(transport, "/v1/proxy-set/image-ids", max_size)
-        if compute_proxy_set_id(content, info.findings) != info.id:
-            raise VerificationError(f"the downloaded image IDs do not match proxy set {info.id}")
-        state.write_cache(path, content)
+    if content is not None and compute_proxy_set_id(content, info.findings) == info.id:
+        return ProxySet(info.id, info.image_count, info.findings, content)
+    proxy_set = download_proxy_set(info, transport)
+    state.write_cache(path, proxy_set.image_id_file)
+    return proxy_set
+
+
+def download_proxy_set(info: ProxySetInfo, transport: Transport) -> ProxySet:
+    """Raises VerificationError unless the image IDs match `info`."""
+    max_size = info.image_count * MAX_IMAGE_ID_BYTES
+    content = download_file(transport, "/v1/proxy-set/image-ids", max_size)
+    if compute_proxy_set_id(content, info.findings) != info.id:
+        raise VerificationError(f"the downloaded image IDs do not match proxy set {info.id}")
     return ProxySet(info.id, info.image_count, info.findings, content)

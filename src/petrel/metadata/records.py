@@ -77,7 +77,7 @@ ROUND_TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
 
 
 class Round(Struct, frozen=True):
-    """The fields up to `algorithm_version`, and `membership`, are fixed when the round opens.
+    """The fields up to `algorithm_version`, and from `membership` on, are fixed when it opens.
 
     Only the period and the window of `settings` may change, before the window and any receipt.
     """
@@ -97,6 +97,7 @@ class Round(Struct, frozen=True):
     parent_state_sha256: str | None = None
     is_scan_finished: bool = field(default=False, name="is_audit_finished")
     membership: Membership = UNRECORDED_MEMBERSHIP
+    reference_labels_id: str | None = None
 
     @property
     def window_start(self) -> datetime:
@@ -139,6 +140,15 @@ class Round(Struct, frozen=True):
         if state not in ROUND_TRANSITIONS[self.state]:
             raise ValueError(f"round {self.number} cannot change from {self.state} to {state}")
         return msgspec.structs.replace(self, state=state, **changes)
+
+
+class ReferenceLabelSet(Struct, frozen=True):
+    """`id` is a keyed digest of the labels. The counts are by finding."""
+
+    id: str
+    image_count: int
+    positive_counts: list[int]
+    negative_counts: list[int]
 
 
 class Screening(Struct, frozen=True):
@@ -251,6 +261,9 @@ TOKENS = Table("tokens", Principal)
 SITES = Table("sites", Site)
 """By site name."""
 CLUSTER_KEY_STATE = Table("cluster-key-state", ClusterKeyState)
+REFERENCE_LABELS = Table("reference-labels", bytes)
+"""By ID: an encrypted ReferenceLabelsChange, at least while a record of ROUNDS names it."""
+NEXT_REFERENCE_LABELS = Table("next-reference-labels", ReferenceLabelSet)
 EPOCHS = Table("epochs", int)
 """By node index: its storage epoch."""
 ROUNDS = Table("rounds", Round)

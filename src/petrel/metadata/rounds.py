@@ -124,6 +124,7 @@ def create_round(
     transaction.require_unchanged(records.ROUNDS, number)
     previous = _get_previous_round(transaction.snapshot, number)
     start, deadline = schedule.plan_window(previous, settings.round, now)
+    label_set = transaction.get(records.NEXT_REFERENCE_LABELS)
     round_ = Round(
         number,
         now,
@@ -133,6 +134,7 @@ def create_round(
         deadline,
         start,
         membership=membership,
+        reference_labels_id=label_set.id if label_set else None,
     )
     transaction.put(records.ROUNDS, number, round_)
 

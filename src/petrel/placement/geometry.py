@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, VoteFormat
+from petrel.protocol.votes import Rows
 
 
 @dataclass(frozen=True)
@@ -14,6 +15,7 @@ class Geometry:
     shard_image_count: int
     sample_image_count: int
     vote_format: VoteFormat = FOUR_BIT_FORMAT
+    reference_image_count: int = 0
 
     @property
     def shard_count(self) -> int:
@@ -30,7 +32,14 @@ class Geometry:
 
     @property
     def sample_size(self) -> int:
-        return self.vote_format.get_sample_row_size(self.sample_image_count) * self.finding_count
+        """Each finding's row has the sample, and then any votes on the reference images."""
+        counts = filter(None, [self.sample_image_count, self.reference_image_count])
+        return sum(map(self.vote_format.get_sample_row_size, counts)) * self.finding_count
+
+    def split_sample(self, rows: Rows) -> tuple[Rows, Rows]:
+        """Return the two parts of sample slices [..., byte]."""
+        size = self.vote_format.get_sample_row_size(self.sample_image_count)
+        return rows[..., :size], rows[..., size:]
 
     def get_slice_size(self, slice_index: int) -> int:
         """Return the size of the plaintext of a shard's slice, or of the sample."""

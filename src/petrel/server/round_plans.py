@@ -1,6 +1,6 @@
 """What follows from a round's record and the cluster secret: shards, sample, layouts and keys."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -16,12 +16,15 @@ from petrel.placement.geometry import Geometry
 from petrel.placement.membership import Membership
 from petrel.placement.placement import Placement
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.errors import ConflictError
+from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.server.config import ProxySetConfig
 from petrel.storage.encryption import Keyring, SliceCipher
 from petrel.storage.fragment_store import FileName
 from petrel.storage.layout import Layout, get_layout
 
 CACHED_UPLOAD_COUNT = 5000
+REFERENCE_LABELS_PURPOSE = "reference-labels"
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,7 @@ class RoundPlan:
     geometry: Geometry
     placement: Placement
     sample_indices: NDArray[np.int64]
+    reference_labels: ReferenceLabels | None
 
 
 @dataclass(frozen=True)
@@ -41,7 +45,13 @@ class StoredUpload:
 
 
 class RoundPlanner:
-    def __init__(self, proxy_set: ProxySetConfig, keyring: Keyring) -> None:
+    def __init__(
+        self,
+        proxy_set: ProxySetConfig,
+        keyring: Keyring,
+        find_encrypted_labels: Callable[[str], bytes | None],
+    ) -> None:
+        """`find_encrypted_labels` looks up a record of REFERENCE_LABELS."""
         self.rule = RoundRule(
             aggregation.ALGORITHM_VERSION,
             len(proxy_set.findings),
@@ -50,12 +60,17 @@ class RoundPlanner:
         )
         self._proxy_set = proxy_set
         self._keyring = keyring
+        self._find_encrypted_labels = find_encrypted_labels
         self._uploads = LRUCache[str, StoredUpload](CACHED_UPLOAD_COUNT)
         self._get_cached_plan = lru_cache(maxsize=8)(self._create_plan)
 
     def get_plan(self, round_: Round) -> RoundPlan:
         return self._get_cached_plan(
-            round_.number, round_.settings.aggregation, round_.membership, round_.code_table_version
+            round_.number,
+            round_.settings.aggregation,
+            round_.membership,
+            round_.code_table_version,
+            round_.reference_labels_id,
         )
 
     def describe_attempt(self, round_: Round, site_index: int, attempt: Attempt) -> StoredUpload:
@@ -95,6 +110,7 @@ class RoundPlanner:
         settings: AggregationSettings,
         membership: Membership,
         code_table_version: int,
+        reference_labels_id: str | None,
     ) -> RoundPlan:
         image_count, finding_count = self._proxy_set.image_count, self.rule.finding_count
         sample_indices = aggregation.select_sample_indices(
@@ -102,10 +118,21 @@ class RoundPlanner:
         )
         vote_format = VOTE_FORMATS[code_table_version]
         shard_image_count = vote_format.get_shard_image_count(image_count, finding_count, settings)
+        labels = self._load_reference_labels(reference_labels_id) if reference_labels_id else None
         geometry = Geometry(
-            image_count, finding_count, shard_image_count, len(sample_indices), vote_format
+            image_count,
+            finding_count,
+            shard_image_count,
+            len(sample_indices),
+            vote_format,
+            len(labels.image_indices) if labels else 0,
         )
-        return RoundPlan(geometry, Placement(membership), sample_indices)
+        return RoundPlan(geometry, Placement(membership), sample_indices, labels)
+
+    def _load_reference_labels(self, labels_id: str) -> ReferenceLabels:
+        if (encrypted := self._find_encrypted_labels(labels_id)) is None:
+            raise ConflictError("the round is archived, and its reference labels are deleted")
+        return ReferenceLabels.from_bytes(self._keyring.unseal(REFERENCE_LABELS_PURPOSE, encrypted))
 
     def _compute_fault_budgets(
         self, rosters: list[list[int]], settings: AggregationSettings

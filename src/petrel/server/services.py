@@ -82,7 +82,11 @@ class Services:
         )
         self.quota = QuotaMonitor(self.etcd)
         self.store = store = MetadataStore(self.etcd, lambda: self.supervisor.is_serving)
-        self.planner = planner = RoundPlanner(config.proxy_set, keyring)
+        self.planner = planner = RoundPlanner(
+            config.proxy_set,
+            keyring,
+            lambda name: store.snapshot.get(records.REFERENCE_LABELS, name),
+        )
         self.epoch = epoch = StorageEpoch(index, store)
         self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch, self.get_membership)
         self.archive = archive = Archive(store, blobs)

@@ -19,6 +19,8 @@ class ReadOptions:
     input_scale: InputScale = "probabilities"
     allow_partial: bool = False
     """Abstain on the images that a table lacks, instead of refusing it."""
+    is_binary: bool = False
+    """The table holds labels: 0, 1 or empty, for any of the images."""
 
     def __post_init__(self) -> None:
         if self.input_scale not in get_args(InputScale):

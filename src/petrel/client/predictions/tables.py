@@ -57,6 +57,14 @@ def match_table(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Match
     def convert_column(column_index: int) -> None:
         describe_cell = partial(table.describe_cell, column_index=column_index)
         values = parse_numbers(table, column_index)
+        if (
+            options.is_binary
+            and (is_invalid := (values != 0) & (values != 1) & ~np.isnan(values)).any()
+        ):
+            raise PredictionError(
+                f"{describe_cell(int(is_invalid.argmax()))}: the label is not 0 or 1; leave the "
+                "cell of an uncertain label empty"
+            )
         values = convert_to_probabilities(values, options.input_scale, describe_cell)
         first_values = values[first_rows[repeated_rows]]
         is_equal = np.isclose(values[repeated_rows], first_values, REPEAT_TOLERANCE, equal_nan=True)
@@ -72,7 +80,8 @@ def match_table(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Match
     with ThreadPoolExecutor(min(MAX_THREAD_COUNT, pa.cpu_count())) as pool:
         list(pool.map(convert_column, finding_indices))
     if is_missing.any():
-        _check_missing_rows(table, is_missing, proxy_set, options)
+        if not options.is_binary:
+            _check_missing_rows(table, is_missing, proxy_set, options)
         probabilities[:, is_missing] = np.nan
     return MatchedTable(probabilities, int(is_missing.sum()), len(repeated_rows))
 

@@ -9,6 +9,7 @@ from petrel.server.http.openapi import encode_document
 from petrel.server.http.operator.actions import OperatorActions
 from petrel.server.http.operator.administration import AdministrationHandlers
 from petrel.server.http.operator.dashboard import DashboardHandlers
+from petrel.server.http.operator.findings import FindingHandlers
 from petrel.server.http.operator.forks import ForkHandlers
 from petrel.server.http.operator.history import HistoryHandlers
 from petrel.server.http.operator.metrics import MetricsHandlers
@@ -65,6 +66,7 @@ def _create_handlers(services: Services) -> list[object]:
             config, store, archive, keyring, rule, reporter, publications, actions, get_time
         ),
         AdministrationHandlers(store, findings, actions),
+        FindingHandlers(config.proxy_set, store, keyring, rule, actions),
         HistoryHandlers(store, archive, actions),
         ForkHandlers(store, archive, rule, actions),
         MetricsHandlers(

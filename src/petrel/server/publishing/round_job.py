@@ -35,20 +35,21 @@ class RoundJob:
         self._takeover_slots = asyncio.Semaphore(max(1, tile_count - 1))
         self._free_buffers: list[Codes] = []
 
-    async def get_sample(self) -> Codes:
-        """Return the samples [site, finding, byte]."""
+    async def get_sample(self) -> tuple[Codes, Codes]:
+        """Return the samples and the votes on the reference images, both [site, finding, byte]."""
         if self._sample is None:
             self._sample = await self._sample_read.run(
                 None, lambda: self._reader.read_samples(self._uploads)
             )
-        return self._sample
+        return self.geometry.split_sample(self._sample)
 
-    async def read_finding_sample(self, finding_index: int) -> Codes:
+    async def read_finding_sample(self, finding_index: int) -> tuple[Codes, Codes]:
         """Return [site, byte] of `get_sample`, without a copy of the other findings."""
         if cached := await self._read_cached_tile(self.geometry.sample_slice_index):
             slices, row_indices = cached
-            return slices[row_indices, finding_index]
-        return (await self.get_sample())[:, finding_index]
+            return self.geometry.split_sample(slices[row_indices, finding_index])
+        sample, reference = await self.get_sample()
+        return sample[:, finding_index], reference[:, finding_index]
 
     @asynccontextmanager
     async def read_unordered_tile(self, shard_index: int) -> AsyncIterator[tuple[Codes, list[int]]]:

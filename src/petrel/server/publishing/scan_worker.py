@@ -42,7 +42,8 @@ class ScanWorker:
         workspace = await self._workspaces.open_workspace(number, "published")
         statistics = await self._read_statistics(number)
         expand_sample = workspace.plan.geometry.vote_format.expand_sample
-        sample = await run_on_cpu(expand_sample, await workspace.job.get_sample(), statistics)
+        rows, _ = await workspace.job.get_sample()
+        sample = await run_on_cpu(expand_sample, rows, statistics)
         secret = self._keyring.cluster_secret
         return RoundScan(secret, workspace.closed.inputs, statistics.is_eligible, sample), workspace
 

@@ -6,6 +6,7 @@ them. The coordinator's requests collect the results, and assign the tasks of ab
 
 import asyncio
 import time
+from dataclasses import replace
 from functools import partial
 
 import structlog
@@ -86,19 +87,24 @@ class Worker:
 
     async def _compute_analysis(self, workspace: RoundWorkspace, request: AnalysisRequest) -> bytes:
         index, started_at = request.finding_index, time.monotonic()
-        sample, parent = await asyncio.gather(
+        (sample, reference), parent = await asyncio.gather(
             workspace.job.read_finding_sample(index),
             self._parents.load_state(request.parent_version),
         )
-        votes, levels = workspace.plan.geometry.vote_format.read_sample(sample)
-        parent_sample = parent.cells[workspace.plan.sample_indices, index]
+        plan, read_sample = workspace.plan, workspace.plan.geometry.vote_format.read_sample
+        votes, levels = read_sample(sample)
+        finding = aggregation.FindingSample(votes, parent.cells[plan.sample_indices, index], levels)
+        if plan.reference_labels:
+            positions, labels = plan.reference_labels.select_finding(index)
+            reference_votes = read_sample(reference)[0].take(positions, axis=1)
+            finding = replace(finding, reference_votes=reference_votes, reference_labels=labels)
         analysis = await run_on_cpu(
             aggregation.analyze_finding,
             self._keyring.cluster_secret,
             workspace.closed.inputs,
             request.parent_version + 1,
             index,
-            aggregation.FindingSample(votes, parent_sample, levels),
+            finding,
         )
         seconds = round(time.monotonic() - started_at, 3)
         logger.info("finding analyzed", round=request.round_number, finding=index, seconds=seconds)

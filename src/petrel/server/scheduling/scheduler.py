@@ -119,7 +119,8 @@ class Scheduler:
             budgets = rule.compute_fault_budgets([*rosters.values()], round_.settings.aggregation)
             # An upload that agrees with a fault budget of others agrees with an honest one.
             min_peer_counts = [min(budget, min_uploads - 1) for budget in budgets]
-            votes, _ = planner.get_plan(round_).geometry.vote_format.read_sample(samples)
+            geometry = planner.get_plan(round_).geometry
+            votes, _ = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
             return int(aggregation.screen_uploads(votes, may_vote, min_peer_counts).sum())
 
         return await run_on_cpu(count_passing)

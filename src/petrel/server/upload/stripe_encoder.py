@@ -3,8 +3,10 @@
 from pathlib import Path
 from tempfile import SpooledTemporaryFile
 
+import numpy as np
 from blake3 import blake3
 
+from petrel.aggregation.vote_formats import Indices
 from petrel.protocol.votes import Rows
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.storage.disk import translate_disk_errors
@@ -28,6 +30,7 @@ class StripeEncoder:
         self._upload = upload
         self._temporary_directory = temporary_directory
         self._sample_parts: list[Rows] = []
+        self._reference_parts: list[Rows] = []
         self._stripe_size = upload.layout.data_count * upload.layout.padded_slice_size
         self._batch_size = max(1, round(BATCH_BYTES / self._stripe_size)) * self._stripe_size
         self._has_last_shard = False
@@ -50,7 +53,10 @@ class StripeEncoder:
         layout, geometry = self._upload.layout, self._plan.geometry
         plaintext = rows.reshape(-1).data
         self.vote_hasher.update(plaintext)
-        self._extract_sample(geometry.get_image_range(shard_index), rows)
+        images = geometry.get_image_range(shard_index)
+        self._sample_parts += self._extract_votes(rows, images, self._plan.sample_indices)
+        if labels := self._plan.reference_labels:
+            self._reference_parts += self._extract_votes(rows, images, labels.image_indices)
         stripe, position = layout.locate_slice(shard_index)
         if position == 0:
             self._stripes.append(stripe)
@@ -88,13 +94,18 @@ class StripeEncoder:
     def _encode_sample(self) -> EncodedStripe:
         slice_index = self._plan.geometry.sample_slice_index
         stripe, _ = self._upload.layout.locate_slice(slice_index)
-        sample = self._plan.geometry.vote_format.build_sample(self._sample_parts)
+        vote_format = self._plan.geometry.vote_format
+        sample = vote_format.build_sample(self._sample_parts)
+        if self._reference_parts:
+            reference = vote_format.build_sample(self._reference_parts, like=sample)
+            sample = np.concatenate([sample, reference], axis=-1)
         ciphertext = self._upload.cipher.encrypt_slice(slice_index, sample.reshape(-1).data)
         return stripe, stripe.code.encode(ciphertext)
 
-    def _extract_sample(self, images: range, rows: Rows) -> None:
-        indices = self._plan.sample_indices
+    def _extract_votes(self, rows: Rows, images: range, indices: Indices) -> list[Rows]:
+        """Return the shard's part of a sample of `indices`, if it has one."""
         start, stop = indices.searchsorted((images.start, images.stop))
-        if stop > start:
-            offsets = indices[start:stop] - images.start
-            self._sample_parts.append(self._plan.geometry.vote_format.extract_votes(rows, offsets))
+        offsets = indices[start:stop] - images.start
+        return (
+            [self._plan.geometry.vote_format.extract_votes(rows, offsets)] if len(offsets) else []
+        )

@@ -1,0 +1,39 @@
+"""The transaction that replaces the reference labels. A round keeps those that it opened with."""
+
+from datetime import datetime
+
+from msgspec.structs import asdict
+
+from petrel.etcd.transaction import Transaction
+from petrel.metadata import records
+from petrel.metadata.audit_log import record_action
+from petrel.metadata.records import ReferenceLabelSet
+from petrel.metadata.rounds import list_rounds
+
+MAX_DELETION_COUNT = 50
+
+
+def replace_reference_labels(
+    transaction: Transaction,
+    label_set: ReferenceLabelSet | None,
+    encrypted_labels: bytes,
+    actor: str,
+    now: datetime,
+) -> None:
+    """Apply `label_set`, or none, to every round that opens afterwards. Idempotent."""
+    previous = transaction.get(records.NEXT_REFERENCE_LABELS)
+    if label_set == previous:
+        return
+    # A round that opens concurrently can name only `previous`, so the other sets stay unused.
+    used_ids = {round_.reference_labels_id for round_ in list_rounds(transaction.snapshot)}
+    used_ids |= {each.id for each in (previous, label_set) if each}
+    unused_ids = transaction.snapshot.get_all(records.REFERENCE_LABELS).keys() - used_ids
+    for unused_id in sorted(unused_ids)[:MAX_DELETION_COUNT]:
+        transaction.delete(records.REFERENCE_LABELS, unused_id)
+    if label_set is None:
+        transaction.delete(records.NEXT_REFERENCE_LABELS, "")
+        record_action(transaction, now, actor, "reference-labels.clear")
+        return
+    transaction.put(records.REFERENCE_LABELS, label_set.id, encrypted_labels)
+    transaction.put(records.NEXT_REFERENCE_LABELS, "", label_set)
+    record_action(transaction, now, actor, "reference-labels.set", **asdict(label_set))

@@ -1,0 +1,78 @@
+"""The operator API for what makes a finding trusted: its roster's quorum, and reference labels."""
+
+from dataclasses import dataclass
+
+import msgspec
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
+from petrel.metadata.reference_labels import replace_reference_labels
+from petrel.metadata.rounds import RoundRule, get_newest_round
+from petrel.protocol.admin_messages import FindingReport
+from petrel.protocol.errors import ConflictError
+from petrel.protocol.reference_labels import (
+    NEGATIVE,
+    POSITIVE,
+    ReferenceLabels,
+    ReferenceLabelsChange,
+    ReferenceLabelsReport,
+)
+from petrel.server.config import ProxySetConfig
+from petrel.server.http.access import Caller
+from petrel.server.http.operator import reports
+from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
+from petrel.storage.encryption import Keyring
+
+
+@dataclass(frozen=True)
+class FindingHandlers:
+    proxy_set: ProxySetConfig
+    store: MetadataStore
+    keyring: Keyring
+    rule: RoundRule
+    actions: OperatorActions
+
+    @operator_route("GET", "findings")
+    async def list_findings(self) -> list[FindingReport]:
+        """Each finding's roster size and quorum in the newest round."""
+        snapshot = await self.store.read_snapshot()
+        return reports.describe_unpublished_findings(snapshot, self.proxy_set.findings, self.rule)
+
+    @operator_route("GET", "reference-labels")
+    async def count_reference_labels(self) -> ReferenceLabelsReport:
+        """The number of reference labels of each finding. The labels are never returned."""
+        snapshot, findings = await self.store.read_snapshot(), self.proxy_set.findings
+        zeros = [0] * len(findings)
+        empty_set = records.ReferenceLabelSet("", 0, zeros, zeros)
+        label_set = snapshot.get(records.NEXT_REFERENCE_LABELS) or empty_set
+        return ReferenceLabelsReport(
+            get_newest_round(snapshot).number + 1,
+            label_set.image_count,
+            dict(zip(findings, label_set.positive_counts, strict=True)),
+            dict(zip(findings, label_set.negative_counts, strict=True)),
+        )
+
+    @operator_route("POST", "reference-labels")
+    async def set_reference_labels(
+        self, caller: Caller, body: ReferenceLabelsChange
+    ) -> ReferenceLabelsReport:
+        """Replace or remove the reference labels, from the next round."""
+        if body.proxy_set != self.proxy_set.id:
+            raise ConflictError(f"proxy_set is not the cluster's, which is {self.proxy_set.id}")
+        labels = ReferenceLabels.from_change(body)
+        labels.check_fit(self.proxy_set.image_count, self.proxy_set.findings)
+        content = msgspec.msgpack.encode(body)
+        label_set = records.ReferenceLabelSet(
+            self.keyring.compute_digest(REFERENCE_LABELS_PURPOSE, content.hex()).hex(),
+            len(labels.image_indices),
+            labels.count_labels(POSITIVE),
+            labels.count_labels(NEGATIVE),
+        )
+        await self.actions.run_action(
+            caller,
+            replace_reference_labels,
+            label_set if label_set.image_count else None,
+            self.keyring.seal(REFERENCE_LABELS_PURPOSE, content),
+        )
+        return await self.count_reference_labels()
