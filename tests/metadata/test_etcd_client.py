@@ -3,12 +3,13 @@
 import asyncio
 import ssl
 import time
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from petrel.etcd.client import EtcdClient, EtcdError
+from petrel.etcd.client import READ_INDEX_STALL_SECONDS, EtcdClient, EtcdError
 
 
 @pytest.mark.parametrize(
@@ -46,3 +47,26 @@ async def test_cancellation_that_coincides_with_the_timeout_is_not_lost():
         await asyncio.wait([call])
         await client.close()
     assert call.cancelled()
+
+
+async def test_reads_use_the_log_while_the_read_index_may_be_blocked(monkeypatch):
+    methods = []
+
+    class ClientAfterElection(EtcdClient):
+        async def _send_request(self, method, *_):
+            if method == "maintenance/status":
+                return {"version": "3.4.16"}
+            methods.append(method)
+            if len(methods) == 1:
+                raise EtcdError("etcdserver: leader changed")
+            return {"header": {"revision": "7"}}
+
+    client = ClientAfterElection("https://localhost", ssl.create_default_context())
+    with pytest.raises(EtcdError):
+        await client.get_revision()
+    assert [await client.get_revision() for _ in range(2)] == [7, 7]
+    later = SimpleNamespace(monotonic=lambda: time.monotonic() + READ_INDEX_STALL_SECONDS)
+    monkeypatch.setattr("petrel.etcd.client.time", later)
+    await client.get_revision()
+    await client.close()
+    assert methods == ["kv/range", "kv/deleterange", "kv/deleterange", "kv/range"]

@@ -5,6 +5,7 @@ The gateway omits default values, writes 64-bit integers as strings and bytes as
 
 import asyncio
 import ssl
+import time
 from base64 import b64decode, b64encode
 from collections.abc import AsyncGenerator, Callable
 from contextlib import nullcontext
@@ -24,6 +25,9 @@ REQUEST_TIMEOUT_SECONDS = 2.0
 # Without this header, a member that has no leader blocks requests and leaves watches silent.
 REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 METHODS_RETRIED_AFTER_ELECTION = {"kv/txn", "kv/range", "kv/deleterange"}
+# A leader drops a ReadIndex request that precedes its first commit. The member that sent it then
+# blocks every linearizable range request for 7 s, so after a failure reads go through the log.
+READ_INDEX_STALL_SECONDS = 8.0
 RANGE_PAGE_SIZE = 256
 # A watch response is one line, and aiohttp limits a line to twice its read buffer.
 MAX_WATCH_RESPONSE_BYTES = 2**24
@@ -74,6 +78,7 @@ class EtcdClient:
         self._is_single_voter = is_single_voter
         self._has_safe_read_index: bool | None = None
         """None after each failure, since the member may restart with another executable."""
+        self._read_index_blocked_until = 0.0
         self._session = create_session(ssl_context)
         self._terms = TermWatcher(self._fetch_term)
 
@@ -143,8 +148,14 @@ class EtcdClient:
             version = parse_version((await self.call("maintenance/status", {}))["version"])
             self._has_safe_read_index = is_in_ranges(version, SAFE_READ_INDEX_RANGES)
         # Deleting an absent key changes nothing, but is ordered by the log like any write.
-        method = "kv/range" if self._has_safe_read_index else "kv/deleterange"
-        response = await self.call(method, {"key": ABSENT_KEY})
+        method = "kv/deleterange"
+        if self._has_safe_read_index and time.monotonic() >= self._read_index_blocked_until:
+            method = "kv/range"
+        try:
+            response = await self.call(method, {"key": ABSENT_KEY})
+        except EtcdError:
+            self._read_index_blocked_until = time.monotonic() + READ_INDEX_STALL_SECONDS
+            raise
         return int(response["header"]["revision"])
 
     async def read_prefix(self, prefix: str, revision: int) -> list[KeyChange]:
