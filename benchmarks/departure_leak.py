@@ -19,6 +19,7 @@ from concurrent.futures import ProcessPoolExecutor
 import click
 from leak_suite import readers
 from leak_suite.models import Models
+from leak_suite.separation_reader import score_separation_reader
 from leak_suite.trials import EVENTS, LASTING_EVENTS, Experiment, Observation
 
 from petrel.simulation.populations import DESIGNS
@@ -39,6 +40,9 @@ def print_scores(experiment: Experiment, observations: list[Observation]) -> Non
         if event in LASTING_EVENTS and longest >= MIN_SPAN_WINDOW:
             score = readers.score_span_reader(models, selected, experiment.site_count)
             scores["span", longest] = score
+        scores["separation", longest] = score_separation_reader(
+            models, selected, experiment.site_count
+        )
         for (reader, window), score in scores.items():
             values = score._asdict()
             row = {"event": event, "reader": reader, "window": window}

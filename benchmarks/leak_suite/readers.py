@@ -54,7 +54,7 @@ def score_filter_reader(models: Models, observations: list[Observation], window:
             for white_ratio, mask_ratio in product(WHITE_RATIOS, MASK_RATIOS)
         ]
 
-    return _select_best_score(models, observations, list_estimates)
+    return select_best_score(models, observations, list_estimates)
 
 
 def score_span_reader(models: Models, observations: list[Observation], site_count: int) -> Score:
@@ -68,7 +68,7 @@ def score_span_reader(models: Models, observations: list[Observation], site_coun
         sizes = [round(ratio * site_count) for ratio in SPAN_SIZE_RATIOS]
         return [_estimate_from_span(observation, size) for size in sizes]
 
-    return _select_best_score(models, observations, list_estimates)
+    return select_best_score(models, observations, list_estimates)
 
 
 def _get_target(observation: Observation) -> int:
@@ -118,7 +118,7 @@ def _estimate_from_span(observation: Observation, span_size: int) -> np.ndarray:
     return estimate * np.sign(step @ direction)
 
 
-def _select_best_score(
+def select_best_score(
     models: Models, observations: list[Observation], list_estimates: Callable
 ) -> Score:
     """Return the score of the variant of the reader that is furthest above chance."""
