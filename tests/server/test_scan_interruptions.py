@@ -5,13 +5,17 @@ from collections import Counter
 import pytest
 from scipy.special import expit
 
+from petrel import Client
+from petrel.aggregation import Aggregator
+from petrel.server.config import NodeDirectory
 from petrel.server.publishing.scan_coordinator import MAX_FAILURE_COUNT, list_skipped_rounds
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import scrape_metrics, upload_predictions, wait_until
 from tests.aggregation.synthetic_votes import generate_logits
 
 SITE_COUNT, IMAGE_COUNT, COLLUDER_COUNT = 40, 4000, 6
-SETTINGS = {"aggregation.shard_cell_count": 500, "round.period_seconds": 0}
+RULE_SETTINGS = {"aggregation.shard_cell_count": 500}
+SETTINGS = RULE_SETTINGS | {"round.period_seconds": 0}
 GATES = """
 import sys, time
 from pathlib import Path
@@ -45,21 +49,25 @@ def test_only_the_oldest_and_the_newest_round_keep_their_uploads(pending, expect
     assert list_skipped_rounds(pending) == expected
 
 
-def count_outcomes(cluster):
+def count_outcomes(cluster, node_indices=range(3)):
     counts = Counter()
-    for node_index in range(3):
+    for node_index in node_indices:
         for (name, *labels), value in scrape_metrics(cluster, node_index).items():
             if name == "petrel_collusion_scans_total":
                 counts[labels[0]] += value
     return +counts
 
 
-def upload_round(sites, shift):
-    """A round closes once every site has uploaded."""
+def generate_uploads(shift):
     _, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
     logits[:COLLUDER_COUNT, ::80] += shift
-    for credentials, site_logits in zip(sites, logits, strict=True):
-        upload_predictions(credentials, expit(site_logits[:, None]).astype("f2"))
+    return expit(logits[..., None]).astype("f2")
+
+
+def upload_round(sites, shift):
+    """A round closes once every site has uploaded."""
+    for credentials, predictions in zip(sites, generate_uploads(shift), strict=True):
+        upload_predictions(credentials, predictions)
 
 
 def test_scan_resumes_after_a_publication_and_counts_its_failures(tmp_path, monkeypatch):
@@ -91,3 +99,34 @@ def test_scan_resumes_after_a_publication_and_counts_its_failures(tmp_path, monk
         exclusions = cluster.operator.get_round(3).inputs.exclusions
 
     assert sorted(exclusions) == [(index, 0) for index in range(COLLUDER_COUNT)]
+
+
+@pytest.mark.parametrize("victim_index", [0, 2], ids=["coordinator", "worker"])
+def test_scan_finds_the_colluders_although_a_node_dies_during_it(
+    tmp_path, monkeypatch, victim_index
+):
+    """The survivors decode the dead node's shards, and the next teacher equals Aggregator's."""
+    (tmp_path / "sitecustomize.py").write_text(GATES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    scan_gate, uploads = tmp_path / "scan", generate_uploads(shift=6)
+    with LocalCluster(
+        tmp_path / "cluster", image_count=IMAGE_COUNT, finding_count=1, settings=SETTINGS
+    ) as cluster:
+        secret = bytes.fromhex(NodeDirectory(cluster.get_node_directory(0)).secrets.cluster_secret)
+        sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
+        scan_gate.touch()
+        upload_round(sites, shift=6)
+        wait_until(scan_gate.with_suffix(".reached").exists)
+
+        cluster.kill_node(victim_index)
+        scan_gate.unlink()
+        wait_until(lambda: count_outcomes(cluster, {0, 1, 2} - {victim_index})["completed"])
+        upload_round(sites, shift=6)
+        with Client(sites[0], state_directory=tmp_path / "state") as client:
+            teacher = client.wait_for_teacher(2, timeout=120)
+        exclusions = cluster.operator.get_round(2).inputs.exclusions
+
+    assert sorted(exclusions) == [(index, 0) for index in range(COLLUDER_COUNT)]
+    aggregator = Aggregator(SITE_COUNT, IMAGE_COUNT, 1, settings=RULE_SETTINGS, secret=secret)
+    *_, expected = (aggregator.combine_round(dict(enumerate(uploads))) for _ in range(2))
+    assert teacher.labels.tobytes() == expected.tobytes()
