@@ -59,7 +59,7 @@ def send_body(body, round_record):
         reader = BodyReader(plan.geometry, "application/octet-stream", len(body))
         pipeline = Pipeline(resources, plan, upload, reader, blake3())
         for offset in range(0, stop_offset or len(body), CHUNK_BYTES):
-            rank = get_priority(offset, 0, len(body) - offset)
+            rank = get_priority(offset, offset, len(body) - offset)
             await pipeline.add_chunk(body[offset : offset + CHUNK_BYTES], rank)
             on_chunk()
         if stop_offset is None:
@@ -106,11 +106,11 @@ async def list_grants(semaphore, priorities, before_release=lambda: None):
     grants = []
 
     async def request(name):
-        await semaphore.acquire(1, priorities[name])
+        await semaphore.acquire(name, 1, priorities[name])
         grants.append(name)
         semaphore.release(1)
 
-    await semaphore.acquire(5, (True, 0))
+    await semaphore.acquire("first", 5, (True, 0))
     tasks = {}
     for name in priorities:
         tasks[name] = asyncio.create_task(request(name))
@@ -123,10 +123,10 @@ async def list_grants(semaphore, priorities, before_release=lambda: None):
 
 
 PRIORITIES = {
-    "long": get_priority(10**7, 0.1, 9000),
-    "cancelled": get_priority(10**7, 0.1, 1),
-    "short": get_priority(10**7, 0.1, 10),
-    "slow": get_priority(10**6, 2, 10**7),
+    "long": get_priority(100, 90, 9000),
+    "cancelled": get_priority(100, 90, 1),
+    "short": get_priority(100, 90, 10),
+    "slow": get_priority(100, 40, 10**7),
 }
 
 

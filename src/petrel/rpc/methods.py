@@ -39,9 +39,10 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     usable_bytes: int
     has_slow_disk: bool = False
     is_diverged: bool = False
+    waiting_upload_count: int = 0
 
     def is_equivalent(self, other: "NodeStatus") -> bool:
-        """Whether only the free space differs, and neither disk or both are full."""
+        """Whether only the free space and the queue differ, and neither disk or both are full."""
         return self._get_flags() == other._get_flags()
 
     def _get_flags(self) -> tuple[bool, ...]:

@@ -42,6 +42,7 @@ class NodeHealth:
         fragment_reconciler: FragmentReconciler,
         data_path: Path,
         get_membership: Callable[[], Membership],
+        count_waiting_uploads: Callable[[], int],
         join_cluster: Callable[[], Awaitable[None]],
     ) -> None:
         self.get_membership = get_membership
@@ -53,6 +54,7 @@ class NodeHealth:
         self._blob_reconciler = blob_reconciler
         self._fragment_reconciler = fragment_reconciler
         self._data_path = data_path
+        self._count_waiting_uploads = count_waiting_uploads
         self._join_cluster = join_cluster
         self._quorum_error: str | None = "The node is starting."
         self._has_caught_up = False
@@ -138,6 +140,7 @@ class NodeHealth:
             self._usable_bytes,
             self._supervisor.has_slow_disk,
             self._supervisor.is_diverged,
+            self._count_waiting_uploads(),
         )
 
 

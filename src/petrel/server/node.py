@@ -206,9 +206,15 @@ def _list_steps(services: Services) -> list[Loop]:
         Loop(compact_if_coordinating, uploading, 5),
         Loop(services.attempt_budget.record_attempts, [ATTEMPTS], 0.1),
         Loop(services.gateway.expire_attempts, uploading, 1, has_sessions),
+        Loop(services.balancer.refuse_surplus_uploads, [ATTEMPTS], 0.5, has_sessions),
         Loop(fragments.repair_files, [*uploading, EPOCHS], 1, has_fragments),
         Loop(fragments.delete_unneeded_files, uploading, 1, has_fragments, 4),
-        Loop(services.preparer.prepare_slices, [ROUNDS, UPLOADS], 0.5),
+        Loop(
+            services.preparer.prepare_slices,
+            [ROUNDS, UPLOADS],
+            0.5,
+            lambda: services.preparer.is_paused,
+        ),
         Loop(blobs.fetch_latest_teacher, [LATEST_VERSION, EPOCHS]),
         Loop(
             blobs.reconcile_blobs,

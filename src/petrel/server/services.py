@@ -40,6 +40,7 @@ from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
 from petrel.server.upload.attempt_budget import AttemptBudget
+from petrel.server.upload.balancing import UploadBalancer, has_upload_backlog
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.pipeline import PipelineResources
 from petrel.server.upload.resumption import ResumeRouter
@@ -110,6 +111,7 @@ class Services:
             keyring,
             signing_key,
         )
+        self.balancer = UploadBalancer(peers, self.resources, self.gateway.sessions)
         self.preparer = ShardPreparer(
             peers, store, planner, reader, cache, lambda: bool(self.gateway.sessions)
         )
@@ -122,7 +124,9 @@ class Services:
         )
         self.assembly = assembly = TeacherAssembly(workspaces, parents, blobs, epoch)
         self.worker = Worker(peers, store, workspaces, parents, assembly, blobs, keyring)
-        self.scan_worker = ScanWorker(store, workspaces, blobs, keyring)
+        self.scan_worker = ScanWorker(
+            store, workspaces, blobs, keyring, lambda: has_upload_backlog(peers)
+        )
         publisher = Publisher(config, peers, store, workspaces, blobs, keyring, signing_key)
         scanner = ScanCoordinator(peers, store, planner, self.scan_worker, keyring)
         self.health: NodeHealth = NodeHealth(
@@ -135,6 +139,7 @@ class Services:
             self.fragment_reconciler,
             data_path,
             self.get_membership,
+            lambda: self.resources.waiting_count,
             lambda: join_cluster(directory, store, planner.rule, self.schedule_monitor.get_time()),
         )
         self.node_reporter = NodeReporter(directory, peers, self.health, data_path)

@@ -21,6 +21,7 @@ from petrel.server.concurrency import run_on_disk
 from petrel.server.fragments.reader import READ_BATCH_FRAGMENT_COUNT, FragmentReader, SliceRead
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.round_plans import RoundPlanner, StoredUpload
+from petrel.server.upload.balancing import has_upload_backlog
 
 LOCAL_BATCH_UPLOAD_COUNT = 16
 # While this node receives uploads, it pauses for a multiple of each remote batch's duration.
@@ -51,6 +52,11 @@ class ShardPreparer:
         self._scanned_attempts: set[str] = set()
         self._remote_slices: deque[tuple[StoredUpload, int]] = deque()
 
+    @property
+    def is_paused(self) -> bool:
+        """Filling the cache would take a seventh of an overloaded node's time."""
+        return has_upload_backlog(self._peers)
+
     async def prepare_slices(self) -> None:
         """Cache what the open round lacks, local slices first. Raises ApiError."""
         has_evicted = self._cache.evict_rounds(self._needs_round, self._get_usable_bytes() == 0)
@@ -76,10 +82,11 @@ class ShardPreparer:
         return round_ is not None and round_.needs_fragments
 
     def _may_prepare(self, round_: Round) -> bool:
-        """A publication takes precedence."""
+        """A publication and waiting uploads take precedence."""
         snapshot, live_nodes = self._store.snapshot, self._peers.list_operational_nodes()
         return (
             not list_backlog(snapshot)
+            and not self.is_paused
             and (get_newest_round(snapshot).number, live_nodes) == self._assignment
             and self._peers.node_index in live_nodes
             and len(live_nodes) >= round_.membership.copy_count

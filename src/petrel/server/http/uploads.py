@@ -227,7 +227,8 @@ class UploadHandlers:
                 f"{messages.PROXY_SET_HEADER} differs; expected {self.proxy_set_id}",
             )
         sha256 = digests.get_upload_digest(request.headers, has_content=request.method == "PUT")
-        body = BodyDescription(request.content_type, length, sha256)
+        is_movable = request.method == "POST" and previous_id is None
+        body = BodyDescription(request.content_type, length, sha256, is_movable)
         newest = get_newest_round(self.store.snapshot)
         limit = get_limits(self.store.snapshot).attempts_per_minute
         self.attempt_limiter.consume_token(caller.token_sha256, limit, newest.number)

@@ -129,7 +129,7 @@ class ScanCoordinator:
         )
 
     async def _find_exclusions(self, progress: _Progress) -> None:
-        self._worker.yield_to_publication()
+        self._worker.yield_to_round()
         number = progress.round_number
         scan, workspace = await self._worker.load_scan(number)
         plan = workspace.plan
@@ -143,7 +143,7 @@ class ScanCoordinator:
             progress.selections = dict(zip(findings, selections, strict=True))
         last_round = number + scan.inputs.settings.exclusion_round_count
         for finding in list(progress.selections):
-            self._worker.yield_to_publication()
+            self._worker.yield_to_round()
             sites = await run_on_cpu(scan.select_exclusions, finding, progress.selections[finding])
             progress.exclusions += [Exclusion(site, finding, last_round) for site in sites]
             del progress.selections[finding]

@@ -1,5 +1,6 @@
 """A node's part of a collusion scan: selecting images from one owner's shards, and serving them."""
 
+from collections.abc import Callable
 from functools import partial
 
 from petrel.aggregation import SiteStatistics
@@ -24,18 +25,26 @@ class ScanWorker:
     """
 
     def __init__(
-        self, store: MetadataStore, workspaces: Workspaces, blobs: ReplicatedBlobs, keyring: Keyring
+        self,
+        store: MetadataStore,
+        workspaces: Workspaces,
+        blobs: ReplicatedBlobs,
+        keyring: Keyring,
+        has_upload_backlog: Callable[[], bool],
     ) -> None:
+        self._has_upload_backlog = has_upload_backlog
         self._store = store
         self._workspaces = workspaces
         self._blobs = blobs
         self._keyring = keyring
         self._runs = SingleFlight[ScanRequest, methods.Empty]()
 
-    def yield_to_publication(self) -> None:
-        """Raises PostponedError while a closed round awaits publication."""
+    def yield_to_round(self) -> None:
+        """Raises PostponedError while a closed round awaits publication, or uploads wait."""
         if list_backlog(self._store.snapshot):
             raise PostponedError("a publication takes precedence over the collusion scan")
+        if self._has_upload_backlog():
+            raise PostponedError("waiting uploads take precedence over the collusion scan")
 
     async def load_scan(self, number: int) -> tuple[RoundScan, RoundWorkspace]:
         """Raises ApiError."""
@@ -55,7 +64,7 @@ class ScanWorker:
 
     async def _scan_shards(self, request: ScanRequest) -> methods.Empty:
         """Scan the owner's shards that earlier calls have left."""
-        self.yield_to_publication()
+        self.yield_to_round()
         scan, workspace = await self.load_scan(request.round_number)
         placement, geometry = workspace.plan.placement, workspace.plan.geometry
         statistics = await self._read_statistics(request.round_number)
@@ -65,7 +74,7 @@ class ScanWorker:
             progress = ScanProgress(await run_on_cpu(ImageSelector, scan), shards)
             workspace.scans[request.owner_index] = progress
         while progress.remaining_shards and not workspace.is_evicted:
-            self.yield_to_publication()
+            self.yield_to_round()
             image_count = len(geometry.get_image_range(progress.remaining_shards[0]))
             async with workspace.job.read_tile(progress.remaining_shards[0]) as rows:
                 expand_tile = geometry.vote_format.expand_tile

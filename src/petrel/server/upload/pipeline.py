@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 from blake3 import blake3
 
 from petrel.metadata.epochs import Acknowledgements
+from petrel.protocol.errors import ApiError
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import spawn_task
 from petrel.server.batch_executor import BatchExecutor
@@ -51,9 +52,9 @@ class PipelineResources:
         self.input_slots = PrioritySemaphore(INPUT_BYTES_PER_ITERATION)
         self.transfer_slots = PrioritySemaphore(budget.transfer_bytes)
 
-    async def wait_for_turn(self, chunk_size: int, priority: Priority) -> None:
-        await self.input_slots.acquire(chunk_size, priority)
-        asyncio.get_running_loop().call_soon(self.input_slots.release, chunk_size)
+    @property
+    def waiting_count(self) -> int:
+        return self.input_slots.waiting_count + self.transfer_slots.waiting_count
 
 
 class Pipeline:
@@ -76,7 +77,9 @@ class Pipeline:
         self._charged_bytes = 0
 
     async def add_chunk(self, chunk: bytes, priority: Priority) -> None:
-        await self._resources.wait_for_turn(len(chunk), priority)
+        slots = self._resources.input_slots
+        await slots.acquire(self, len(chunk), priority)
+        asyncio.get_running_loop().call_soon(slots.release, len(chunk))
         self.reader.add_chunk(chunk)
         await self._process_buffered_shards(priority)
 
@@ -86,6 +89,11 @@ class Pipeline:
         await self._process_buffered_shards(priority)
         await self._wait_for_transfers(0)
         return self._encoder.vote_hasher.hexdigest(), await self._writer.sync_holders()
+
+    def refuse_if_waiting(self, error: ApiError) -> bool:
+        """Make a call that waits for its turn raise `error`; return whether there is one."""
+        semaphores = (self._resources.input_slots, self._resources.transfer_slots)
+        return any(semaphore.fail_request(self, error) for semaphore in semaphores)
 
     def close(self) -> None:
         self._charge_buffer(0)
@@ -120,7 +128,7 @@ class Pipeline:
         """Keep a few batches in transfer while the next one is received."""
         slots, size = self._resources.transfer_slots, self._encoder.encoded_batch_size
         await self._wait_for_transfers(MAX_TRANSFER_COUNT - 1)
-        await slots.acquire(size, priority)
+        await slots.acquire(self, size, priority)
         try:
             stripes = await self._run_step(self._encoder.encode_batch)
         except BaseException:

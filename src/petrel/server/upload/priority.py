@@ -5,11 +5,11 @@ import heapq
 import itertools
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
-# A slower sender needs little capacity, and could not make up for a delay.
-SLOW_SENDER_BYTES_PER_SECOND = 2_000_000
+# A sender that is faster than the node fills each read of 256 KiB.
+MIN_BACKLOGGED_CHUNK_BYTES = 3 * 2**16
 # Proxies drop a connection that carries nothing for a minute.
 MAX_WAIT_SECONDS = 10.0
 
@@ -17,12 +17,13 @@ Priority = tuple[bool, int]
 """The lowest is served first."""
 
 
-def get_priority(received_size: int, sender_seconds: float, remaining_size: int) -> Priority:
+def get_priority(received_size: int, backlogged_size: int, remaining_size: int) -> Priority:
     """Slow senders come first, then the shortest remainder, which minimizes the mean latency.
 
-    `sender_seconds` is the time for which the node has waited for `received_size` bytes.
+    `backlogged_size` of the `received_size` bytes came in chunks of MIN_BACKLOGGED_CHUNK_BYTES or
+    more. If most did not, the sender needs little capacity, and could not make up for a delay.
     """
-    return received_size >= SLOW_SENDER_BYTES_PER_SECOND * sender_seconds, remaining_size
+    return 2 * backlogged_size >= received_size, remaining_size
 
 
 class _Waiter(NamedTuple):
@@ -45,8 +46,21 @@ class PrioritySemaphore:
         self._sequence_numbers = itertools.count()
         self._by_priority: list[_Waiter] = []
         self._by_age: deque[_Waiter] = deque()
+        self._grants: dict[Hashable, asyncio.Future[None]] = {}
 
-    async def acquire(self, size: int, priority: Priority) -> None:
+    @property
+    def waiting_count(self) -> int:
+        return len(self._grants)
+
+    def fail_request(self, owner: Hashable, error: Exception) -> bool:
+        """Make `acquire` raise `error` if `owner` is waiting in it; return whether it is."""
+        if (grant := self._grants.get(owner)) is None or grant.done():
+            return False
+        grant.set_exception(error)
+        return True
+
+    async def acquire(self, owner: Hashable, size: int, priority: Priority) -> None:
+        """The calls of one `owner` must not overlap."""
         if self._free_size > 0:
             self._free_size -= size
             return
@@ -54,12 +68,15 @@ class PrioritySemaphore:
         waiter = _Waiter(priority, next(self._sequence_numbers), size, expires_at, asyncio.Future())
         heapq.heappush(self._by_priority, waiter)
         self._by_age.append(waiter)
+        self._grants[owner] = waiter.grant
         try:
             await waiter.grant
         except asyncio.CancelledError:
-            if not waiter.grant.cancelled():
+            if not waiter.grant.cancelled() and waiter.grant.exception() is None:
                 self.release(size)
             raise
+        finally:
+            del self._grants[owner]
 
     def release(self, size: int) -> None:
         self._free_size += size

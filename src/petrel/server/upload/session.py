@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from petrel.metadata.attempts import UploadRequest
 from petrel.protocol.errors import ApiError, ErrorCode, ErrorRecord
 from petrel.protocol.messages import UploadProgress
-from petrel.server.upload.priority import Priority, get_priority
+from petrel.server.upload.priority import MIN_BACKLOGGED_CHUNK_BYTES, Priority, get_priority
 from petrel.server.upload.states import UPLOAD_TRANSITIONS, Ended, Registering, Storing, UploadState
 
 
@@ -21,6 +21,8 @@ class BodyDescription:
     media_type: str
     length: int | None
     sha256: str | None
+    is_movable: bool = False
+    """Whether the sender is at the first node that it tried, and can start again at another."""
 
 
 class UploadSession:
@@ -37,7 +39,7 @@ class UploadSession:
         self._max_length = max_length if body.length is None else body.length
         self._state: UploadState = Registering()
         self._wait_seconds = 0.0
-        self._sender_seconds = 0.0
+        self._backlogged_size = 0
         self._unverified_content_id: str | None = None
         self._sha256 = hashlib.sha256()
         self._lock = asyncio.Lock()
@@ -56,7 +58,7 @@ class UploadSession:
 
     @property
     def priority(self) -> Priority:
-        return get_priority(self.offset, self._sender_seconds, self._max_length - self.offset)
+        return get_priority(self.offset, self._backlogged_size, self._max_length - self.offset)
 
     @property
     def is_busy(self) -> bool:
@@ -91,7 +93,6 @@ class UploadSession:
                 raise ApiError(
                     ErrorCode.OFFSET_MISMATCH, f"the offset is {offset}; expected {self.offset}"
                 )
-            self._sender_seconds += time.monotonic() - self.active_at
             self.active_at = time.monotonic()
             try:
                 yield
@@ -108,6 +109,8 @@ class UploadSession:
         if self.offset + len(chunk) > limit:
             raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body is longer than {limit} bytes")
         self.offset += len(chunk)
+        if len(chunk) >= MIN_BACKLOGGED_CHUNK_BYTES:
+            self._backlogged_size += len(chunk)
         if self.offset == self.body.length:
             self.received_at = self.received_at or time.monotonic()
         self._sha256.update(chunk)
