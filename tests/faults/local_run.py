@@ -28,7 +28,13 @@ class LocalRun(RecordedRun):
 
 
 def run_scenario(
-    scenario, output_directory: Path, node_count=3, settings=None, seed=0, patch_name=None
+    scenario,
+    output_directory: Path,
+    node_count=3,
+    settings=None,
+    seed=0,
+    patch_name=None,
+    cache_mib=None,
 ) -> Report:
     """Await `scenario(run)` on a new cluster. The nodes end with the isolated process."""
     mount_runtime_directory()
@@ -36,6 +42,9 @@ def run_scenario(
     cluster_directory = output_directory / "cluster"
     hosts = [get_host(index) for index in range(node_count)]
     initialize_cluster(cluster_directory, hosts, BASE_PORT, settings or {})
+    if cache_mib is not None:
+        for path in cluster_directory.glob("node-*/node.toml"):
+            path.write_text(f"cache_mib = {cache_mib}\n{path.read_text()}")
     library_path = compile_clock_library()
     nodes = [
         Node(cluster_directory / name, output_directory / f"{name}.log", library_path, patch_name)

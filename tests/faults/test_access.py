@@ -160,5 +160,5 @@ def test_slices_rebuilt_early_are_encrypted_and_may_be_corrupted(tmp_path):
         await run.require_publication(1)
 
     settings = MANUAL_ROUND_SETTINGS | {"storage.redundancy": "coded"}
-    report = run_scenario(corrupt_caches, tmp_path, 5, settings)
+    report = run_scenario(corrupt_caches, tmp_path, 5, settings, cache_mib=0)
     assert not report.violations, str(report)

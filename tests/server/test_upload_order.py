@@ -27,6 +27,7 @@ BLOCK_BYTES = 2 * len(FINDINGS) * get_block_image_count(IMAGE_COUNT, len(FINDING
 PLANNER = RoundPlanner(
     ProxySetConfig("id", IMAGE_COUNT, FINDINGS), Keyring("id", bytes(32)), {}.get
 )
+ROUND = Round(1, None, Settings(), 2, 3, None, membership=create_first_membership(5))
 
 
 class RecordingPeers:
@@ -51,13 +52,17 @@ def body():
     return buffer.getvalue()
 
 
+def create_pipeline(resources, attempt_id, length):
+    plan = PLANNER.get_plan(ROUND)
+    upload = PLANNER.describe_attempt(ROUND, 0, Attempt(attempt_id, 0, (0, 1, 2, 3, 4)))
+    reader = BodyReader(plan.geometry, "application/octet-stream", length)
+    return Pipeline(resources, plan, upload, reader, blake3())
+
+
 @pytest.fixture
-def send_body(body, round_record):
+def send_body(body):
     async def send(resources, attempt_id, on_chunk=lambda: None, stop_offset=None):
-        plan = PLANNER.get_plan(round_record)
-        upload = PLANNER.describe_attempt(round_record, 0, Attempt(attempt_id, 0, (0, 1, 2, 3, 4)))
-        reader = BodyReader(plan.geometry, "application/octet-stream", len(body))
-        pipeline = Pipeline(resources, plan, upload, reader, blake3())
+        pipeline = create_pipeline(resources, attempt_id, len(body))
         for offset in range(0, stop_offset or len(body), CHUNK_BYTES):
             rank = get_priority(offset, offset, len(body) - offset)
             await pipeline.add_chunk(body[offset : offset + CHUNK_BYTES], rank)
@@ -67,11 +72,6 @@ def send_body(body, round_record):
             pipeline.close()
 
     return send
-
-
-@pytest.fixture
-def round_record():
-    return Round(1, None, Settings(), 2, 3, None, membership=create_first_membership(5))
 
 
 async def test_simultaneous_uploads_finish_one_after_another(tmp_path, body, send_body):
