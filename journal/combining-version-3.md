@@ -84,6 +84,18 @@ The limits for provisional findings cut the worst error of one finding from 1,19
 | A step of up to 9/8 in any round | An attack on few images got 80% of its effect on a median before the scan stopped it, and then faded by only 5% a round |
 | An asymmetric window everywhere | With over 30% faulty votes, as without a roster, the upper bound wins. The window now becomes symmetric there |
 
+## Found after the freeze
+
+By attacks that the rule's author did not write:
+
+| Attack | Effect | Change |
+|---|---|---|
+| Colluders who know the truth, against reference labels | They won 72% to 82% of the reference weight, and with it the medians of the calibration. Trusted labels had errors of 3 to 20 | Reference labels choose the consensus only of a provisional finding, and are otherwise capped at the median. The error is back at 0.42 to 0.76 |
+| Decoys: a push on the 4% of images that matter least, beside the real targets | The scan took the colluders for a family, and the group weights hardly counted those images | Every image counts at least 2 mean importances, not 1/8. The colluders' share of the weight fell from about 15% to under 10% on 16 of 20 findings; other attacks did not change. A push of 1.3 deviations still passes on `pretrained` |
+| A full budget of faulty votes in a cell at its quorum, with noise | With 17 honest and 15 faulty votes, 28% of the targets broke the noiseless bound, by up to 8 logits. With 23 and 9, or 150 and 90, none did | None. The two sides differ by two votes, which the noise exists to hide, and a larger margin withholds the positives of small rosters |
+
+**Reference labels in a cluster** are fixed when a round opens, so that the gateway can store each upload's votes on them beside the sample. Fixing them at the close would have meant reading every shard before the statistics. They are in etcd, not in a blob, because at most 220 kB need no repair path of their own.
+
 ## What is left
 
 - **Average precision on real backbones** trails by about 20. Ties explain 6, and the rest is spread over the weights, calibration and noise. The weights are also what holds attacks.

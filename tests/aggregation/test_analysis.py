@@ -70,13 +70,25 @@ def test_colluders_lose_most_of_their_weight_and_still_count(
     assert statistics.weights.all()
 
 
-@pytest.mark.parametrize("subgroup_count", [2, 3, 5])
-def test_colluders_that_split_into_subgroups_lose_their_weight(subgroup_count):
+@pytest.mark.parametrize(("subgroup_count", "max_share"), [(2, 0.5), (3, 0.5), (5, 0.7)])
+def test_colluders_that_split_into_subgroups_lose_weight(subgroup_count, max_share):
     signal, logits = generate_logits(600, 2000)
     rng = np.random.default_rng(1)
     noises = rng.normal(0, 0.5, (subgroup_count, 2000))
     noises += rng.choice([-0.2, 0.2], 2000) - noises.mean(axis=0)
     logits[:90] = signal + noises[np.arange(90) % subgroup_count] + rng.normal(0, 0.3, (90, 2000))
+
+    statistics = analyze(create_inputs(600), encode_logits(logits))
+
+    assert compute_weight_share(statistics, slice(90)) < max_share
+
+
+def test_colluders_lose_weight_for_pushing_only_the_images_that_matter_least():
+    signal, logits = generate_logits(600, 2000)
+    decoys = np.argsort(signal)[:80]
+    rng = np.random.default_rng(1)
+    logits[:90] = signal + rng.normal(0, 0.5, (90, 2000))
+    logits[:90, decoys] += rng.choice([-1.6, 1.6], 80)
 
     statistics = analyze(create_inputs(600), encode_logits(logits))
 

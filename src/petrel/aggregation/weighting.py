@@ -22,8 +22,9 @@ MIN_GROUP_CAP = 0.4
 """Where groups hold over a fifth of the sites, a lower cap would restore the colluders too."""
 CORRELATION_RANGE = (0.05, 0.999)
 WIDE_RADIUS_WIDTHS = 3
-UNIFORM_IMPORTANCE = 0.125
-"""Added to every image, in mean importances, so that no image is free for colluders."""
+UNIFORM_IMPORTANCE = 2
+"""Added to every image, in mean importances. Colluders need over 3% of the images to pass as a
+family in the collusion scan, and must not find that many here that hardly count."""
 MAX_BLOCK_SITE_COUNT = 640
 MAX_EXACT_FLOAT32 = 2**24
 
