@@ -27,7 +27,7 @@ def test_next_coordinator_computes_no_shard_again(tmp_path):
         shard_counts = count_log_lines(run, "shard combined")
         kill_nodes(run.nodes[:1])
         await run.require_publication(1)
-        assert sum(shard_counts) >= 17
+        assert sum(shard_counts) >= 16
         assert count_log_lines(run, "shard combined") == shard_counts
         run.nodes[0].start()
 

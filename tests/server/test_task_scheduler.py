@@ -71,6 +71,17 @@ def test_owner_that_is_less_than_twice_as_slow_keeps_its_tasks():
     assert sorted(starts) == sorted((task % 3, task) for task in range(12))
 
 
+def test_slow_owner_that_is_nearly_done_keeps_its_tasks():
+    starts, _ = simulate_tasks(60, 3, {0: 0.25, 1: 0.25, 2: 0.625})
+    assert sorted(starts) == sorted((task % 3, task) for task in range(60))
+
+
+def test_much_slower_owner_loses_most_of_its_tasks():
+    starts, seconds = simulate_tasks(60, 3, {0: 0.25, 1: 0.25, 2: 2.5})
+    assert sum(node == 2 for node, _ in starts) < 10
+    assert seconds < 20 * 2.5 / 2
+
+
 def test_stalled_owner_loses_its_waiting_tasks_and_then_its_running_one():
     starts, seconds = simulate_tasks(9, 3, {0: 1, 1: 1, 2: math.inf})
     assert [task for node, task in starts if task % 3 != node] == [8, 5, 2]

@@ -20,7 +20,8 @@ class TaskScheduler:
 
     A node takes its own tasks and its share of absent owners' in index order. Another node reads
     a shard over the network, which is several times slower, so it takes over from a live owner only
-    once that owner has needed twice as long as most nodes, and `takeover_delay_seconds` at least.
+    once that owner has needed twice as long as most nodes, and `takeover_delay_seconds` at least,
+    and then only if the owner has stalled or a third of its tasks have not started.
     """
 
     def __init__(
@@ -40,6 +41,7 @@ class TaskScheduler:
         """Unfinished task -> running node -> start time."""
         self._queues = self._assign_waiting_tasks()
         self._idle_nodes: set[int] = set()
+        self._finished_counts = Counter[int]()
         self._longest_seconds = 0.0
         self._takeover_at: float | None = None
 
@@ -52,6 +54,7 @@ class TaskScheduler:
 
     def finish_task(self, node_index: int, task: int, now: float) -> None:
         self.unfinished.discard(task)
+        self._finished_counts[node_index] += 1
         if start_times := self._start_times.pop(task, None):
             seconds = now - start_times.get(node_index, now)
             self._longest_seconds = max(self._longest_seconds, seconds)
@@ -89,14 +92,25 @@ class TaskScheduler:
             self._takeover_at = now + max(self._takeover_delay_seconds, now - self._started_at)
         if self._takeover_at is None or now < self._takeover_at:
             return None
-        if queues := list(filter(None, self._queues.values())):
+        if queues := [q for node, q in self._queues.items() if q and self._is_lagging(node, now)]:
             return max(queues, key=lambda queue: queue[-1]).pop()
         overdue = (task for task in self._start_times if self._get_overdue_time(task) <= now)
         return min(overdue, default=None)
 
+    def _is_lagging(self, node_index: int, now: float) -> bool:
+        """A node with waiting tasks and no running one is stuck on tasks that others finished."""
+        start_times = [t[node_index] for t in self._start_times.values() if node_index in t]
+        return (
+            not start_times
+            or min(start_times) + self._get_max_task_seconds() <= now
+            or 2 * len(self._queues[node_index]) > self._finished_counts[node_index]
+        )
+
     def _get_overdue_time(self, task: int) -> float:
-        last_start_time = max(self._start_times[task].values())
-        return last_start_time + 2 * self._longest_seconds + self._takeover_delay_seconds
+        return max(self._start_times[task].values()) + self._get_max_task_seconds()
+
+    def _get_max_task_seconds(self) -> float:
+        return 2 * self._longest_seconds + self._takeover_delay_seconds
 
 
 async def dispatch_tasks(

@@ -2,8 +2,10 @@
 
 import asyncio
 import time
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from itertools import takewhile
+from typing import Any
 
 import structlog
 
@@ -58,6 +60,26 @@ class TeacherBuild:
             self._last_slice_at = time.monotonic()
             self._slice_added.set()
             self._slice_added = asyncio.Event()
+
+    async def obtain_slice(
+        self, shard_index: int, compute: Callable[[], Coroutine[Any, Any, TeacherSlice]]
+    ) -> TeacherSlice:
+        """Compute the slice, but stop if another node sends it first. Raises ApiError."""
+
+        async def wait_for_slice() -> TeacherSlice:
+            while shard_index not in self.slices:
+                await self._slice_added.wait()
+            return self.slices[shard_index]
+
+        if shard_index not in self.slices:
+            sources = [spawn_task(compute()), spawn_task(wait_for_slice())]
+            try:
+                finished, _ = await asyncio.wait(sources, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                for source in sources:
+                    source.cancel()
+            self.add_slice(shard_index, finished.pop().result())
+        return self.slices[shard_index]
 
     async def wait_for_slices(self) -> None:
         """Return once all slices are here, or none has arrived for LATE_SLICE_TIMEOUT_SECONDS."""

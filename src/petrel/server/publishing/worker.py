@@ -130,9 +130,8 @@ class Worker:
     async def _deliver_slice(self, workspace: RoundWorkspace, key: BuildKey, index: int) -> None:
         """A slice that its previous owner has sent here is not computed again."""
         build = self._assembly.open_build(workspace, key)
-        if index not in build.slices:
-            build.add_slice(index, await self._compute_slice(workspace, key, index))
-        header, payload = pack_slice(key, index, build.slices[index])
+        item = await build.obtain_slice(index, partial(self._compute_slice, workspace, key, index))
+        header, payload = pack_slice(key, index, item)
         peers, copy_count = self._peers, workspace.closed.round.membership.copy_count
         sends = FanOut(
             {
@@ -150,6 +149,9 @@ class Worker:
         self, workspace: RoundWorkspace, key: BuildKey, shard_index: int
     ) -> TeacherSlice:
         shared = await workspace.shard_inputs.run(key, partial(self._load_inputs, workspace, key))
+        if (owner := workspace.plan.placement.get_owner(shard_index)) != self._peers.node_index:
+            # Sending the votes would cost a slow owner more than combining them, so decode them.
+            self._peers.suspend_node(owner)
         images = workspace.plan.geometry.get_image_range(shard_index)
         parent = shared.parent.cells[images.start : images.stop]
         async with workspace.job.read_unordered_tile(shard_index) as (rows, row_indices):
