@@ -12,7 +12,7 @@ from functools import cached_property
 
 import numpy as np
 
-from petrel.protocol.codes import encode_by_finding
+from petrel.protocol.codes import decode_codes, encode_by_finding
 from petrel.protocol.upload_body import (
     CODES_MEDIA_TYPE,
     VOTES_MEDIA_TYPE,
@@ -36,6 +36,10 @@ def create_generator(name: str) -> np.random.Generator:
     return np.random.default_rng(list(hashlib.sha256(name.encode()).digest()))
 
 
+def choose_body_format(body_id: str) -> str:
+    return str(create_generator(body_id).choice(["codes", "votes", "float16", "float32"]))
+
+
 def generate_predictions(body_id: str, shape: tuple[int, int]):
     """Return float16 probabilities [image, finding] that correlate with those of other uploads."""
     generator = create_generator(body_id)
@@ -43,6 +47,9 @@ def generate_predictions(body_id: str, shape: tuple[int, int]):
     predictions = (1 / (1 + np.exp(-logits))).astype(np.float16)
     predictions[generator.random(shape) > np.linspace(0, 1, shape[0])[:, None]] = np.nan
     predictions[: len(FIRST_BLOCK), 0] = FIRST_BLOCK
+    if choose_body_format(body_id) == "codes":
+        # An 8-bit body has only these values, and in a narrow block they give other 4-bit votes.
+        return decode_codes(encode_by_finding(predictions).T)
     return predictions
 
 
@@ -66,7 +73,7 @@ class Upload:
 
     @cached_property
     def body_format(self) -> str:
-        return str(create_generator(self.body_id).choice(["codes", "votes", "float16", "float32"]))
+        return choose_body_format(self.body_id)
 
     @property
     def media_type(self) -> str:

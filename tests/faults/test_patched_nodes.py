@@ -100,8 +100,8 @@ def test_failed_passes_leave_no_queue_of_shard_tasks(tmp_path):
         Workload(run.sender).start_readers()
         await complete_round(run, 1)
         counts = [node.log_path.read_text().count("shard combined") for node in run.nodes]
-        # The first and the last pass may each give one node all 17 shards.
-        assert sum(counts) >= 17 and max(counts) <= 2 * 17, counts
+        # The first and the last pass may each give one node all 16 shards.
+        assert sum(counts) >= 16 and max(counts) <= 2 * 16, counts
 
     report = run_scenario(
         publish_after_failed_passes,
