@@ -17,7 +17,7 @@ The CPU times are those of single functions on one core of an AMD EPYC with SHA 
 | Sync and commit | The last MiB of five files, in parallel; one etcd commit | 0.03 s | `sync_seconds`, `commit_seconds` |
 | Slow start | Four round trips until 67 connections fill the link | 0.25 s | |
 | Download | 67 sites x 2.5 MB for each bit per cell | 0.76 s per bit | |
-| Apply and verify at the site | Copy, patch and hash 20 MB | 0.06 to 0.11 s | |
+| Apply and verify at the site | Copy, patch and hash 20 MB | 0.08 to 0.12 s | |
 
 The coordinator logs `teacher published`, and every node `own shards combined` and `teacher synced`.
 
@@ -50,7 +50,7 @@ Bits per cell and CPU time for 20,000,000 cells, on synthetic differences of 2 t
 
 Run lengths were built first, and were the wrong choice: Huffman codes spend at least a bit on each run, so when most cells change, as in a small network, they were over 10% above the entropy. The largest patches set the worst teacher wait, so the bitmap won. `delta` stays for programs that use it, about 20% larger than before, because its parser cost a tenth of the shards' time.
 
-A site that is behind gets one patch from its own version, derived on request, and asks for it while it waits for the round. The new patch then comes in the long poll's answer, which saves a round trip and a linearizable read.
+A site that is behind gets one patch from its own version, derived on request in 0.07 to 0.13 s, and asks for it while it waits for the round. The new patch then comes in the long poll's answer, which saves a round trip and a linearizable read.
 
 ## Failover
 
@@ -58,13 +58,21 @@ A build is named by what determines its content: round, parent version and stati
 
 Builds that outlive a coordinator could keep a disagreement for ever: two nodes with different Zstandard releases may encode one shard differently. A coordinator that sees f + 1 complete but unequal builds discards them.
 
+## What the reference cluster showed
+
+One burst round at 600 sites on 9 nodes x 2 cores, at commit c0b4799, with 8-bit votes: version 2 took 3.36 s, of which statistics 0.67 s, shards 2.58 s, and the three syncs and commits 0.10 s together. Seven nodes combined their shards in 1.07 to 1.22 s, one in 2.05 s and the coordinator, whose host withheld the most CPU time, in 2.58 s. The slowest owner sets the time. Three changes followed:
+
+- **Tiles are combined in place.** Copying a node's 28 cached tiles took 62 to 74 ms of CPU into warm buffers, and fresh pages cost these machines far more. The sums are integers, so the statistics can follow the cache's arrival order. The first version of this never ran: the last upload before a close is never cached yet. It is now added on demand.
+- **A takeover leaves a slow owner alone.** Successors read the votes from the owner, which costs it more than combining them, and went on reading during the downloads. They now decode from the other nodes, stop when the owner's slice arrives, and start only if the owner has stalled or has a third of its shards left.
+- **The coordinator gets no surplus finding.**
+
 ## Not built
 
 - **Running sums.** A sum depends on each site's calibration table and weight, which are fitted to all uploads. Adding the 600th upload to 599 changed the table of 100% of the sites on the sampled votes, and the weight of 0.8%. The correction would read every vote again. Fixing the tables earlier is another rule, and could save only the kernel's 0.3 s.
 - **Statistics before the close.** For the same reason they are valid only if no upload follows. A round that closes on its last upload gains nothing, and one that closes at its deadline at most 0.2 s.
 - **Shards before the statistics are recorded.** It would save 0.02 s, and break the invariant that floating-point results are fixed before anything uses them.
 - **Sending the patch encrypted during the computation, and its key after the commit.** It could hide the slow start, and half a second of a slow link. On two cores the TLS work would delay the commit by about as much as it saves, and the ciphertext's length would tell sites about a version that may never be published.
-- **A patch between provisional layers.** Sites that ask for them download the whole layer for each version, and default sites nothing.
+- **A patch between provisional layers.** Sites that ask for them download the whole layer for each version (4.8 MB, applied in 0.07 s, if 6 of 20 findings are provisional), and default sites nothing.
 
 ## Measured gain
 
