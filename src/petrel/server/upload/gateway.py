@@ -19,7 +19,13 @@ from petrel.metadata.attempts import AlreadySaved, UploadRequest
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round
 from petrel.placement.membership import Membership
-from petrel.protocol.errors import ApiError, ErrorCode, NotDurableError, StorageFullError
+from petrel.protocol.errors import (
+    ApiError,
+    ErrorCode,
+    NotDurableError,
+    OutcomeUnconfirmedError,
+    StorageFullError,
+)
 from petrel.protocol.messages import Receipt
 from petrel.protocol.signatures import sign_document
 from petrel.protocol.upload_body import get_max_body_size
@@ -300,10 +306,27 @@ class Gateway:
             layout.data_count,
             vote_digest,
         )
-        earlier = await self._store.run_optimistic_transaction(
-            attempts.commit_attempt, request, upload, acknowledgements, layout.is_durable
-        )
+        try:
+            earlier = await self._store.run_optimistic_transaction(
+                attempts.commit_attempt, request, upload, acknowledgements, layout.is_durable
+            )
+        except OutcomeUnconfirmedError:
+            raise
+        except ApiError:
+            if archived := await self._find_archived_upload(request):
+                return archived
+            raise
         return earlier or document
+
+    async def _find_archived_upload(self, request: UploadRequest) -> AlreadySaved | None:
+        """A refused commit may repeat one that succeeded in a round that has since left etcd."""
+        try:
+            number = await self._receipts.find_saved_round(
+                request.site_name, request.idempotency_key
+            )
+        except ApiError as error:
+            raise OutcomeUnconfirmedError(f"{error.detail}; repeat the same request") from error
+        return None if number is None else AlreadySaved(number)
 
 
 def _is_live(snapshot: Snapshot, session: UploadSession) -> bool:
