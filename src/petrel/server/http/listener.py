@@ -36,6 +36,8 @@ class PublicListener:
         self._directory = directory
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._tls_context.sslobject_class = TimedSslObject
+        # The SDK resumes no session, and the tickets would lengthen every handshake.
+        self._tls_context.num_tickets = 0
         self._registry = ConnectionRegistry(application[SCHEDULER])
         self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.5)
 

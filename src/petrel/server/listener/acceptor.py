@@ -1,10 +1,11 @@
 """Accepting sockets within the descriptor limit, and starting their TLS handshakes in turn.
 
-A socket that waits here costs one descriptor and no TLS state. The source address sets no limit,
+A socket that waits here is a bare descriptor, without TLS state. The source address sets no limit,
 because all sites may share one. It only orders the handshakes when they have to wait.
 """
 
 import asyncio
+import os
 import resource
 import select
 import socket
@@ -53,12 +54,12 @@ class Acceptor:
         self._listening_socket = listening_socket
         self._registry = registry
         self._start_connection = start_connection
-        self._silent_since = OrderedDict[socket.socket, float]()
-        self._silent_by_descriptor: dict[int, tuple[socket.socket, str]] = {}
+        self._silent_since = OrderedDict[int, float]()
+        self._silent_addresses: dict[int, str] = {}
         # The event loop's own poller costs six more system calls for each socket.
         self._silence_poller = select.epoll()
-        self._queue: deque[tuple[socket.socket, str]] = deque()
-        self._suspect_queue: deque[tuple[socket.socket, str]] = deque()
+        self._queue: deque[tuple[int, str]] = deque()
+        self._suspect_queue: deque[tuple[int, str]] = deque()
         self._is_queued = asyncio.Event()
         self._turn_count = 0
         self._warned_at = float("-inf")
@@ -77,8 +78,8 @@ class Acceptor:
             self._loop.remove_reader(self._silence_poller)
             self._silence_poller.close()
             self._close_old_sockets(0, 0)
-            for accepted, _ in self._queue + self._suspect_queue:
-                accepted.close()
+            for descriptor, _ in self._queue + self._suspect_queue:
+                os.close(descriptor)
 
     async def _accept_sockets(self) -> None:
         is_readable = asyncio.Event()
@@ -102,14 +103,15 @@ class Acceptor:
                 if not self._release_descriptor():
                     break
             try:
-                accepted, (address, _) = self._listening_socket.accept()
+                # `accept` also builds a socket object, which doubles the cost of a silent one.
+                descriptor, (address, _) = self._listening_socket._accept()  # type: ignore[attr-defined]
             except BlockingIOError:
                 break
             except OSError as error:
                 return f"accept failed: {error.strerror}"
-            self._silent_since[accepted] = time.monotonic()
-            self._silent_by_descriptor[accepted.fileno()] = accepted, address
-            self._silence_poller.register(accepted, select.EPOLLIN | select.EPOLLONESHOT)
+            self._silent_since[descriptor] = time.monotonic()
+            self._silent_addresses[descriptor] = address
+            self._silence_poller.register(descriptor, select.EPOLLIN | select.EPOLLONESHOT)
         return reason
 
     def _count_sockets(self) -> int:
@@ -124,7 +126,7 @@ class Acceptor:
         if self._close_oldest_socket(self._registry.parked_since, 0):
             return True
         if len(self._suspect_queue) > len(self._registry.connections):
-            self._suspect_queue.popleft()[0].close()
+            os.close(self._suspect_queue.popleft()[0])
             return True
         return self._registry.evict_unused_connection()
 
@@ -135,29 +137,28 @@ class Acceptor:
             pass
 
     def _close_oldest_socket(
-        self, start_times: OrderedDict[socket.socket, float], min_age_seconds: float
+        self, start_times: OrderedDict[int, float], min_age_seconds: float
     ) -> bool:
         """Return False if none has reached `min_age_seconds`."""
         oldest = next(iter(start_times), None)
         if oldest is None or time.monotonic() - start_times[oldest] < min_age_seconds:
             return False
         del start_times[oldest]
-        self._silent_by_descriptor.pop(oldest.fileno(), None)
-        oldest.close()
+        self._silent_addresses.pop(oldest, None)
+        os.close(oldest)
         return True
 
     def _queue_handshakes(self) -> None:
         for descriptor, _ in self._silence_poller.poll(0):
             # A subprocess that is being started keeps a closed socket in the poller for a moment.
-            if (entry := self._silent_by_descriptor.pop(descriptor, None)) is None:
+            if (address := self._silent_addresses.pop(descriptor, None)) is None:
                 continue
-            accepted, address = entry
-            del self._silent_since[accepted]
-            if _is_abandoned(accepted):
-                accepted.close()
+            del self._silent_since[descriptor]
+            if _is_abandoned(descriptor):
+                os.close(descriptor)
                 continue
             is_suspect = self._registry.is_suspect(address)
-            (self._suspect_queue if is_suspect else self._queue).append(entry)
+            (self._suspect_queue if is_suspect else self._queue).append((descriptor, address))
             self._is_queued.set()
 
     async def _start_handshakes(self) -> None:
@@ -180,10 +181,11 @@ class Acceptor:
         queue = self._suspect_queue if is_suspect_turn or not self._queue else self._queue
         # A liveness probe cannot wait for a long queue, so every second turn goes to the newest.
         is_newest_first = len(queue) > MAX_HANDSHAKE_BATCH_SIZE and self._turn_count % 2 == 1
-        accepted, address = queue.pop() if is_newest_first else queue.popleft()
-        if _is_abandoned(accepted):
-            accepted.close()
+        descriptor, address = queue.pop() if is_newest_first else queue.popleft()
+        if _is_abandoned(descriptor):
+            os.close(descriptor)
         else:
+            accepted = socket.socket(fileno=descriptor)
             accepted.setblocking(False)
             self._start_connection(accepted, address)
 
@@ -194,7 +196,7 @@ class Acceptor:
             self._registry.abort_expired_connections()
 
 
-def _is_abandoned(accepted: socket.socket) -> bool:
+def _is_abandoned(descriptor: int) -> bool:
     poller = select.poll()
-    poller.register(accepted, select.POLLRDHUP)
+    poller.register(descriptor, select.POLLRDHUP)
     return bool(poller.poll(0))

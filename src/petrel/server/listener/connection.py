@@ -6,6 +6,7 @@ Invariant: the parser gets one request head at a time, and a body only after `ac
 
 import asyncio
 import math
+import os
 import socket
 import ssl
 import time
@@ -108,7 +109,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         is_in_use = self._state is State.DISCARD or not self.is_idle
         if is_in_use and (now := time.monotonic()) < self.expires_at:
             with suppress(OSError):
-                self._registry.parked_since[self._socket.dup()] = now
+                self._registry.parked_since[os.dup(self._socket.fileno())] = now
         if self._transport is not _NO_TRANSPORT:
             self._transport.abort()
         else:
@@ -207,7 +208,7 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def _charge_read(self, byte_count: int, fixed_seconds: float) -> CpuAccount:
         # The cap keeps a garbage collection during this read from indebting the client.
-        cpu_seconds = min(time.thread_time() - self._read_started_at, ALLOWANCE_SECONDS)
+        cpu_seconds = min(time.thread_time() - self._read_started_at, ALLOWANCE_SECONDS / 2)
         credit_seconds = byte_count * self._byte_credit_seconds
         if self._is_reading_chunks:
             has_large_chunks = cpu_seconds < credit_seconds + READ_SECONDS

@@ -1,11 +1,12 @@
 """Each client's allowance of CPU time, and the fair sharing of a fixed rate beyond it.
 
 A site that uploads and downloads once per round stays within its allowance and never waits.
-Clients in debt together get SHARED_CPU_FRACTION of one core, however many they are.
+Clients in debt together get at most SHARED_CPU_FRACTION of one core, however many they are.
 """
 
 import asyncio
 
+from petrel.server.listener.loop_load import LoopLoad
 from petrel.server.listener.token_bucket import TokenBucket
 
 # Estimated costs, for work that is spread over several tasks.
@@ -19,6 +20,8 @@ ALLOWANCE_REFILL_PER_SECOND = REQUEST_SECONDS
 FREE_HANDSHAKE_COUNT = 32
 FREE_HANDSHAKES_PER_SECOND = 0.05
 SHARED_CPU_FRACTION = 0.1
+# While many clients are in debt and the event loop is busy. Their allowances still refill.
+CONTENDED_CPU_FRACTION = 0.01
 # The most that one client repays before its share is computed again.
 QUANTUM_SECONDS = 1e-3
 # uvloop rounds a shorter sleep to none.
@@ -54,9 +57,8 @@ class CpuAccount:
         if self.is_in_debt:
             async with self._lock:
                 while (debt_seconds := -self._balance.get_level()) > 0:
-                    repaid_seconds = min(debt_seconds, QUANTUM_SECONDS)
-                    await self._scheduler.acquire_shared_time(repaid_seconds)
-                    self.charge(-repaid_seconds)
+                    step_seconds = min(debt_seconds, QUANTUM_SECONDS)
+                    self.charge(-await self._scheduler.wait_for_repayment(step_seconds))
         self.charge(cpu_seconds)
 
     async def acquire_response_bytes(self, byte_count: int) -> None:
@@ -67,6 +69,7 @@ class CpuAccount:
 
 class CpuScheduler:
     def __init__(self, free_response_bytes: int) -> None:
+        self.loop_load = LoopLoad()
         self._free_response_bytes = free_response_bytes
         self._accounts: dict[str, CpuAccount] = {}
         self._round_number = 0
@@ -86,11 +89,19 @@ class CpuScheduler:
             self._accounts[client] = CpuAccount(self, self._free_response_bytes)
         return self._accounts[client]
 
-    async def acquire_shared_time(self, cpu_seconds: float) -> None:
-        """Each account has one waiter and an equal share, so a small debt is a short wait."""
+    async def wait_for_repayment(self, debt_seconds: float) -> float:
+        """Wait until the refill and an equal share have covered `debt_seconds`; return the share.
+
+        There is no queue, so a small debt is a short wait, whatever other clients do.
+        """
         self._waiting_client_count += 1
         try:
-            cpu_fraction = SHARED_CPU_FRACTION / self._waiting_client_count
-            await asyncio.sleep(max(MIN_WAIT_SECONDS, cpu_seconds / cpu_fraction))
+            is_overloaded = self.is_contended and self.loop_load.is_busy
+            total_fraction = CONTENDED_CPU_FRACTION if is_overloaded else SHARED_CPU_FRACTION
+            cpu_fraction = total_fraction / self._waiting_client_count
+            wait_seconds = debt_seconds / (cpu_fraction + ALLOWANCE_REFILL_PER_SECOND)
+            wait_seconds = max(MIN_WAIT_SECONDS, wait_seconds)
+            await asyncio.sleep(wait_seconds)
+            return cpu_fraction * wait_seconds
         finally:
             self._waiting_client_count -= 1

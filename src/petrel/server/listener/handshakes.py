@@ -6,33 +6,9 @@ from contextvars import ContextVar
 
 from petrel.server.listener.token_bucket import TokenBucket
 
-# For handshakes that lead to no valid token. The others are refunded.
-HANDSHAKE_CPU_FRACTION = 0.15
-# Sites wait behind a flood of new connections, so a short one is served, not queued.
-HANDSHAKE_BURST_SECONDS = 3.0
-# Below this use of the event loop there is nothing to protect, and sites may just be slow.
-IDLE_CPU_FRACTION = 0.6
-IDLE_INTERVAL_SECONDS = 0.5
 # For creating and closing the transport, and a first request. The handshake itself is timed:
 # its cost depends on the key, OpenSSL and the group.
 CONNECTION_SECONDS = 1e-3
-
-
-class HandshakeBudget(TokenBucket):
-    def __init__(self) -> None:
-        super().__init__(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
-        self._thread_seconds = time.thread_time()
-        self._checked_at = time.monotonic()
-
-    def is_available(self) -> bool:
-        """The time that the event loop's thread has had to spare is added to the budget."""
-        now, thread_seconds = time.monotonic(), time.thread_time()
-        if (elapsed_seconds := now - self._checked_at) > IDLE_INTERVAL_SECONDS:
-            used_seconds = thread_seconds - self._thread_seconds
-            self._checked_at, self._thread_seconds = now, thread_seconds
-            spare_seconds = IDLE_CPU_FRACTION * elapsed_seconds - used_seconds
-            self.charge(-max(0, spare_seconds))
-        return self.get_level() > 0
 
 
 class HandshakeCost:

@@ -1,26 +1,29 @@
 """The TLS connections of one process, and which of them gives way when a bound is reached."""
 
-import socket
 import time
 from collections import OrderedDict
 from typing import Protocol
 
 from petrel.server.listener.cpu_accounts import CpuScheduler
-from petrel.server.listener.handshakes import HandshakeBudget
 from petrel.server.listener.pools import Evictable, FairPool
+from petrel.server.listener.token_bucket import TokenBucket
 
 ANONYMOUS = ""
 
+# For handshakes that lead to no valid token. The others are refunded.
+HANDSHAKE_CPU_FRACTION = 0.15
+# Sites wait behind a flood of new connections, so a short one is served, not queued.
+HANDSHAKE_BURST_SECONDS = 3.0
 # Each holds 256 KiB or more. If all stall, their eviction still admits 170 handshakes per second.
 MAX_ANONYMOUS_COUNT = 512
 # Two round trips of a slow link. A younger connection is never evicted for a new one.
 AUTHENTICATION_GRACE_SECONDS = 3.0
 # An upload or download, and a liveness probe or a retry.
 RESERVED_COUNT_PER_CLIENT = 2
-SHARED_COUNT = 192
+SHARED_COUNT = 128
 # The TLS buffers of a connection that has moved bulk data stay at about 1 MiB until it closes.
 RESERVED_BULK_COUNT_PER_CLIENT = 1
-SHARED_BULK_COUNT = 64
+SHARED_BULK_COUNT = 32
 MAX_SUSPECT_ADDRESS_COUNT = 16384
 
 
@@ -34,10 +37,10 @@ class Registered(Evictable, Protocol):
 class ConnectionRegistry:
     def __init__(self, scheduler: CpuScheduler) -> None:
         self.scheduler = scheduler
-        self.handshake_time = HandshakeBudget()
+        self.handshake_time = TokenBucket(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
         self.connections: set[Registered] = set()
-        self.parked_since = OrderedDict[socket.socket, float]()
-        """The unread sockets of evicted connections that were in use, without their TLS state.
+        self.parked_since = OrderedDict[int, float]()
+        """The unread descriptors of evicted connections that were in use, without TLS state.
 
         A reset would destroy an unread refusal, and bring the client back for another handshake.
         """
@@ -90,7 +93,10 @@ class ConnectionRegistry:
         return connection in self._bulk
 
     def can_start_handshake(self) -> bool:
-        return self.handshake_time.is_available() and (
+        if not self.scheduler.loop_load.is_busy:
+            # There is nothing to protect, and the debt may be that of slow sites.
+            self.handshake_time.charge(min(0, self.handshake_time.get_level()))
+        return self.handshake_time.get_level() >= 0 and (
             len(self._anonymous_since) < MAX_ANONYMOUS_COUNT
             or self._find_stale_anonymous() is not None
         )
