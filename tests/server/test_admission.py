@@ -6,9 +6,18 @@ import socket
 from collections import Counter
 from contextlib import ExitStack
 from dataclasses import dataclass
+from types import SimpleNamespace
+
+import pytest
 
 from petrel.server.listener.acceptor import Acceptor
-from petrel.server.listener.cpu_accounts import REQUEST_SECONDS, CpuScheduler
+from petrel.server.listener.cpu_accounts import (
+    ALLOWANCE_SECONDS,
+    MIN_WAIT_SECONDS,
+    QUANTUM_SECONDS,
+    REQUEST_SECONDS,
+    CpuScheduler,
+)
 from petrel.server.listener.pools import FairPool
 from petrel.server.listener.registry import ConnectionRegistry
 
@@ -57,6 +66,38 @@ async def test_indebted_client_delays_another_by_turns_and_one_within_its_allowa
         request.cancel()
     scheduler.set_round(2)
     assert not scheduler.get_account("heavy").is_in_debt
+
+
+async def test_small_debt_is_repaid_before_any_turn_of_clients_with_large_debts():
+    scheduler = CpuScheduler(free_response_bytes=0)
+    accounts = [scheduler.get_account(f"heavy-{index}") for index in range(200)]
+    for account in accounts:
+        account.charge(ALLOWANCE_SECONDS + QUANTUM_SECONDS)
+    heavy_requests = [asyncio.create_task(account.acquire(0)) for account in accounts]
+    await asyncio.sleep(0)
+    light = scheduler.get_account("light")
+    light.charge(ALLOWANCE_SECONDS + QUANTUM_SECONDS / 1000)
+    await light.acquire(0)
+    assert sum(request.done() for request in heavy_requests) < len(accounts) / 2
+    for request in heavy_requests:
+        request.cancel()
+
+
+@pytest.mark.parametrize(("is_busy", "total_fraction"), [(False, 0.1), (True, 0.01)])
+async def test_debtors_share_less_of_a_busy_event_loop(is_busy, total_fraction):
+    scheduler = CpuScheduler(free_response_bytes=0)
+    scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
+    waits = [scheduler.wait_for_repayment(0) for _ in range(100)]
+    *_, last_share_seconds = await asyncio.gather(*waits)
+    assert last_share_seconds == pytest.approx(MIN_WAIT_SECONDS * total_fraction / 100)
+
+
+def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
+    registry = ConnectionRegistry(CpuScheduler(0))
+    registry.handshake_time.charge(1000)
+    for is_busy in (True, False):
+        registry.scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
+        assert registry.can_start_handshake() != is_busy
 
 
 async def test_waiting_handshakes_of_a_suspect_address_go_last():

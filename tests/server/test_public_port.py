@@ -4,6 +4,7 @@ import itertools
 import resource
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -82,6 +83,34 @@ def test_unfinished_head_is_refused_at_its_limit(cluster):
         status, _, problem = connection.read_response()
     assert (status, problem["code"]) == (400, "invalid_request")
     assert "32768 bytes" in problem["detail"]
+
+
+def test_key_exchange_is_limited_to_the_configured_group(cluster):
+    address = cluster.addresses[0]
+
+    def complete_handshake(group):
+        context = ssl.create_default_context(cadata=cluster.admin_credentials.ca_certificate)
+        context.set_ecdh_curve(group)
+        with socket.create_connection((address.host, address.public_port), 60) as connection:
+            context.wrap_socket(connection, server_hostname=address.host).close()
+
+    complete_handshake("prime256v1")
+    for expensive_group in ("secp384r1", "secp521r1"):
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            complete_handshake(expensive_group)
+
+
+def test_anonymous_requests_past_their_allowance_are_answered_and_must_reconnect(cluster):
+    anonymous = {"Authorization": None}
+    with RawConnection(cluster.admin_credentials) as connection:
+        for _ in range(1000):
+            status, headers, _ = connection.send_request("GET /healthz", anonymous)
+            if status != 200 or headers["Connection"] == "close":
+                break
+    assert (status, headers["Connection"]) == (200, "close")
+    with RawConnection(cluster.admin_credentials) as connection:
+        assert connection.send_request("GET /readyz", anonymous)[0] == 200
+    assert upload_body(cluster, *add_sites(cluster, 1)) == 201
 
 
 def test_unread_downloads_hold_bounded_memory(cluster, node):
