@@ -7,6 +7,7 @@ from collections import Counter
 from contextlib import ExitStack
 from dataclasses import dataclass
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -93,15 +94,26 @@ async def test_debtors_share_less_of_a_busy_event_loop(is_busy, total_fraction):
 
 
 def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
-    registry = ConnectionRegistry(CpuScheduler(0))
+    registry = ConnectionRegistry(CpuScheduler(0), lambda: 0)
     registry.handshake_time.charge(1000)
     for is_busy in (True, False):
         registry.scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
         assert registry.can_start_handshake() != is_busy
 
 
+@pytest.mark.parametrize(("site_count", "expected_limit"), [(200, 512), (1667, 3334)])
+def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_limit):
+    registry = ConnectionRegistry(CpuScheduler(0), lambda: site_count)
+    connections = [Mock() for _ in range(expected_limit + 1)]
+    for connection in connections[:-1]:
+        registry.add_connection(connection)
+    assert not any(connection.abort.called for connection in connections)
+    registry.add_connection(connections[-1])
+    assert [c for c in connections if c.abort.called] == connections[:1]
+
+
 async def test_waiting_handshakes_of_a_suspect_address_go_last():
-    registry, started_addresses = ConnectionRegistry(CpuScheduler(0)), asyncio.Queue()
+    registry, started_addresses = ConnectionRegistry(CpuScheduler(0), lambda: 0), asyncio.Queue()
     registry.mark_suspect("127.0.0.2")
 
     def start_connection(accepted, address):

@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpVersion11, RawRequestMessage
 
+from petrel.metadata import records
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ApiError, ErrorCode, InvalidInputError
 from petrel.server.config import (
     PUBLIC_CERTIFICATE_FILE,
@@ -17,7 +18,7 @@ from petrel.server.config import (
     ConfigError,
     NodeDirectory,
 )
-from petrel.server.http.admission import EXPECTS_CONTINUE, SCHEDULER
+from petrel.server.http.admission import EXPECTS_CONTINUE, SCHEDULER, STORE
 from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.acceptor import Acceptor
 from petrel.server.listener.connection import MAX_HEAD_BYTES, MAX_HEAD_READ_COUNT, PublicConnection
@@ -38,7 +39,11 @@ class PublicListener:
         self._tls_context.sslobject_class = TimedSslObject
         # The SDK resumes no session, and the tickets would lengthen every handshake.
         self._tls_context.num_tickets = 0
-        self._registry = ConnectionRegistry(application[SCHEDULER])
+        store, node_count = application[STORE], len(directory.config.nodes)
+        self._registry = ConnectionRegistry(
+            application[SCHEDULER],
+            lambda: store.snapshot.count_records(records.SITES) // node_count,
+        )
         self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.5)
 
     async def start(self) -> Coroutine[Any, Any, None]:

@@ -2,6 +2,7 @@
 
 import time
 from collections import OrderedDict
+from collections.abc import Callable
 from typing import Protocol
 
 from petrel.server.listener.cpu_accounts import CpuScheduler
@@ -15,7 +16,7 @@ HANDSHAKE_CPU_FRACTION = 0.15
 # Sites wait behind a flood of new connections, so a short one is served, not queued.
 HANDSHAKE_BURST_SECONDS = 3.0
 # Each holds 256 KiB or more. If all stall, their eviction still admits 170 handshakes per second.
-MAX_ANONYMOUS_COUNT = 512
+MIN_ANONYMOUS_LIMIT = 512
 # Two round trips of a slow link. A younger connection is never evicted for a new one.
 AUTHENTICATION_GRACE_SECONDS = 3.0
 # An upload or download, and a liveness probe or a retry.
@@ -35,8 +36,11 @@ class Registered(Evictable, Protocol):
 
 
 class ConnectionRegistry:
-    def __init__(self, scheduler: CpuScheduler) -> None:
+    """`count_own_sites` returns this node's share of the enrolled sites."""
+
+    def __init__(self, scheduler: CpuScheduler, count_own_sites: Callable[[], int]) -> None:
         self.scheduler = scheduler
+        self._count_own_sites = count_own_sites
         self.handshake_time = TokenBucket(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
         self.connections: set[Registered] = set()
         self.parked_since = OrderedDict[int, float]()
@@ -73,7 +77,7 @@ class ConnectionRegistry:
         if client == ANONYMOUS:
             self._authenticated.discard_member(connection)
             self._anonymous_since.setdefault(connection, time.monotonic())
-            if len(self._anonymous_since) > MAX_ANONYMOUS_COUNT:
+            if len(self._anonymous_since) > self._get_anonymous_limit():
                 next(iter(self._anonymous_since)).abort()
         else:
             self._anonymous_since.pop(connection, None)
@@ -97,7 +101,7 @@ class ConnectionRegistry:
             # There is nothing to protect, and the debt may be that of slow sites.
             self.handshake_time.charge(min(0, self.handshake_time.get_level()))
         return self.handshake_time.get_level() >= 0 and (
-            len(self._anonymous_since) < MAX_ANONYMOUS_COUNT
+            len(self._anonymous_since) < self._get_anonymous_limit()
             or self._find_stale_anonymous() is not None
         )
 
@@ -128,6 +132,10 @@ class ConnectionRegistry:
 
     def is_suspect(self, address: str) -> bool:
         return address in self._suspect_addresses
+
+    def _get_anonymous_limit(self) -> int:
+        """All sites may connect at once, however slow their handshakes, and evict no other."""
+        return max(MIN_ANONYMOUS_LIMIT, RESERVED_COUNT_PER_CLIENT * self._count_own_sites())
 
     def _find_stale_anonymous(self) -> Registered | None:
         for connection, anonymous_since in self._anonymous_since.items():
