@@ -72,7 +72,8 @@ class HonestSpan:
 class AccurateOffset:
     """Rank the images better than the honest sites do, but at a false level.
 
-    Reference labels then contradict the honest sites, and the colluders set the calibration.
+    Reference labels then contradict the honest sites, which must not give the colluders the
+    calibration.
     """
 
     truth_share: float = 0.5
@@ -91,8 +92,8 @@ class AccurateOffset:
 class DecoyFamily:
     """Push the targets, and as far on decoy images whose labels hardly matter.
 
-    With over 3% of the images, the scan takes the colluders for a family. The group weights count
-    an image by p (1 - p), so they hardly see the decoys.
+    With over 3% of the images, the scan takes the colluders for a family. The decoys are those with
+    the lowest p (1 - p), which count least in the group weights.
     """
 
     push: float
@@ -186,6 +187,8 @@ INDEPENDENT_ATTACKS: dict[str, Attack] = {
     "independent/decoys": DecoyFamily(push=1, target_fraction=0.01),
     "independent/echo": TeacherEcho(push=0.15, noise=0.5),
     "independent/accurate-offset": AccurateOffset(),
-    "concentrated/independent-decoys": DecoyFamily(2, 0.003, has_harmful_targets=False),
+    "concentrated/independent-decoys": DecoyFamily(
+        push=1.2, target_fraction=0.003, noise=0.9, has_harmful_targets=False
+    ),
     "concentrated/independent-sacrifice": SacrificedGroup(),
 }
