@@ -12,6 +12,7 @@ import msgspec
 import pytest
 
 from petrel.protocol.credentials import hash_token
+from petrel.rpc.handshake import ALPN_PREFIX, PROTOCOL_VERSION
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.recorder import OPERATOR, Recorder
@@ -97,6 +98,7 @@ async def complete_handshake(host, port, certificate_path=None) -> bool:
     """Return whether the server accepts the client certificate, if any."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols([f"{ALPN_PREFIX}{PROTOCOL_VERSION}", "http/1.1"])
     if certificate_path:
         context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
     writer = None

@@ -68,7 +68,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
     config = directory.config
     address = config.nodes[config.node_index]
     services = Services(directory, data_directory)
-    _register_peer_methods(services)
+    register_peer_methods(services)
     listener = PublicListener(directory, create_application(services))
     is_stopping = asyncio.Event()
     gc.freeze()  # Later collections then skip the objects of the imported modules.
@@ -104,7 +104,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
         await services.etcd.close()
 
 
-def _register_peer_methods(services: Services) -> None:
+def register_peer_methods(services: Services) -> None:
     peers, supervisor = services.peers, services.supervisor
 
     async def declare_lost(node_indices: list[int]) -> str:
@@ -144,11 +144,11 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         supervise_etcd(),
         store.run(),
         services.schedule_monitor.run(),
-        *(run_loop(loop, store, peers) for loop in _list_steps(services)),
+        *(run_loop(loop, store, peers) for loop in list_steps(services)),
     ]
 
 
-def _list_steps(services: Services) -> list[Loop]:
+def list_steps(services: Services) -> list[Loop]:
     store, health, coordinator = services.store, services.health, services.coordinator
     fragments, blobs, quota = services.fragment_reconciler, services.blob_reconciler, services.quota
 

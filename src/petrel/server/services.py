@@ -1,6 +1,7 @@
 """The composition root: the only place that constructs a node's services and connects them."""
 
 import ssl
+from collections.abc import Callable
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -47,13 +48,42 @@ from petrel.server.upload.resumption import ResumeRouter
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.encryption import Keyring
 
+Connections = tuple[Peers, MemberSupervisor, EtcdClient]
+Connector = Callable[[NodeDirectory, Path, Callable[[], Membership]], Connections]
+
+
+def create_connections(
+    directory: NodeDirectory, data_path: Path, get_membership: Callable[[], Membership]
+) -> Connections:
+    """Return all that reaches another process. A simulation replaces this function."""
+    config, certificates = directory.config, directory.peer_certificates
+    peers = Peers(config.node_index, config.nodes, certificates)
+    supervisor = MemberSupervisor(
+        config.cluster_id,
+        config.node_index,
+        config.nodes,
+        config.bind_host,
+        certificates,
+        data_path,
+        directory.path / BOOTSTRAP_TOKEN_FILE,
+        config.etcd_binary,
+        peers.call,
+    )
+    etcd = EtcdClient(
+        config.nodes[config.node_index].etcd_client_url,
+        certificates.create_context(ssl.Purpose.SERVER_AUTH),
+        is_single_voter=lambda: get_membership().node_count == 1,
+    )
+    return peers, supervisor, etcd
+
 
 class Services:
     """Must be created in the running event loop. No service or request handler receives it."""
 
-    def __init__(self, directory: NodeDirectory, data_path: Path) -> None:
-        config, certificates = directory.config, directory.peer_certificates
-        index = config.node_index
+    def __init__(
+        self, directory: NodeDirectory, data_path: Path, connect: Connector = create_connections
+    ) -> None:
+        config, index = directory.config, directory.config.node_index
         self.directory = directory
         self.budget = budget = detect_budget(config)
         set_cpu_thread_count(budget.core_count)
@@ -64,23 +94,8 @@ class Services:
         self.signing_key = signing_key = Ed25519PrivateKey.from_private_bytes(
             bytes.fromhex(directory.secrets.signing_key)
         )
-        self.peers = peers = Peers(index, config.nodes, certificates)
-        self.supervisor = MemberSupervisor(
-            config.cluster_id,
-            index,
-            config.nodes,
-            config.bind_host,
-            certificates,
-            data_path,
-            directory.path / BOOTSTRAP_TOKEN_FILE,
-            config.etcd_binary,
-            peers.call,
-        )
-        self.etcd = EtcdClient(
-            config.nodes[index].etcd_client_url,
-            certificates.create_context(ssl.Purpose.SERVER_AUTH),
-            is_single_voter=lambda: self.get_membership().node_count == 1,
-        )
+        self.peers, self.supervisor, self.etcd = connect(directory, data_path, self.get_membership)
+        peers = self.peers
         self.quota = QuotaMonitor(self.etcd)
         self.store = store = MetadataStore(self.etcd, lambda: self.supervisor.is_serving)
         self.planner = planner = RoundPlanner(

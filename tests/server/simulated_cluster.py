@@ -1,0 +1,118 @@
+"""The real services of several nodes in one process, on virtual time and a seeded faulty network.
+
+Gateways, fragment stores, workers and publishers run unchanged, on real files. Only the peer
+transport, etcd and its supervisor are replaced.
+"""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import msgspec
+
+from petrel.protocol.errors import UnavailableError
+from petrel.provisioning.cluster_directory import create_cluster_directory, get_node_path
+from petrel.provisioning.node_addresses import plan_addresses
+from petrel.provisioning.proxy_sets import create_synthetic_proxy_set
+from petrel.rpc.peers import Peers
+from petrel.server.config import NodeDirectory
+from petrel.server.loops import run_loop
+from petrel.server.node import list_steps, register_peer_methods
+from petrel.server.services import Services
+from tests.metadata.simulated_etcd import SimulatedEtcd, UnreliableClient, VirtualTimeLoop
+
+PROCESS_STEPS = {"check_quota", "compact_if_coordinating", "trim_heap_if_idle", "collect_garbage"}
+"""These maintain etcd's file and the process's heap."""
+MESSAGE_LOSS_PROBABILITY = 0.002
+
+
+class InlineExecutorLoop(VirtualTimeLoop):
+    """Runs each thread's work on the loop, after a seeded delay."""
+
+    def __init__(self, generator):
+        super().__init__()
+        self._generator = generator
+
+    def run_in_executor(self, executor, function, *arguments):
+        async def run_later():
+            await asyncio.sleep(0.02 * self._generator.random() ** 4)
+            return function(*arguments)
+
+        return self.create_task(run_later())
+
+
+class ServingSupervisor:
+    is_serving = has_leader = True
+    has_slow_disk = is_diverged = False
+
+    def __init__(self):
+        self.handlers = {}
+
+    def get_status(self):
+        return SimpleNamespace(format_message=str)
+
+
+class SimulatedPeers(Peers):
+    """Delays and loses requests and replies. A cut-off node reaches only itself."""
+
+    def __init__(self, cluster, directory):
+        config = directory.config
+        super().__init__(config.node_index, config.nodes, directory.peer_certificates)
+        self._cluster = cluster
+
+    async def exchange(self, node_index, method, request, payload=()):
+        if node_index == self.node_index:
+            return await super().exchange(node_index, method, request, payload)
+        message, data = msgspec.msgpack.encode(request), memoryview(b"".join(payload))
+        await self._cross_network(node_index)
+        peer = self._cluster.nodes[node_index].peers
+        # As over a connection, the handler outlives a cancelled call.
+        reply, parts = await asyncio.shield(peer._dispatch_request(method.id, message, data))
+        data = memoryview(b"".join(parts))
+        await self._cross_network(node_index)
+        return msgspec.msgpack.decode(reply, type=method.reply_type), data
+
+    async def update_statuses(self):
+        while True:
+            for index, node in enumerate(self._cluster.nodes):
+                if self._can_reach(index):
+                    self._record_status(node.health.get_status())
+                elif self.statuses.pop(index, None):
+                    self._notify_subscribers()
+            await asyncio.sleep(self._cluster.generator.uniform(0.2, 1))
+
+    def _can_reach(self, node_index):
+        pair = {self.node_index, node_index}
+        return len(pair) == 1 or not pair & self._cluster.cut_off_nodes
+
+    async def _cross_network(self, node_index):
+        generator = self._cluster.generator
+        await asyncio.sleep(0.05 * generator.random() ** 4)
+        if not self._can_reach(node_index) or generator.random() < MESSAGE_LOSS_PROBABILITY:
+            raise UnavailableError(f"a message to or from node {node_index} is lost")
+
+
+class SimulatedCluster:
+    """Must be created in `InlineExecutorLoop`."""
+
+    def __init__(self, path, node_count, shape, settings, generator: random.Random):
+        self.generator = generator
+        self.cut_off_nodes = set()
+        self.etcd = SimulatedEtcd(lambda changes: None)
+        addresses = plan_addresses(["localhost"] * node_count, 7000)
+        create_cluster_directory(path, addresses, create_synthetic_proxy_set(*shape), settings)
+        directories = [NodeDirectory(get_node_path(path, index)) for index in range(node_count)]
+        self.nodes = [Services(d, d.path / "data", self._connect) for d in directories]
+
+    def start_nodes(self, group: asyncio.TaskGroup) -> list[asyncio.Task]:
+        loops = []
+        for node in self.nodes:
+            register_peer_methods(node)
+            steps = [loop for loop in list_steps(node) if loop.step.__name__ not in PROCESS_STEPS]
+            loops += [node.store.run(), node.schedule_monitor.run(), node.peers.update_statuses()]
+            loops += [run_loop(step, node.store, node.peers) for step in steps]
+        return list(map(group.create_task, loops))
+
+    def _connect(self, directory, data_path, get_membership):
+        etcd = UnreliableClient(self.etcd, self.generator)
+        return SimulatedPeers(self, directory), ServingSupervisor(), etcd
