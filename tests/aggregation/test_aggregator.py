@@ -1,8 +1,16 @@
 import numpy as np
 import pytest
-from scipy.special import expit
+from scipy.special import expit, logit
 
-from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
+from petrel.aggregation import (
+    AggregationSettings,
+    Aggregator,
+    choose_network_settings,
+    compute_fault_budgets,
+    get_trusted_vote_count,
+    select_pool_indices,
+)
+from petrel.protocol.codes import CODES_PER_LOGIT
 from petrel.protocol.votes import list_range_images
 from tests.aggregation.synthetic_votes import SECRET, generate_logits
 
@@ -22,6 +30,31 @@ def test_default_settings_track_the_signal_when_15_percent_of_the_sites_invert_i
 
     assert labels.dtype == np.float16
     assert np.corrcoef(labels.ravel(), expit(signal).ravel())[0, 1] > 0.93
+
+
+@pytest.mark.parametrize(
+    ("site_count", "roster_size", "overrides"),
+    [(12, 12, {}), (40, 40, {}), (100, 100, {}), (600, 180, {}), (600, 60, {"quorum_margin": 16})],
+)
+def test_default_noise_rarely_takes_a_label_at_its_quorum_away_from_the_honest_votes(
+    site_count, roster_size, overrides
+):
+    """Every cell has the fewest votes that are trusted, of which the whole budget is faulty."""
+    rng, rosters = np.random.default_rng(0), np.arange(site_count)[:, None] < roster_size
+    settings = choose_network_settings(site_count) | {"enable_audit": False} | overrides
+    aggregator = Aggregator(site_count, 10_000, 1, rosters, settings=settings, secret=SECRET)
+    [budget] = compute_fault_budgets(rosters, aggregator.settings)
+    quorum = get_trusted_vote_count(roster_size, budget, aggregator.settings)
+    logits = rng.normal(-4, 1.5, 10_000) + rng.normal(0, 0.5, (roster_size, 10_000))
+    logits[:budget, ::50] += 9
+    logits[quorum:] = np.nan
+
+    labels = aggregator.combine_round(dict(enumerate(expit(logits[..., None]))))
+
+    excesses = logit(labels[::50, 0].astype(float)) - logits[budget:quorum, ::50].max(axis=0)
+    bound = (2 * aggregator.statistics.findings[0].window.width + 2) / CODES_PER_LOGIT
+    assert not np.isnan(labels).any()
+    assert (excesses > bound).mean() <= 0.02
 
 
 def test_roster_makes_a_finding_trusted_that_is_otherwise_provisional():

@@ -71,7 +71,8 @@ def test_noise_key_depends_on_each_input():
 
 
 @pytest.mark.parametrize(
-    ("permitted_count", "fault_budget", "expected"), [(600, 90, 240), (180, 36, 75), (60, 15, 32)]
+    ("permitted_count", "fault_budget", "expected"),
+    [(600, 90, 240), (180, 36, 88), (90, 21, 45), (60, 15, 32)],
 )
 def test_trusted_label_needs_a_wider_majority_without_a_roster(
     permitted_count, fault_budget, expected

@@ -145,7 +145,7 @@ def test_only_votes_that_passed_screening_count_toward_min_contributors(seed, mi
     state = release(votes, None, create_statistics(weights), min_contributors=min_contributors)
 
     assert np.array_equal(get_teacher_codes(state, True) != NAN_CODE, counts >= min_contributors)
-    assert np.array_equal(get_teacher_codes(state) != NAN_CODE, counts >= max(min_contributors, 40))
+    assert np.array_equal(get_teacher_codes(state) != NAN_CODE, counts >= max(min_contributors, 46))
 
 
 @pytest.mark.parametrize(

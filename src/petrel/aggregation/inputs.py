@@ -16,6 +16,8 @@ COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3)
 """Versions whose rounds this release can finish. It finishes all of them with its own rule."""
 BUDGET_CONFIDENCE = Fraction(99, 100)
 VOTES_PER_LIKELY_FAULT = Fraction(8, 3)
+MARGIN_PER_NOISE_MULTIPLIER = 4
+"""With this many votes beyond twice the budget, honest ones outweigh 2 deviations of the noise."""
 
 
 @dataclass(frozen=True)
@@ -67,11 +69,17 @@ def get_trusted_vote_count(
     """Return the fewest counted votes of a trusted label, if `permitted_count` sites may vote.
 
     A roster's budget is far above its likely number of faulty sites, which leaves the quorum a
-    margin. Without a roster the two are equal, and a bare majority would not be safe.
+    margin. Without a roster the two are equal, and a bare majority would not be safe. The margin
+    for the noise never asks for over half of the sites: honest abstentions would then withhold
+    the images that matter most.
     """
     group_size = get_group_size(permitted_count, fault_budget, settings)
+    multiplier = Fraction(settings.noise_sigma_logits) / Fraction(2 * settings.clip_radius_logits)
+    noise_quorum = 2 * fault_budget + ceil(MARGIN_PER_NOISE_MULTIPLIER * multiplier)
     return max(
-        get_min_vote_count(fault_budget, settings), ceil(VOTES_PER_LIKELY_FAULT * group_size)
+        get_min_vote_count(fault_budget, settings),
+        ceil(VOTES_PER_LIKELY_FAULT * group_size),
+        min(noise_quorum, permitted_count // 2),
     )
 
 
