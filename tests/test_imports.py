@@ -14,7 +14,8 @@ SOURCE = ROOT / "src" / "petrel"
 LAYERS = [
     {"files"},
     {"protocol"},
-    {"rpc", "placement", "aggregation"},
+    {"rpc", "aggregation"},
+    {"placement"},
     {"storage", "etcd"},
     {"metadata"},
     {"server", "client"},

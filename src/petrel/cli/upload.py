@@ -1,6 +1,5 @@
 """`petrel upload`."""
 
-import dataclasses
 import functools
 import math
 import os
@@ -74,7 +73,11 @@ def upload(
     """
     receipt = client.upload_predictions(
         file,
-        **dataclasses.asdict(options),
+        columns=options.columns,
+        ignored_columns=options.ignored_columns,
+        id_column=options.id_column,
+        input_scale=options.input_scale,
+        allow_partial=options.allow_partial,
         round_number=round_number,
         wait_seconds=math.inf if should_wait else 0,
         on_progress=ProgressPrinter("Uploaded"),

@@ -13,6 +13,7 @@ from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
 JSON_MEDIA_TYPE = "application/json"
 BINARY_MEDIA_TYPE = "application/octet-stream"
 REFERENCE_TEMPLATE = "#/components/schemas/{name}"
+BINARY_SCHEMA = {"type": "string", "format": "binary"}
 
 
 @dataclass(frozen=True)
@@ -28,7 +29,7 @@ class Parameter:
 
 @dataclass(frozen=True)
 class Content:
-    """A body: JSON of `type`, or with no `type`, bytes in any of `media_types`."""
+    """A body: `type` in a JSON media type, and bytes in any other of `media_types`."""
 
     description: str
     type: Any = None
@@ -78,8 +79,11 @@ def encode_document(operations: Sequence[Operation]) -> bytes:
 
 def _describe_operation(operation: Operation, schemas: Mapping[Any, Any]) -> dict[str, Any]:
     def describe_content(content: Content) -> dict[str, Any]:
-        schema = schemas[content.type] if content.type else {"type": "string", "format": "binary"}
-        media_types = {media_type: {"schema": schema} for media_type in content.media_types}
+        is_json = {name: content.type and name.endswith("json") for name in content.media_types}
+        media_types = {
+            name: {"schema": schemas[content.type] if is_json[name] else BINARY_SCHEMA}
+            for name in content.media_types
+        }
         return {"description": content.description, "content": media_types}
 
     problem = Content("A refusal. Its `code` is stable.", Problem, [PROBLEM_MEDIA_TYPE])

@@ -37,6 +37,9 @@ from petrel.storage.blob_store import BlobKind
 MAX_WAIT_SECONDS = 60
 
 MANIFEST_RESPONSES = {200: Content("The signed manifest.", Manifest)}
+LATEST_RESPONSES = {
+    200: Content("The signed manifest.", Manifest, ["application/json", BINARY_MEDIA_TYPE])
+}
 
 Version = Annotated[int, Meta(ge=0), "The teacher version, from 1."]
 file_route = partial(
@@ -54,7 +57,7 @@ class TeacherHandlers:
         self._archive = archive
         self._reader = TeacherReader(blobs)
 
-    @route("GET", "/v1/teachers/latest", ALL_ROLES, responses=MANIFEST_RESPONSES)
+    @route("GET", "/v1/teachers/latest", ALL_ROLES, responses=LATEST_RESPONSES)
     async def get_latest_manifest(
         self,
         request: web.Request,
