@@ -36,9 +36,7 @@ def read_file(path: Path, proxy_set: ProxySet, options: ReadOptions) -> Any:
         _check_size(path.stat().st_size, max_size)
         with path.open("rb") as file:
             is_compressed = file.peek(2).startswith(GZIP_MAGIC)
-            content = (gzip.GzipFile(fileobj=file) if is_compressed else file).read(max_size + 1)
-    except (EOFError, zlib.error, gzip.BadGzipFile) as error:
-        raise PredictionError("the gzip file is truncated or damaged; write it again") from error
+            content = _read_gzip(file, max_size + 1) if is_compressed else file.read(max_size + 1)
     except OSError as error:
         raise PredictionError(f"cannot read the file: {error.strerror}") from error
     _check_size(len(content), max_size)
@@ -57,6 +55,16 @@ def read_file(path: Path, proxy_set: ProxySet, options: ReadOptions) -> Any:
     from petrel.client.predictions.csv_reader import read_csv
 
     return read_csv(content, proxy_set, options)
+
+
+def _read_gzip(file: io.BufferedReader, max_size: int) -> bytes:
+    """ISA-L takes about half of zlib's time, which is the largest part of reading such a file."""
+    from isal import igzip, isal_zlib
+
+    try:
+        return igzip.GzipFile(fileobj=file).read(max_size)  # type: ignore[no-untyped-call]
+    except (EOFError, isal_zlib.error, gzip.BadGzipFile) as error:  # type: ignore[misc]
+        raise PredictionError("the gzip file is truncated or damaged; write it again") from error
 
 
 def _check_size(size: int, max_size: int) -> None:

@@ -1,0 +1,69 @@
+# 4-bit votes
+
+## Problem
+
+A burst is limited by the bytes that nodes exchange and store, and the close by the bytes that it reads. With 8-bit logit codes both were twice what accuracy needs: in a prototype with version 2 of the rule and no attack, 15 levels over each site's own range cost at most 0.0002 AUROC on four populations, and 7 levels were no worse. The codes were also too coarse for some real models: scores between 0.500 and 0.504 kept two codes, and their AUROC fell from 0.884 to 0.592.
+
+Four constraints decided the design:
+
+- A gateway sees a `.npy` body as a stream, and must produce the same votes as the SDK.
+- The SDK recognizes a retry by its bytes, so they cannot depend on the round, its settings or a random draw.
+- The privacy bound is for one score. If a score can move a range, it moves thousands of other votes.
+- A site chooses its own ranges, and must gain nothing by that.
+
+## Options
+
+Spearman correlation between 32,768 synthetic scores and their votes:
+
+| Levels | Deviation 1.5 logits | Deviation 0.2 | 0.500 to 0.504 | The same, 0.05% zeros | Why it lost |
+|---|---|---|---|---|---|
+| Fixed, logits -10 to 4 | 0.980 | 0.194 | constant | 0.039 | Narrow sites vanish |
+| Fixed, with unbiased dither | 0.962 | 0.490 | 0.050 | 0.052 | The same |
+| A block's minimum to its maximum | 0.984 | 0.980 | 0.995 | -0.006 | One outlier erases a block, and any score can move the range |
+| Minimum to maximum of 128 fixed images | 0.991 | 0.993 | 0.997 | 0.997 | Clips what those images lack: Pearson correlation 0.895 for a site with 0.3% positives, against 0.980 |
+| **Order statistics of 128 fixed images, and five tail levels** | 0.987 | 0.986 | 0.990 | 0.990 | |
+
+Rejected without a measurement:
+
+- **One range per column.** The gateway would have to spool each 40 MB body before it could store anything.
+- **A range from the first images.** Proxy sets are often sorted by source or label.
+- **A range from the secret pool.** The SDK cannot know the pool.
+- **Quantiles of the whole block, on a coarse family of scales.** A change of range becomes rare, but the bound of every score becomes conditional. With fixed range images, the bound is unchanged for 98.4% of 1,000,000 images and absent for a list that anyone can compute. That list is the price of this design; `docs/privacy.md` states it.
+
+## Details that mattered
+
+- **Wide ranges are rounded to 8-bit codes,** and so are their thresholds. A body of 8-bit codes then gives the same votes as the floats behind it. In a block whose range is under 9 codes it cannot, and `Aggregator` needs the codes too.
+- **Blocks are powers of two that depend only on the proxy set's shape,** and shards are powers of two within them. The body is then independent of `shard_cell_count`, and a slice has one range per finding.
+- **The sample spans every block,** so it has no 16-entry table. The gateway maps it to 255 even levels between the site's lowest and highest vote, and the analysis is unchanged.
+- **An unresolved upload of the 8-bit SDK** is recorded under the digest of its body. The new SDK would have taken a new idempotency key for the same predictions, so it sends the 8-bit body while such a record matches.
+- **A wrong guess: scanning calibrated codes.** A colluder could hide from the collusion scan in a range narrower than one code, which calibration then magnifies. Giving the scan every site's calibrated codes closed that, but excluded 17 honest sites of `skill` and 13 of `digits` with no attack; on `digits` it did so with 8-bit votes too. Saturation is the likely cause. Now only sites with a gain above 3 are rescaled, to half of their calibrated scale, and those populations lose no site. `lesions` loses 23, and 24 with 8-bit votes.
+
+## Accuracy
+
+`python benchmarks/accuracy.py goals --quick`, seed 0; 8-bit votes, then 4-bit votes. Lower is better.
+
+| Gap | `skill` | `pretrained` | `backbones` | `digits` |
+|---|---|---|---|---|
+| No attack: AUROC to the better baseline | 0.0010, 0.0008 | 0.0058, 0.0053 | 0.0041, 0.0041 | 0.0021, 0.0014 |
+| The same, average precision | 0.0250, 0.0228 | 0.0316, 0.0321 | 0.0089, 0.0101 | 0.0051, 0.0017 |
+| Worst of 7 attacks: AUROC to the oracle | 0.0044, 0.0039 | 0.0181, 0.0173 | 0.0077, 0.0082 | -0.0006, -0.0036 |
+| The same, average precision | 0.0885, 0.0892 | 0.0591, 0.0555 | 0.0170, 0.0182 | 0.0186, 0.0182 |
+| No attack: calibration error | 0.34, 0.36 | 0.74, 0.76 | 0.42, 0.48 | 0.81, 0.79 |
+
+Ranking moves in both directions. On `backbones`, two figures that just met their goals (0.01 and 0.008) now just miss them, and the calibration error is higher.
+
+## Speed
+
+CPU time on a shared, loaded machine, the best of several runs.
+
+| Step | 8-bit | 4-bit |
+|---|---|---|
+| SDK: encode 1,000,000 x 20 scores | 78 ms, with C | 132 ms, NumPy alone |
+| Gateway: the SDK's body to slices | 15 ms | 11 ms |
+| Gateway: a float16 body to slices | 24 ms | 38 ms |
+
+The gateway's encoder in C takes 191 ms for 98 million scores, and in NumPy 504 ms.
+
+The sums of one shard, 600 x 20 x 8,192 votes, took 15.5 ms on AVX2 when each row was unpacked into a buffer and then added. Longer blocks and earlier prefetches changed nothing, so memory was not the limit. Keeping the totals of eight rows in registers takes 10.6 ms, or 1.3 core-seconds for a round; only reading the bytes takes 3.5 to 5 ms. Sixteen rows took 22 ms. An AVX-512 version of the buffered loop took 10.8 ms, so both instruction sets now share the AVX2 loop. Other CPUs use scalar look-ups, at 160 ms.
+
+Of the file types, `petrel upload` of a full-size `.csv.gz` was the slowest: 4.7 s, against 1.6 s for `.npy`, 2.7 s for Parquet, 3.4 s for CSV and 3.9 s for a compressed `.npz` with IDs. Decompression took 1.73 s with zlib, 1.08 s with zlib-ng and 0.94 s with ISA-L, which the SDK now uses.
