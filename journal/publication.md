@@ -66,6 +66,10 @@ One burst round at 600 sites on 9 nodes x 2 cores, at commit c0b4799, with 8-bit
 - **A takeover leaves a slow owner alone.** Successors read the votes from the owner, which costs it more than combining them, and went on reading during the downloads. They now decode from the other nodes, stop when the owner's slice arrives, and start only if the owner has stalled or has a third of its shards left.
 - **The coordinator gets no surplus finding.**
 
+The gain of these three was not timed in a whole round.
+
+A later burst, with 4-bit votes, missed the goal by more: version 2 took 5.0 s. Seven nodes combined their shards in 0.5 to 1.3 s, and two needed 3.7 and 4.2 s, with four times the CPU time for the same work. It is not known whether that run had the new takeover. **Every node used at most 1.2 of its 2 cores** (`node_cpu_seconds` over `seconds`), where the same function reaches 1.7 on a larger machine, with 55 context switches per shard. The guess is that the guest's scheduler keeps threads that hand the GIL to each other on one core. Pinning them, or fewer and larger NumPy calls, is the next thing to try; neither was tested on those machines.
+
 ## Not built
 
 - **Running sums.** A sum depends on each site's calibration table and weight, which are fitted to all uploads. Adding the 600th upload to 599 changed the table of 100% of the sites on the sampled votes, and the weight of 0.8%. The correction would read every vote again. Fixing the tables earlier is another rule, and could save only the kernel's 0.3 s.
