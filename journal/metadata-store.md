@@ -78,7 +78,7 @@ Supervised members without a node idle at 3.3%, so little is left to gain.
 | Heartbeats every 250 ms instead of 100 ms, with a 1.5 s election timeout | Idle 3.1% instead of 3.3%. Rejected: failover takes half a second longer |
 | That, a backend commit each second and half as many leader probes | 2.6% to 2.9%. Rejected likewise |
 | `GOMAXPROCS=1` | 2.6% in one run. Rejected: Go 1.13 cannot preempt a loop, so a key hash could delay heartbeats |
-| A first attempt of each transaction without a linearizable read | Not built. It saves at most 5 core-seconds per round (calculated), and a node without a quorum would answer "unknown" instead of "not saved" |
+| A first attempt of each transaction without a linearizable read | Built later, with [a guard](control-plane.md). It saves at most 5 core-seconds per round (calculated), and a node without a quorum would answer "unknown" instead of "not saved" |
 | `GOGC` of 450 / N, between 20 and 100 | Kept. Of 27 members, the largest held 183 MiB after 600 concurrent writes, and 108 MiB with `GOGC=20`, at the same CPU per write. With the default, a leader had reached 416 MiB in an overloaded cluster |
 
 ## The size of the exclusions

@@ -24,6 +24,8 @@ None of the changes below is for speed, and none was timed by itself.
 | One `BatchQueue` | Replaces the queues of commits, fragment writes and disk steps. An unexpected exception now fails its batch; in the outbox it left the callers waiting |
 | `files/` | One atomic replacement instead of three, and one lock instead of five |
 | Deleted `Round.key_id` and three fields of a peer's status | Nothing read them. Stored rounds that have `key_id` still decode |
+| Immutable snapshots; `require_unchanged` and `require_no_puts` | A snapshot may be held across an `await`, and 18 reads whose results were discarded now say that they add a condition |
+| One RPC layer, `rpc/` | The supervisor's requests are typed peer methods, `declare-lost` uses the same client, and the supervisor's state is an enum |
 | Log events are lowercase words | 21 events of the etcd packages changed. The other style would have changed as many, and two documented events instead of one |
 
 **Wrong guess.** The review expected the router to remove about 150 lines. The HTTP package grew by
@@ -48,5 +50,6 @@ routes answer HEAD.
 | Rename `seal` to `encrypt_record` | `seal` is the usual name of authenticated encryption, and `sealed_exclusions` is a stored field. It keeps that meaning only |
 | One meaning for `release`, `quorum` and `audit` | Public names keep theirs: `first_release_epsilon` (the term of differential privacy), `quorum_margin` and `enable_audit`; the stored field `is_audit_finished` does too. Renaming them would break settings files and reports |
 | Merge `audit_log`, `bootstrap`, `retention` and `assignments` into their neighbours | No. Each has one job, and several importers or its own tests |
+| One fan-out and one status type | The supervisor keeps its own. It cancels the calls that it no longer needs, where a write's must continue, and its status is about the etcd member. It has no failure detector of its own |
 | Delete `query=` from the client's transport | It has a caller now |
 | Mirror every package in `tests/` | No. Most tests cross packages, and the directories name what a user relies on |
