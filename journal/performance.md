@@ -67,7 +67,7 @@ more than combining it.
 | Start shard tasks during the statistics | None measurable. It caused two bugs: workers that gave up waiting, and stale tasks after failed passes | No |
 | Keep tile buffers between rounds, since page faults were 28% of the profile | None measurable, and 160 MB more in every burst | No |
 | Keep file descriptors open, and skip the checksum where AES-GCM follows | 23 against 34 ms per tile alone; no gain beside a computing thread | Not built |
-| Read idle slices shortly before the close | After arrivals over 10 minutes: 4.8 and 9.5 s to publish, against 9.8, 8.2 and 7.3 | Yes |
+| Read idle slices shortly before the close | After arrivals over 10 minutes: 4.8 and 9.5 s to publish, against 9.8, 8.2 and 7.3 | Replaced by a [memory cache](upload-path.md) |
 
 The cluster that measured the final code published in 5.2 to 5.5 s in rounds 2 to 5, and in 3.6 to
 4.0 s later. The one that had the tile buffers took 3.8 to 5.7 s. They were different machines, so
