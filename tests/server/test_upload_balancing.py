@@ -20,13 +20,13 @@ LENGTH = 10**7
 
 @pytest.mark.parametrize(
     ("own_count", "other_counts", "expected"),
-    [(67, [60, 67], 0), (2, [0, 0], 0), (60, [], 0), (60, [0, 40], 36)],
+    [(67, [60, 67], 0), (3, [0, 0], 0), (60, [], 0), (60, [0, 40], 32)],
 )
 def test_only_a_much_longer_queue_has_a_surplus(own_count, other_counts, expected):
     assert count_surplus_uploads(own_count, other_counts) == expected
 
 
-async def test_refused_uploads_are_movable_and_less_than_half_done(tmp_path, monkeypatch):
+async def test_refused_uploads_are_movable_and_have_barely_begun(tmp_path, monkeypatch):
     statuses = {
         1: NodeStatus(1, True, True, 1),
         2: NodeStatus(2, True, False, 1, waiting_upload_count=99),
@@ -40,7 +40,7 @@ async def test_refused_uploads_are_movable_and_less_than_half_done(tmp_path, mon
         async with session.continue_at(session.offset):
             await session.add_chunk(b"1")
 
-    uploads = {"put": 0, "advanced": LENGTH - 9, **{f"new-{index}": index for index in range(3)}}
+    uploads = {"put": 0, "advanced": LENGTH // 2, **{f"new-{index}": index for index in range(3)}}
     uploads |= {f"put-{index}": 0 for index in range(2)}
     for name, offset in uploads.items():
         body = BodyDescription("", LENGTH, None, is_movable=not name.startswith("put"))

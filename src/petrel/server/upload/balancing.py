@@ -17,11 +17,11 @@ from petrel.server.upload.session import UploadSession
 from petrel.server.upload.states import Storing
 
 # Queues differ by this much by chance, and a move costs a handshake and an attempt.
-TOLERATED_RATIO = 1.1
-TOLERATED_COUNT = 2
+TOLERATED_RATIO = 1.25
+TOLERATED_COUNT = 3
 # At the start of a burst, a short queue may only mean that its node is slow to accept connections.
 MIN_WAIT_SECONDS = 5.0
-MAX_RECEIVED_FRACTION = 0.5
+MAX_RECEIVED_FRACTION = 0.25
 MIN_BACKLOG_COUNT_PER_NODE = 2
 
 logger = structlog.get_logger()
@@ -48,7 +48,7 @@ class UploadBalancer:
         self._sessions = sessions
 
     async def refuse_surplus_uploads(self) -> None:
-        """Refuse those that have waited, are less than half done, and were not refused before."""
+        """Refuse those that have waited, have barely begun, and were not refused before."""
         other_counts = [
             status.waiting_upload_count
             for index, status in self._peers.statuses.items()
