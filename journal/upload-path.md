@@ -29,7 +29,35 @@ pyeclib's copies are under 2%, and the sample on every node is under 2% of the b
 
 ## Results
 
-RESULTS
+**One quiet machine,** nine nodes with two pinned cores each, 360 float16 uploads, 8-bit storage, no
+collusion scan, three alternating runs. The second column has the order, the batches and a cache that
+did not yet pause; it also has the new publication, so only its first two rows are this work's alone.
+
+| | 67fd932 | 7c3e3a4 |
+|---|---|---|
+| Burst, s | 20.4, 15.1, 15.4 | 19.9, 17.6, 17.6 |
+| Median receipt, s | 19.5, 14.5, 14.3 | 10.5, 9.5, 9.5 |
+| Close to publish, s | 7.0, 5.6, 6.1 | 5.1, 4.1, 4.6 |
+| Server CPU, core-s | 397, 267, 274 | 334, 271, 283 |
+
+**The reference cluster,** 600 sites, no added delay, one run per figure. The slowest machine changed
+from run to run, and lost up to 38% of a core to its host, so differences under 20% are noise.
+
+| | Burst, s | Median receipt, s |
+|---|---|---|
+| 039d992, float16 by `PUT` | 52.8 | 42.8 |
+| 039d992, 8-bit codes by `PUT` | 43.3 | 36.7 |
+| float16 by `PUT`; the nodes finished after 27 to 62 s | 61.9 | 21.9 |
+| 4-bit votes by `PUT` | 40.3 | 16.4 |
+| SDK, no uploads moved | 40.8, 49.4 | 22.3, 22.0 |
+| **SDK, uploads moved below a quarter of the body** | 37.0, 40.8 | 19.7, 22.9 |
+| SDK, moved below half | 39.6, 45.4 | 21.1, 22.1 |
+| SDK, also a quarter of the queue of a holder for which most gateways wait | 44.5, 53.5 | 24.0, 24.5 |
+
+The median receipt meets its goal of 0.6 times the burst. **The bursts miss theirs, 18 and 30 s.** The
+slowest machine sets the end: as a gateway for `PUT`, and also as a holder, since every batch waits
+for it. Its tunnel alone needed about 24 of the 36 core-seconds that 18 s would give it. A burst with
+a destroyed machine was not measured there.
 
 ## Order
 
@@ -63,11 +91,15 @@ With only 12 uploads per node, the ratios are higher than with 67.
 One machine of the reference cluster is often two to four times slower than another. Its work as a
 holder cannot move, but the gateway's work is 60% of its traffic. A node whose queue is longer than
 the others' therefore refuses resumable uploads that are less than half done, once each, and the SDK
-starts again elsewhere. A `PUT` is never refused, because curl would not retry. The first threshold,
-a quarter of the body, moved too few: a waiting upload has already buffered one batch.
+starts again elsewhere. A `PUT` is never refused, because curl would not retry.
+
+**Wrong guess: more moves balance better.** The slow nodes still finished last, so we moved 100 and
+then 250 uploads instead of 60. Each move wastes a batch and a handshake, sites pick their next node
+blindly, and the bursts grew longer.
 
 Dropping the slow node as a holder was rejected on paper: it would rebuild its files from four times
-the bytes, and lack its own slices at the close.
+the bytes, and lack its own slices at the close. Sending it only its own slices, and no parity, would
+remove 56% of its writes. That is untried, and helps only with one slow machine, while we saw up to four.
 
 A destroyed gateway cost the SDK 8 s, because a shorter probe timeout fails under overload
 ([client-failover.md](client-failover.md)). Once a probe is late, the SDK now also asks another node,
