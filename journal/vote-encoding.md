@@ -66,4 +66,13 @@ The gateway's encoder in C takes 191 ms for 98 million scores, and in NumPy 504 
 
 The sums of one shard, 600 x 20 x 8,192 votes, took 15.5 ms on AVX2 when each row was unpacked into a buffer and then added. Longer blocks and earlier prefetches changed nothing, so memory was not the limit. Keeping the totals of eight rows in registers takes 10.6 ms, or 1.3 core-seconds for a round; only reading the bytes takes 3.5 to 5 ms. Sixteen rows took 22 ms. An AVX-512 version of the buffered loop took 10.8 ms, so both instruction sets now share the AVX2 loop. Other CPUs use scalar look-ups, at 160 ms.
 
+The change alone, alternating the commits before and after it: `benchmarks/round.py local --nodes 3 --sites 50 --rounds 2 --download delta`, second round, at a load average above 100. The third 8-bit run exceeded its 70 s timeout. The times are noisy, and 50 sites are too few to show a gain at the close.
+
+| | `--body codes`, before | `--body votes`, after |
+|---|---|---|
+| Burst, s | 14.4, 12.7 | 8.7, 7.5, 8.1 |
+| Close to publish, s | 1.9, 2.2 | 2.2, 2.8, 2.0 |
+| Server CPU, core-s | 50, 48 | 37, 41, 36 |
+| Written to disk, GB | 3.16 | 1.67 |
+
 Of the file types, `petrel upload` of a full-size `.csv.gz` was the slowest: 4.7 s, against 1.6 s for `.npy`, 2.7 s for Parquet, 3.4 s for CSV and 3.9 s for a compressed `.npz` with IDs. Decompression took 1.73 s with zlib, 1.08 s with zlib-ng and 0.94 s with ISA-L, which the SDK now uses.
