@@ -45,7 +45,7 @@ Most landed together, so their gains were not measured one by one. The exception
 | `gc.freeze()` after the imports | The periodic collection no longer visits the modules' objects |
 | Leader probes every 1.5 s, quorum checks every 15 s, disk probes every 2 s | They are etcd's part of the idle gain. A slow disk is noticed up to 1.5 s later |
 | An upload's transactions start from the mirror, if a read confirmed it in the last second | Two quorum rounds fewer. The age limit answers the earlier objection that a node without a quorum would say "unknown" instead of "not saved" |
-| A chunk reuses a read of the last second | Alone: no measurable gain (95 against 89 core-s, one run), with bodies of two chunks. It is kept for slow links, whose bodies have ten |
+| A chunk reuses a read of the last second | Alone: no measurable gain (95 and 130 core-s with it, 89 and 133 without), with small bodies. It is kept for slow links, whose bodies have more chunks |
 | A lost machine is found by `tcpi_retransmits` | Shortening the 2 s timeout would suspect a saturated node; its kernel still acknowledges. `TCP_USER_TIMEOUT` does not adapt to the round trip, and also fires on a full window |
 | A request ends when a later term has a leader | A follower never forwards a write again, so it waited for its 2 s timeout |
 | Reads use the log for 8 s after a failed one | Alone: before it, one of five failovers took 8.3 s; after it, none of 15 took over 2.8 s |
