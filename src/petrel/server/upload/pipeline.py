@@ -45,9 +45,6 @@ class PipelineResources:
         self.temporary_directory = temporary_directory
         self.outboxes = Outboxes(peers)
         self.executor = BatchExecutor[Any](run_on_cpu, max(1, budget.core_count - 2))
-        # TLS and the kernel's network stack fill two cores. A thread then adds only GIL
-        # contention (journal/performance.md).
-        self.has_spare_cores = budget.core_count > 2
         self.free_buffer_bytes = budget.buffer_bytes
         self.input_slots = PrioritySemaphore(INPUT_BYTES_PER_ITERATION)
         self.transfer_slots = PrioritySemaphore(budget.transfer_bytes)
@@ -143,7 +140,12 @@ class Pipeline:
             await transfers.popleft()
 
     async def _run_step(self, step: Callable[[], Result]) -> Result:
-        if not self._resources.has_spare_cores and not self._encoder.is_spilled:
+        """Only a step that waits for the disk runs in a thread.
+
+        TLS releases the GIL for every record, so a computing thread stalls the event loop for
+        longer than it relieves it, on any number of cores (journal/all-cores.md).
+        """
+        if not self._encoder.is_spilled:
             return step()
         result: Result = await self._resources.executor.submit_step(step)
         return result
