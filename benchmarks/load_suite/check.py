@@ -281,6 +281,8 @@ def release_images(
             inputs.settings,
             inputs.fault_budgets[index],
             int(inputs.trusted_vote_counts[index]),
+            int(inputs.safe_vote_counts[index]),
+            inputs.round_number,
             **msgspec.structs.asdict(parameters),
             sample_noise=partial(sample_finding, index),
         )

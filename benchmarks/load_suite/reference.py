@@ -35,6 +35,8 @@ class ReferenceFinding:
     settings: AggregationSettings
     fault_budget: int
     trusted_vote_count: int
+    safe_vote_count: int
+    round_number: int
     window: tuple[int, int]
     step: int
     precision: int
@@ -49,13 +51,21 @@ class ReferenceFinding:
         centers = np.where(was_released, 8 * codes + parent // 8 % 32 - 16, 0)
         counts = (self.votes != NAN_CODE).sum(axis=0)
         is_trusted = counts >= self.trusted_vote_count
+        is_unverified = is_trusted & ~was_trusted & (counts < self.safe_vote_count)
+        is_trusted &= ~is_unverified
         has_contributors = counts >= self.settings.min_contributors
         is_first = (is_trusted & ~was_trusted) | (has_contributors & ~was_released)
 
         moved = self._move_centers(centers, self.step, self.precision, 0)
+        if self.round_number % 2 == 0:
+            is_retested = is_unverified & was_released
+            is_trusted |= is_retested & (self._release_support(centers, self.precision, 0) >= 4864)
+            moved = np.where(is_retested, centers, moved)
         centers = np.where(is_trusted | (has_contributors & ~was_trusted), moved, centers)
         if is_first.any():
-            centers = np.where(is_first, self._search_centers(), centers)
+            centers = np.where(is_first, self._search_centers(is_unverified), centers)
+            released = self._release_support(centers, FIRST_RELEASE_PRECISION, 11)
+            is_trusted |= is_unverified & is_first & (released >= 2432)
 
         is_in_deadband = (centers - 8 * codes >= -16) & (centers - 8 * codes < 16) & ~is_first
         codes = np.where(is_in_deadband & self.has_deadband, codes, _divide_rounding(centers, 8))
@@ -65,11 +75,12 @@ class ReferenceFinding:
         )
         return np.where(was_released | is_first, state, 0).astype(np.uint16)
 
-    def _search_centers(self) -> Integers:
+    def _search_centers(self, is_unverified: NDArray[np.bool_]) -> Integers:
         centers, precision = np.full(self.votes.shape[1], 8 * 127), FIRST_RELEASE_PRECISION
         for pass_index, stride in enumerate(BISECTION_STRIDES, start=1):
             released, _ = self._release_pulls(centers, (1, 1), self.priors, precision, pass_index)
-            centers = (centers + np.where(released < 0, -8, 8) * stride).clip(0, 8 * MAX_CODE)
+            strides = np.where(is_unverified & (stride == BISECTION_STRIDES[-1]), 0, stride)
+            centers = (centers + np.where(released < 0, -8, 8) * strides).clip(0, 8 * MAX_CODE)
         for pass_index, step in enumerate(REFINEMENT_STEPS, start=len(BISECTION_STRIDES) + 1):
             centers = self._move_centers(centers, step, precision, pass_index)
         return centers
@@ -97,12 +108,18 @@ class ReferenceFinding:
     ) -> tuple[Integers, Integers]:
         """Return the noisy integers, and their sensitivities."""
         pulls = self._compute_pulls(_divide_rounding(centers, 8), radii, weights)
-        counts, inverse = np.unique((self.votes != NAN_CODE).sum(axis=0), return_inverse=True)
-        sensitivities = np.array([self._get_sensitivity(int(n), precision) for n in counts])[
-            inverse
-        ]
+        sensitivities = self._get_sensitivities(precision)
         scaled_pulls = _divide_rounding(pulls * sensitivities, MAX_WEIGHT * sum(radii))
         return scaled_pulls + self.sample_noise(pass_index), sensitivities
+
+    def _release_support(self, centers: Integers, precision: int, pass_index: int) -> Integers:
+        """Return the noisy integer of the support test."""
+        codes, radius = _divide_rounding(centers, 8), 3 * sum(self.window)
+        has_voted = self.votes != NAN_CODE
+        low_counts = (has_voted & (self.votes <= codes + radius)).sum(axis=0)
+        high_counts = (has_voted & (self.votes >= codes - radius)).sum(axis=0)
+        surpluses: Integers = np.minimum(low_counts, high_counts) - self.fault_budget
+        return surpluses * self._get_sensitivities(precision) + self.sample_noise(pass_index)
 
     def _compute_pulls(
         self, codes: Integers, radii: tuple[int, int], weights: Integers
@@ -128,6 +145,10 @@ class ReferenceFinding:
         max_change = MAX_WEIGHT * sum(radii)
         guarded = pulls.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
         return np.asarray(np.where(counts >= self.trusted_vote_count, guarded, pulls))
+
+    def _get_sensitivities(self, precision: int) -> Integers:
+        counts, inverse = np.unique((self.votes != NAN_CODE).sum(axis=0), return_inverse=True)
+        return np.array([self._get_sensitivity(int(n), precision) for n in counts])[inverse]
 
     def _get_sensitivity(self, vote_count: int, precision: int) -> int:
         settings = self.settings

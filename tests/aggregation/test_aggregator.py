@@ -33,15 +33,14 @@ def test_default_settings_track_the_signal_when_15_percent_of_the_sites_invert_i
 
 
 @pytest.mark.parametrize(
-    ("site_count", "roster_size", "overrides"),
-    [(12, 12, {}), (40, 40, {}), (100, 100, {}), (600, 180, {}), (600, 60, {"quorum_margin": 16})],
+    ("site_count", "roster_size"), [(12, 12), (40, 40), (100, 100), (600, 180), (600, 60)]
 )
 def test_default_noise_rarely_takes_a_label_at_its_quorum_away_from_the_honest_votes(
-    site_count, roster_size, overrides
+    site_count, roster_size
 ):
     """Every cell has the fewest votes that are trusted, of which the whole budget is faulty."""
     rng, rosters = np.random.default_rng(0), np.arange(site_count)[:, None] < roster_size
-    settings = choose_network_settings(site_count) | {"enable_audit": False} | overrides
+    settings = choose_network_settings(site_count) | {"enable_audit": False}
     aggregator = Aggregator(site_count, 10_000, 1, rosters, settings=settings, secret=SECRET)
     [budget] = compute_fault_budgets(rosters, aggregator.settings)
     quorum = get_trusted_vote_count(roster_size, budget, aggregator.settings)
@@ -53,7 +52,8 @@ def test_default_noise_rarely_takes_a_label_at_its_quorum_away_from_the_honest_v
 
     excesses = logit(labels[::50, 0].astype(float)) - logits[budget:quorum, ::50].max(axis=0)
     bound = (2 * aggregator.statistics.findings[0].window.width + 2) / CODES_PER_LOGIT
-    assert not np.isnan(labels).any()
+    assert not np.isnan(aggregator.get_labels(include_provisional=True)).any()
+    assert np.isnan(labels).mean() < 0.06
     assert (excesses > bound).mean() <= 0.02
 
 
@@ -172,8 +172,10 @@ def test_votes_that_fail_screening_never_count_toward_the_minimum(kind, site_cou
     for index in range(5):
         predictions[index][:10] = np.nan
 
-    labels = Aggregator(site_count, 1000, 2, secret=SECRET).combine_round(predictions)
+    aggregator = Aggregator(site_count, 1000, 2, secret=SECRET)
+    aggregator.combine_round(predictions)
 
+    labels = aggregator.get_labels(include_provisional=True)
     vote_counts = sum(~np.isnan(predictions[index]) for index in range(informed_count))
     assert np.isnan(labels[vote_counts < 30]).all()
     assert not np.isnan(labels[vote_counts >= 34]).any()

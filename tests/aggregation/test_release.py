@@ -1,5 +1,7 @@
 """The invariants of `combine_shard`, for any weights, and its equality with the reference."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -48,13 +50,14 @@ def generate_votes(rng, shape):
 
 
 @settings(PROPERTY, max_examples=20)
-@given(SEEDS, st.sampled_from([1e-6, 16, 256]), st.integers(3, 60), st.integers(8, 96))
+@given(SEEDS, st.sampled_from([1e-6, 2, 16, 256]), st.integers(3, 60), st.integers(8, 96))
 def test_every_round_equals_the_reference(seed, sigma, width, step):
     rng = np.random.default_rng(seed)
     shape = (int(rng.choice([12, 150, 700])), 3, 40)
     inputs = create_inputs(*shape[:2], min_contributors=5, noise_sigma_logits=sigma)
     state = np.zeros((40, 3), np.uint16)
-    for precision in (8, 8, 1, 1, 1):
+    for round_number, precision in enumerate((8, 8, 1, 1, 1), start=1):
+        inputs = replace(inputs, round_number=round_number)
         weights, is_excluded = (
             rng.integers(0, MAX_WEIGHT + 1, shape[:2]),
             rng.random(shape[:2]) < 0.1,
@@ -145,7 +148,10 @@ def test_only_votes_that_passed_screening_count_toward_min_contributors(seed, mi
     state = release(votes, None, create_statistics(weights), min_contributors=min_contributors)
 
     assert np.array_equal(get_teacher_codes(state, True) != NAN_CODE, counts >= min_contributors)
-    assert np.array_equal(get_teacher_codes(state) != NAN_CODE, counts >= max(min_contributors, 46))
+    is_trusted, is_tested = get_teacher_codes(state) != NAN_CODE, (counts >= 46) & (counts < 54)
+    has_quorum = counts >= max(min_contributors, 46)
+    assert np.array_equal(is_trusted[~is_tested], has_quorum[~is_tested])
+    assert not is_trusted[~has_quorum].any()
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,7 @@ SETTINGS = {
     "aggregation.max_faulty_fraction": 0.1,
     "aggregation.min_contributors": 4,
     "aggregation.quorum_margin": 2,
-    "aggregation.noise_sigma_logits": 2,
+    "aggregation.noise_sigma_logits": 1.25,
     # Every vote is eligible, so the checker can count votes without the product's code.
     # The collusion scan searches no finding at a fault budget of 1.
     "aggregation.enable_screening": "false",

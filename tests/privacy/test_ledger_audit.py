@@ -160,9 +160,10 @@ def restart_when_trusted(parent, tiers, select=release.select_released_cells):
     return is_updated & (tiers < 3), is_first_release | (tiers == 3)
 
 
-def leak_signs(tile, mechanism, image_count, search=release._search_centers):
-    votes = get_votes(tile.votes[select_heaviest_site()], np.arange(image_count))
-    return search(tile, mechanism, image_count) + (votes == 0)
+def leak_signs(tile, mechanism, is_tested, search=release._search_centers):
+    votes = get_votes(tile.votes[select_heaviest_site()], np.arange(is_tested.shape[1]))
+    centers, has_passed = search(tile, mechanism, is_tested)
+    return centers + (votes == 0), has_passed
 
 
 def double_weights(tile, *arguments, compute_pulls=release.Tile.compute_pulls):

@@ -18,6 +18,8 @@ BUDGET_CONFIDENCE = Fraction(99, 100)
 VOTES_PER_LIKELY_FAULT = Fraction(8, 3)
 MARGIN_PER_NOISE_MULTIPLIER = 4
 """With this many votes beyond twice the budget, honest ones outweigh 2 deviations of the noise."""
+SAFE_MARGIN_PER_NOISE_MULTIPLIER = 6
+"""The same for 3 deviations, so that under 1% of the bisections end among the faulty votes."""
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,17 @@ class RoundInputs:
         pairs = zip(counts, self.fault_budgets, strict=True)
         return np.array([get_trusted_vote_count(*pair, self.settings) for pair in pairs], np.int32)
 
+    @cached_property
+    def safe_vote_counts(self) -> NDArray[np.int32]:
+        """[finding]: the fewest votes with which a cell is first trusted without a support test.
+
+        It is 0 if `min_contributors` is set so low for the noise that unanimous votes would fail.
+        """
+        budgets, multiplier = np.array(self.fault_budgets, np.int32), _get_multiplier(self.settings)
+        min_testable_counts = budgets + ceil(MARGIN_PER_NOISE_MULTIPLIER * multiplier)
+        safe_counts = 2 * budgets + ceil(SAFE_MARGIN_PER_NOISE_MULTIPLIER * multiplier)
+        return np.where(self.trusted_vote_counts >= min_testable_counts, safe_counts, 0)
+
     def select_finding(self, index: int) -> Self:
         """Return the inputs of a round that has only this finding."""
         columns = slice(index, index + 1)
@@ -71,11 +84,10 @@ def get_trusted_vote_count(
     A roster's budget is far above its likely number of faulty sites, which leaves the quorum a
     margin. Without a roster the two are equal, and a bare majority would not be safe. The margin
     for the noise never asks for over half of the sites: honest abstentions would then withhold
-    the images that matter most.
+    the images that matter most. A cell near the quorum must also pass the test in `support.py`.
     """
     group_size = get_group_size(permitted_count, fault_budget, settings)
-    multiplier = Fraction(settings.noise_sigma_logits) / Fraction(2 * settings.clip_radius_logits)
-    noise_quorum = 2 * fault_budget + ceil(MARGIN_PER_NOISE_MULTIPLIER * multiplier)
+    noise_quorum = 2 * fault_budget + ceil(MARGIN_PER_NOISE_MULTIPLIER * _get_multiplier(settings))
     return max(
         get_min_vote_count(fault_budget, settings),
         ceil(VOTES_PER_LIKELY_FAULT * group_size),
@@ -109,6 +121,11 @@ def get_group_size(permitted_count: int, fault_budget: int, settings: Aggregatio
 def get_shard_image_count(finding_count: int, settings: AggregationSettings) -> int:
     """Return the number of images in every shard but the last."""
     return max(1, settings.shard_cell_count // finding_count)
+
+
+def _get_multiplier(settings: AggregationSettings) -> Fraction:
+    """Return the smallest standard deviation of the noise on a sum, in votes."""
+    return Fraction(settings.noise_sigma_logits) / Fraction(2 * settings.clip_radius_logits)
 
 
 def _compute_hypergeometric_quantile(site_count: int, faulty_count: int, member_count: int) -> int:

@@ -12,10 +12,10 @@ from math import isqrt
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation import noise, windows
+from petrel.aggregation import noise, support, windows
 from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats
+from petrel.aggregation.levels import Floats, Mask
 from petrel.aggregation.state import (
     CENTER_BITS,
     State,
@@ -86,6 +86,21 @@ class Tile:
         sums = self._guard_pulls(sums, totals, max_changes)
         return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)
 
+    def substitute_support(self, pulls: Pulls, centers: Integers, is_tested: Mask) -> Pulls:
+        """Where `is_tested`, replace the sum by `max_changes` * (support - fault budget)."""
+        sums = pulls.sums.copy()
+        for index in np.flatnonzero(is_tested.any(axis=1)).tolist():
+            counts = support.count_support(
+                self.votes[:, index],
+                self.tables[:, index],
+                self.statistics.voters[index].counted,
+                centers[index],
+                self.statistics.findings[index].window,
+            )
+            surpluses = (counts - self.inputs.fault_budgets[index]) * pulls.max_changes[index]
+            np.copyto(sums[index], surpluses, where=is_tested[index])
+        return replace(pulls, sums=sums)
+
     def select_images(self, images: NDArray[np.intp]) -> "Tile":
         if self.tables.shape[-1] > ABSTENTION + 1:
             return replace(self, votes=self.votes.take(images, axis=2))
@@ -146,17 +161,24 @@ def combine_shard(
     parent, findings = np.ascontiguousarray(parent_state.T), statistics.findings
     centers = get_centers(parent).clip(min=0)
     pulls = tile.compute_pulls(centers, [finding.window for finding in findings], statistics.voters)
-    _, shifts = mechanism.add_noise(pulls, 0, [finding.precision for finding in findings])
-    steps = np.array([finding.step for finding in findings], np.int32)[:, None]
-
-    tiers = tile.get_tiers(pulls.vote_counts)
+    is_unverified = support.select_unverified_cells(inputs, parent, pulls.vote_counts)
+    tiers = tile.get_tiers(pulls.vote_counts) - is_unverified
     is_updated, is_first_release = select_released_cells(parent, tiers)
-    centers = np.where(is_updated, windows.move_centers(centers, shifts, steps), centers)
+
+    is_retested = is_unverified & is_updated & (inputs.round_number % support.RETEST_PERIOD == 0)
+    pulls = tile.substitute_support(pulls, centers, is_retested)
+    released, shifts = mechanism.add_noise(pulls, 0, [finding.precision for finding in findings])
+    tiers += is_retested & (released >= support.RETEST_THRESHOLD)
+    steps = np.array([finding.step for finding in findings], np.int32)[:, None]
+    is_moved = is_updated & ~is_retested
+    centers = np.where(is_moved, windows.move_centers(centers, shifts, steps), centers)
     if is_first_release.any():
         images = np.flatnonzero(is_first_release.any(axis=0))
         if len(images) < len(parent_state):
             tile = tile.select_images(images)
-        found = _search_centers(tile, replace(mechanism, images=images), len(images))
+        is_tested = (is_unverified & is_first_release)[:, images]
+        found, has_passed = _search_centers(tile, replace(mechanism, images=images), is_tested)
+        tiers[:, images] += has_passed
         centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
     is_exact = is_first_release | ~np.array([[finding.has_deadband] for finding in findings])
     return np.ascontiguousarray(update_state(parent, centers, tiers, is_exact).T)
@@ -198,26 +220,33 @@ class _Mechanism:
         return released, shifts.clip(-widths, widths).astype(np.int32)
 
 
-def _search_centers(tile: Tile, mechanism: _Mechanism, image_count: int) -> Integers:
-    """Return the centers of a first release: bisect for the median, then refine in the window.
+def _search_centers(tile: Tile, mechanism: _Mechanism, is_tested: Mask) -> tuple[Integers, Mask]:
+    """Return the centers of a first release, and the cells of `is_tested` that pass the test.
 
-    The bisection uses the prior weights, which are larger and so make a wrong turn rarer.
+    Bisect for the median, then refine in the window. The bisection uses the prior weights, which
+    are larger and so make a wrong turn rarer. A tested cell omits the shortest stride.
     """
     statistics, finding_count = tile.statistics, tile.votes.shape[1]
     finding_windows = [finding.window for finding in statistics.findings]
     sign_windows = [windows.SIGN_WINDOW] * finding_count
     precisions = [FIRST_RELEASE_PRECISION] * finding_count
     pass_indices = count(1)
-    centers = np.full((finding_count, image_count), windows.START_CENTER, np.int32)
+    centers = np.full(is_tested.shape, windows.START_CENTER, np.int32)
     for stride in windows.BISECTION_STRIDES:
         pulls = tile.compute_pulls(centers, sign_windows, statistics.prior_voters)
+        is_omitted = is_tested & (stride == windows.BISECTION_STRIDES[-1])
+        pulls.sums[is_omitted] = 0
         released, _ = mechanism.add_noise(pulls, next(pass_indices), precisions)
-        centers = windows.bisect_centers(centers, released, stride)
+        centers = np.where(is_omitted, centers, windows.bisect_centers(centers, released, stride))
     for step in windows.REFINEMENT_STEPS:
         pulls = tile.compute_pulls(centers, finding_windows, statistics.voters)
         _, shifts = mechanism.add_noise(pulls, next(pass_indices), precisions)
         centers = windows.move_centers(centers, shifts, step)
-    return centers
+    if not is_tested.any():
+        return centers, is_tested
+    pulls = tile.substitute_support(replace(pulls, sums=0 * pulls.sums), centers, is_tested)
+    released, _ = mechanism.add_noise(pulls, next(pass_indices), precisions)
+    return centers, is_tested & (released >= support.FIRST_TEST_THRESHOLD)
 
 
 def _divide_rounding(

@@ -56,14 +56,18 @@ def round_centers(centers: Integers) -> Integers:
     return (centers + (1 << CENTER_BITS - 1)) >> CENTER_BITS
 
 
+def select_previously_trusted_cells(state: State) -> Mask:
+    is_trusted_before: Mask = state & _TRUSTED_BEFORE_FLAG != 0
+    return is_trusted_before
+
+
 def select_released_cells(parent: State, tiers: Codes) -> tuple[Mask, Mask]:
     """Return the cells whose center is updated, and those whose center is found from scratch.
 
-    Colluders may control a provisional cell's votes, so these never reach a trusted label: a cell
-    starts again when it is first trusted, and from then on moves only while it is trusted.
+    Colluders may control a provisional cell's votes. So a cell starts again when `tiers` first has
+    it as trusted, and from then on moves only while it is trusted.
     """
-    is_trusted_before: Mask = parent & _TRUSTED_BEFORE_FLAG != 0
-    min_update_tiers = is_trusted_before + np.uint8(Tier.PROVISIONAL)
+    min_update_tiers = select_previously_trusted_cells(parent) + np.uint8(Tier.PROVISIONAL)
     is_first_release = tiers >= min_update_tiers + (parent != 0)
     return (tiers >= min_update_tiers) & ~is_first_release, is_first_release
 

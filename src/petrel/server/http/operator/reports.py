@@ -148,7 +148,7 @@ def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[G
     if upload_count < quorum:
         return "uploads", f"The quorum is {quorum}; approved sites that uploaded: {upload_count}."
     if eligible_count >= quorum:
-        return "abstentions", "On some images, abstentions leave fewer votes than the quorum."
+        return "abstentions", "On some images, abstentions leave too few votes that agree."
     advice = "" if counts[NOT_APPROVED] else " Without a roster, the worst-case budget applies."
     if voter_count < quorum:
         return (

@@ -1,0 +1,45 @@
+"""The noisy test that a cell near its quorum must pass before it is first trusted.
+
+If nearly half of a cell's votes are faulty, noise can lead the bisection to their side. A center's
+*support* is the number of votes that are at most `RADIUS_WIDTHS` window widths below it, or above
+it, whichever is less. It is at most the fault budget if the center is further than that outside
+the honest votes, and nearly the vote count if the votes agree. One vote changes it by at most 1.
+
+A test replaces another pass over the cell, so it adds no privacy loss.
+"""
+
+import numpy as np
+
+from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
+from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.levels import Mask
+from petrel.aggregation.state import State, round_centers, select_previously_trusted_cells
+from petrel.aggregation.windows import Window, get_bounds
+from petrel.protocol.codes import Codes
+from petrel.protocol.noise_schedule import SIGMA
+
+RADIUS_WIDTHS = 3
+"""With 2, too many positives fail, because honest votes on them disagree the most."""
+FIRST_TEST_THRESHOLD = SIGMA * 19 // 8
+"""The noisy support must exceed the fault budget by this much; noise alone does in under 0.9%."""
+RETEST_THRESHOLD = SIGMA * 19 // 4
+"""Noise alone reaches this once in 1,000,000 tests: under 0.5% in a year of hourly rounds."""
+RETEST_PERIOD = 2
+"""In rounds. The other rounds update the center, so that it can reach the honest votes."""
+
+
+def select_unverified_cells(inputs: RoundInputs, parent: State, vote_counts: Integers) -> Mask:
+    """Return the cells [finding, image] that have a quorum, but are provisional until they pass."""
+    has_quorum = vote_counts >= inputs.trusted_vote_counts[:, None]
+    lacks_margin = vote_counts < inputs.safe_vote_counts[:, None]
+    return has_quorum & lacks_margin & ~select_previously_trusted_cells(parent)
+
+
+def count_support(
+    votes: Codes, tables: Codes, voters: Voters, centers: Integers, window: Window
+) -> Integers:
+    """Return the noiseless support of `centers` [image] among `votes` [site, image]."""
+    radius = RADIUS_WIDTHS * window.width
+    bounds = get_bounds(round_centers(centers), radius, radius)
+    sums = ClippedSums(*compute_clipped_sums(votes, tables, voters, *bounds))
+    return np.asarray(sums.vote_counts - np.maximum(sums.below_counts, sums.above_counts))
