@@ -52,10 +52,12 @@ def read_mirror_without_quorum():
 def keep_parent_shard():
     original = aggregation.combine_shard
 
-    def combine_shard(inputs, statistics, noise_key, first_image_index, votes, parent_state):
+    def combine_shard(inputs, statistics, noise_key, first_image_index, votes, parent_state, *rest):
         if first_image_index == 0 and parent_state.any():
             return parent_state.copy()
-        return original(inputs, statistics, noise_key, first_image_index, votes, parent_state)
+        return original(
+            inputs, statistics, noise_key, first_image_index, votes, parent_state, *rest
+        )
 
     replace_attribute(aggregation, "combine_shard", combine_shard)
 
