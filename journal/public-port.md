@@ -46,12 +46,60 @@ work, so the times are rough, and the changes' own gains could not be separated 
 - Reading one-byte chunks from aiohttp's buffer costs three times their parsing. aiohttp also
   resumes a paused transport after each, so the first pacing had no effect: 42% of the loop.
 
+## A second pass
+
+That state still failed: the ratio was 1.8 with 805 MiB on a quiet machine, some honest sites got no
+answer for minutes, and with no honest traffic left the misbehaviour took 40% to 50% of the event
+loop. A dump of every connection's state each 2 s and a sampling profiler found these causes.
+
+| Cause | Change | Its own effect |
+|---|---|---|
+| This OpenSSL configuration prefers P-384, and any client could choose P-521 | `tls_group` fixes P-256. A client that guessed another group needs one more round trip | 3.4 to 0.6 ms per handshake |
+| Session tickets, which the SDK never uses | None are issued | 0.89 to 0.74 ms, on a loaded machine |
+| A read was charged to the anonymous account before the request's token was known, and then waited behind all anonymous debt. This fits the sites that starved | Held input is charged when it is released, and no anonymous request waits | No site starved afterwards |
+| Debtors took turns in a FIFO, so a debt of 10 µs waited 0.9 s for 90 other debtors | Each sleeps for its own debt at an equal share. The queue and its token bucket are gone | 9 ms, by calculation |
+| The estimates per request and per read are about half the true cost, and 90 refills add 3.6% | Many debtors on a busy loop share 1% instead of 10% | Not separated |
+| Each unread download filled its socket with free 16 KiB writes | Small writes are charged | Not separated |
+| At the descriptor limit, 2,048 sockets per second are accepted and closed | Bare descriptors in a private `epoll` | It was 10% of the loop's samples |
+| uvloop allocates 256 KiB per TLS connection. Untouched, it still displaces resident heap | 512 anonymous connections instead of 1,024, and smaller shared pools | 805 to 752 MiB from the first alone |
+| 5,000 sites in one slow client process: each new connection evicted an honest one that had been in its handshake for 3 s, on an idle node | The anonymous limit is at least twice the sites per node | See below |
+
+Considered and not built:
+
+- `TCP_DEFER_ACCEPT` would hide only the first 4,096 silent sockets, and without SYN cookies a full
+  queue drops honest connections.
+- A transport on `ssl.SSLSocket` would need no buffers, but makes a system call for each 16 KiB of a
+  download.
+- A longer grace for handshakes would let 512 stalled ones block a shared address for that long.
+
 ## What remains
 
-The last row is one pair of runs. Its ratio of 1.9 misses the goal of 1.5, and its memory misses
-768 MiB; the quiet burst took 562 MiB.
+`benchmarks/overload.py --pairs 1 --node-cores 0-5` on an otherwise idle 32-core machine, 600 sites,
+500,000 images. Every honest site got its receipt, and no node exited. Each row is one pair of runs:
+three further pairs of the first and last rows, run side by side, were cut off by a 100 s limit on
+the whole command before either reported its second burst.
 
-The misbehaving clients open about 2,300 TLS connections per node at the start, which is 9 s of the
-event loop whatever the size of the burst. Handshakes on another thread or process would remove it.
-5,000 sites at once from one address could not be measured: with 0.3 cores per node, most uploads
-timed out both with and without admission.
+| State | Quiet burst, s | With misbehaviour, s | Ratio | Peak MiB |
+|---|---|---|---|---|
+| P-256 only | 21.8 | 39.1 | 1.80 | 805 |
+| No FIFO, charged small writes, 512 anonymous connections | 20.7 | 41.7 | 2.01 | 752 |
+| Also 1% of a busy loop, bare descriptors, no tickets, smaller pools | 21.4 | 32.2 | 1.50 | 740 |
+
+The second row was a wrong guess about time: fairer sharing did not reduce the total, and 92 honest
+attempts timed out. The last row meets both goals without margin.
+
+The ratio is worse for a shorter burst: 2.2 at 100,000 images, where the overloaded one took 15.7 s.
+The misbehaving clients open 2,300 TLS connections per node, which takes 6 to 8 s whatever the
+burst's size, and their first attempts are as costly as honest ones.
+
+5,001 honest sites at once from one address, with 4,000 images, on 3 nodes that share 4 cores. One
+run each; every site got its receipt.
+
+| Nodes | Client processes | Burst, s | Timeouts | Peak MiB |
+|---|---|---|---|---|
+| 039d992 | 8 | 39 | 3,018 | 461 |
+| Now | 8 | 35 | 62 | 935 |
+| Now | 1 | 52 | 2,924 | 1,008 |
+
+So receipts did not regress, but memory did. The cause was not measured; the buffers of 1,667 uploads
+and their probes on each node are the suspect.
