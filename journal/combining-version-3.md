@@ -1,6 +1,6 @@
 # Version 3 of the combining rule
 
-Unless marked otherwise, a figure is `AUROC / average precision` in thousandths, lost against a baseline: the better of the median and the 15% trimmed mean of probabilities with no attack, and the oracle under attack. They are development measurements on seed 0, with 600 sites, rosters and 10,000 images, and without the collusion scan. Differences below 0.5 / 2 are noise. Two populations were made for this work and are not in the benchmark: `gauss`, in which well-calibrated sites of four families see one signal with correlations from 0.15 to 0.9, and `subtypes`, in which each site is good at different subtypes of a finding. [The accuracy page](../docs/combining.md#accuracy) has the final figures, on held-out data.
+Unless marked otherwise, a figure is `AUROC / average precision` in thousandths, lost against a baseline: the better of the median and the 15% trimmed mean of probabilities with no attack, and the oracle under attack. They are development measurements on seed 0, with 600 sites, rosters and 10,000 images, and without the collusion scan. Differences below 0.5 / 2 are noise. Two populations were made for this work and are not in the benchmark: `gauss`, in which well-calibrated sites of four families see one signal with correlations from 0.15 to 0.9, and `subtypes`, in which each site is good at different subtypes of a finding. [The accuracy page](../docs/accuracy.md) has the final figures, on held-out data.
 
 ## The problem
 
