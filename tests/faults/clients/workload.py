@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 
+from petrel.metadata.schedule import ARRIVAL_GRACE
 from tests.faults.clients.hostile_traffic import HOSTILE_BEHAVIOURS
 from tests.faults.clients.sender import Sender
 
@@ -46,7 +47,9 @@ class Workload:
         upload = sender.create_upload(site)
         if self._random.random() < LATE_UPLOAD_PROBABILITY * self._spread_seconds:
             window_seconds = sender.deployment.settings.round.window_seconds
-            await asyncio.sleep(window_seconds * self._random.uniform(0.9, 1.05))
+            # The round closes ARRIVAL_GRACE after its deadline, and the upload must race that.
+            delay_seconds = window_seconds * self._random.uniform(0.9, 1.05)
+            await asyncio.sleep(delay_seconds + ARRIVAL_GRACE.total_seconds())
         else:
             await asyncio.sleep(self._random.uniform(0, self._spread_seconds))
         site_count = len(sender.deployment.site_names)
