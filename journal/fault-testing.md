@@ -200,3 +200,41 @@ list for the whole history: three per round in each list.
 `make faults` took 11 to 13 minutes on that loaded machine, and was not timed on an idle one. Pinned
 to two of its cores, one matrix run took 99, 138 and 265 s on 3, 5 and 9 nodes. That extrapolates to
 about 70 minutes for the whole suite on two cores.
+
+## Review of the tests that changed since `039d992`
+
+This is a model's review, by one that wrote none of the changes. It read the whole diff of existing
+files in `tests/faults`, and elsewhere the hunks that remove an assertion or change a bound. Tests of
+the replaced combining rule were mostly matched to their successors by name. It ran no cluster.
+
+**Weakened, and restored.** The workload's late uploads start at 0.9 to 1.05 windows, which straddled
+the close. The close's new grace of 0.25 s moved it to 1.125 windows of 2 s, so without a fault no
+upload raced it any more, although no test had changed. They now start later by that grace, with the
+same seeds.
+
+| Change | Verdict |
+|---|---|
+| `faults/test_upgrade.py` became `tests/upgrade/` | Stricter on stored data: an installed release, two archive pages, old keys, equal bytes, both clients. **Weaker** on new teachers, which no longer pass through the checker, and no load runs during the upgrade. Mixed versions no longer serve together, so the rolling test is obsolete |
+| `metadata/test_attempts.py` became `server/test_receipts.py` | Stricter: archived keys, another body and another site |
+| Recovery without a paused node now waits for `declare-lost` | Intended, and stricter on safety. The model no longer skips states with two old disks, and detects the old rule as a defect |
+| `test_etcd_exit`: the cause must end with the text, not equal it | Slightly weaker on the message; the verdict on damage is exact, with six more cases |
+| `test_client_reports_or_awaits_the_next_round` | Obsolete: an early upload is saved. The successor still checks the wait and its round |
+| `test_check_names_the_failing_layer`: a wrong key fails `round`, not `teacher` | Intended, since rounds are signed. The failure of the `teacher` check is no longer reached; `test_teachers.py` still refuses an altered manifest |
+| The scan leaves 90 of 110 sites, not 95 | A changed rule, still asserted exactly, and now also that only colluders are excluded |
+| The scan's rotation test is deleted | Obsolete: a test requires every finding in every round |
+| `test_cluster_adds_noise_by_default` | It compares with the error that 90% of the noise would give; the old bound was 95% of a lower limit. Slightly **weaker**, because the error varies by 2% with the secret |
+| The entropy bound lacks the case of 0.8 codes | **Weaker.** Measured there, a patch takes 1.118 and a delta 1.152 times the entropy, against the bound of 1.1. Three sparse cases were added; the delta has no bound now |
+| Fault deployment: 16 shards, not 17 | Equal: the last is still shorter, and the bound on repeated shards follows the count |
+| Fault deployment: noise 1.25, not 2 | The checker's quorum and its "if and only if" are unchanged, and held in 24 simulated rounds. But this turns the support test off, so the fault workload does not cover it |
+| Fault predictions: a common first block, and 8-bit values in 8-bit bodies | Equal: the comparison is still bit for bit. The search for plaintext gains a 4-bit marker, and the bodies a fourth format |
+| `test_upload_order`: 320 KiB for each stalled upload, not 256 | Justified: the bound is one block, which must be whole before it is quantized. The test is newer than the release |
+| The privacy audits exempt the range images | They match the documented guarantee, but **the guarantee is narrower**: 1.6% to 6% of the images, which anyone can list, are outside it |
+| The early-rebuild test sets `cache_mib = 0` | Needed: otherwise no slice reaches the disk that it corrupts |
+| `test_access` offers ALPN | Stricter: a refusal can now come only from the certificate |
+| Missing requirements fail the fault suite instead of skipping it | Stricter |
+| The test that OpenAPI lists exactly the served routes is deleted | Acceptable: both come from `@route` |
+| The page cache warmer's tests are deleted | Obsolete with that component |
+| An idle node's reads of etcd: 0.8 a second, not 2.4; the load check's cells: at least 4,000, not 1,000 | Stricter |
+
+**Not covered.** The fault workload downloads neither `patch`, which is now the SDK's usual
+download, nor `provisional`, so the checker compares neither with the recomputed teacher.
