@@ -56,7 +56,7 @@ loop. A dump of every connection's state each 2 s and a sampling profiler found 
 |---|---|---|
 | This OpenSSL configuration prefers P-384, and any client could choose P-521 | `tls_group` fixes P-256. A client that guessed another group needs one more round trip | 3.4 to 0.6 ms per handshake |
 | Session tickets, which the SDK never uses | None are issued | 0.89 to 0.74 ms, on a loaded machine |
-| A read was charged to the anonymous account before the request's token was known, and then waited behind all anonymous debt. This fits the sites that starved | Held input is charged when it is released, and no anonymous request waits | No site starved afterwards |
+| A read was charged to the anonymous account before the request's token was known, and then waited behind all anonymous debt. This fits the sites that starved | Held input is charged when it is released, and no anonymous request waits | Starvation did not recur once the first such case was fixed; the others were found by reading |
 | Debtors took turns in a FIFO, so a debt of 10 µs waited 0.9 s for 90 other debtors | Each sleeps for its own debt at an equal share. The queue and its token bucket are gone | 9 ms, by calculation |
 | The estimates per request and per read are about half the true cost, and 90 refills add 3.6% | Many debtors on a busy loop share 1% instead of 10% | Not separated |
 | Each unread download filled its socket with free 16 KiB writes | Small writes are charged | Not separated |
