@@ -61,7 +61,7 @@ def create_petrel(trial: Trial, settings: dict, reference_positive_count: int) -
 @contextmanager
 def start_version_2(trial: Trial, python: Path) -> Iterator[Rule]:
     """Run the rule of commit 039d992 under `python`, an interpreter that has it installed."""
-    command = [python, "-P", Path(__file__).with_name("version_2_worker.py")]
+    command = [python, "-I", Path(__file__).with_name("version_2_worker.py")]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
 
         def combine(votes: np.ndarray) -> Teacher:

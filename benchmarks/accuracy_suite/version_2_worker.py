@@ -3,8 +3,10 @@
 import pickle
 import sys
 
-from petrel.aggregation import Aggregator
+from petrel.aggregation import ALGORITHM_VERSION, Aggregator
 
+if ALGORITHM_VERSION != 2:
+    sys.exit(f"{sys.executable} has version {ALGORITHM_VERSION} of the rule; expected 2")
 aggregator = Aggregator(**pickle.load(sys.stdin.buffer))
 while sys.stdin.buffer.peek(1):
     votes = pickle.load(sys.stdin.buffer)
