@@ -21,7 +21,7 @@ Without noise, no target is beyond it. Nor was any with the likely 9 bad sites o
 
 ## Attacks
 
-They are in `benchmarks/accuracy_suite/attacks/independent.py`. These are the development figures: seed 0, on which they were searched, with 600 sites, rosters, 5 findings and the last of 4 to 6 rounds. [combining.md](../docs/combining.md) has the held-out ones.
+They are in `benchmarks/accuracy_suite/attacks/independent.py`. These are the development figures: seed 0, on which they were searched, with 600 sites, rosters, 5 findings and the last of 4 to 6 rounds. [The accuracy page](../docs/accuracy.md) has the held-out ones.
 
 | Attack | Uses | `pretrained` | `tabular` |
 |---|---|---|---|
