@@ -50,6 +50,34 @@ def test_screening_names_each_broken_pipeline_and_keeps_the_honest_sites():
     assert set(categories[5:]) == {"eligible"}
 
 
+@pytest.mark.parametrize("site_count", [3, 12, 20, 40])
+@pytest.mark.parametrize("abstention_share", [0, 0.7])
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_uploads_of_pure_noise_fail_screening_in_a_small_network(
+    site_count, abstention_share, is_binary
+):
+    rng = np.random.default_rng(1)
+    logits = rng.normal(-2, 1.5, (site_count, 2000))
+    if is_binary:
+        logits = np.where(logits > -2, 3.0, -3.0)
+    logits[rng.random(logits.shape) < abstention_share] = np.nan
+
+    assert set(get_categories(create_inputs(site_count), logits)) == {"uncorrelated"}
+
+
+@pytest.mark.parametrize("site_count", [4, 12])
+def test_small_network_keeps_weak_sites_and_the_only_voter_on_some_images(site_count):
+    _, logits = generate_logits(site_count, 2000)
+    rng = np.random.default_rng(1)
+    logits[0] = rng.normal(-2, 1.5, 2000)
+    logits[1] += rng.normal(0, 3, 2000)
+    logits[2:, :400] = logits[0, :400] = np.nan
+
+    categories = get_categories(create_inputs(site_count, min_contributors=3), logits)
+
+    assert categories == ["uncorrelated"] + ["eligible"] * (site_count - 1)
+
+
 @pytest.mark.parametrize(
     ("site_count", "fault_budget", "colluder_count"),
     [(60, 18, 9), (390, 90, 90), (600, 90, 90), (2000, 300, 300)],

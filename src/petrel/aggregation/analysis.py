@@ -168,9 +168,14 @@ def _screen_sites(
 ) -> _Screening:
     """Reject the sites with positive `weights` that do not follow their weighted consensus."""
     fit, is_rejected = scores.fit_consensus(weights), np.zeros(len(weights), np.bool_)
-    if inputs.settings.enable_screening and weights[fit.correlations < MIN_CORRELATION].any():
-        fit = scores.fit_consensus(weights * (fit.correlations >= MIN_CORRELATION))
-        is_rejected = (weights > 0) & (fit.correlations < MIN_CORRELATION)
+    if inputs.settings.enable_screening:
+        member_weights = weights * (fit.correlations >= MIN_CORRELATION)
+        if not np.array_equal(member_weights, weights):
+            fit = scores.fit_consensus(member_weights)
+        correlations = scores.remove_self_correlations(
+            fit.correlations, member_weights, MIN_CORRELATION
+        )
+        is_rejected = (weights > 0) & (correlations < MIN_CORRELATION)
     categories = np.where(is_rejected, np.uint8(Category.UNCORRELATED), categories)
     return _Screening(fit, weights * ~is_rejected, categories, weights * is_rejected)
 

@@ -27,6 +27,8 @@ SCORES_PER_DEVIATION = 20
 CONSENSUS_WINDOW = Window(8, 8)
 MIN_DEVIATION_LOGITS = 1e-5
 BLOCK_ROW_COUNT = 64
+SELF_CORRELATION_MARGIN = 2
+"""One of n independent voters correlates with their consensus at up to about 1 / sqrt(n)."""
 
 
 @dataclass(frozen=True)
@@ -87,6 +89,37 @@ class StandardScores:
         scales = score_deviations / self._gains / deviations
         intercepts = (score_means - self._offsets) / self._gains - scales * correlations * means
         return ConsensusFit(consensus, intercepts, correlations, scales)
+
+    def remove_self_correlations(
+        self, correlations: Doubles, weights: NDArray[np.int64], min_correlation: float
+    ) -> Doubles:
+        """Return `correlations` with the consensus of `weights`, corrected for screening.
+
+        A site that may reach `min_correlation` only through its own part in that consensus is
+        compared with the consensus of the others instead. A large network has no such site.
+        """
+        vote_shares = self.vote_counts / self._votes.shape[1]
+        weight_norm = np.sqrt((np.square(weights) * vote_shares).sum())
+        is_ambiguous = correlations * weight_norm < SELF_CORRELATION_MARGIN * weights
+        corrected = correlations.copy()
+        if np.count_nonzero(weights) > 1:
+            for row in np.flatnonzero(is_ambiguous & (correlations >= min_correlation)):
+                corrected[row] = self._correlate_with_others(int(row), weights)
+        return corrected
+
+    def _correlate_with_others(self, row: int, weights: NDArray[np.int64]) -> float:
+        """Use only the images on which both `row` and another site with a weight voted."""
+        weights = weights * (np.arange(len(weights)) != row)
+        has_voted = self._scores != NAN_CODE
+        is_shared = has_voted[row] & has_voted[weights > 0].any(axis=0)
+        if not is_shared.any():
+            return 0
+        voters = Voters.from_weights(weights)
+        centers = locate_centers(self._votes, self.tables, voters, CONSENSUS_WINDOW)
+        pairs = np.stack([self._scores[row], centers]).astype(np.int64)[:, is_shared]
+        sums = pairs.sum(axis=1)
+        covariances = (pairs.shape[1] * (pairs @ pairs.T) - np.outer(sums, sums)).astype(np.float64)
+        return float(covariances[0, 1] / max(np.sqrt(covariances.diagonal().prod()), 1))
 
     def _compute_moments(
         self, counts: NDArray[np.int64], values: Floats | Codes
