@@ -199,9 +199,9 @@ def test_reference_labels_never_give_a_finding_its_quorum():
     assert statistics.is_eligible.sum() < 100
 
 
-def combine_sparse_finding(logits):
+def combine_sparse_finding(logits, **arguments):
     """Return the provisional labels of a finding that only these of 600 sites score."""
-    aggregator = Aggregator(600, logits.shape[1], 1, secret=SECRET)
+    aggregator = Aggregator(600, logits.shape[1], 1, secret=SECRET, **arguments)
     votes = np.full((600, 1, logits.shape[1]), NAN_CODE, np.uint8)
     votes[: len(logits), 0] = encode_logits(logits)
     labels = aggregator.combine_codes(list(range(len(votes))), votes, include_provisional=True)
@@ -227,6 +227,52 @@ def test_colluding_majority_cannot_make_a_provisional_finding_overconfident():
 
     assert logit(labels).std() < 1.2 * signal.std()
     assert spearmanr(labels, signal).statistic > 0.95
+
+
+@pytest.mark.parametrize("colluder_level", [0, 3])
+def test_reference_labels_do_not_let_accurate_colluders_set_a_provisional_level(colluder_level):
+    signal, logits = generate_logits(140, 4000)
+    rng = np.random.default_rng(1)
+    truth = signal + rng.normal(0, 1.5, 4000)
+    logits[:90] = colluder_level + 0.3 * (truth + 2)
+    reference_labels = np.full((4000, 1), np.nan)
+    reference_labels[:1000, 0] = (rng.random(4000) < expit(truth))[:1000]
+
+    without_labels, _ = combine_sparse_finding(logits)
+    with_labels, _ = combine_sparse_finding(logits, reference_labels=reference_labels)
+
+    assert with_labels.mean() == pytest.approx(without_labels.mean(), rel=0.1, nan_ok=True)
+
+
+def generate_logits_with_uninformed_sites(informed_count, uninformed_count):
+    """The last sites score near zero everywhere, but rank the images as the others do."""
+    signal, logits = generate_logits(informed_count + uninformed_count, 2000)
+    logits[informed_count:] = -10 + 0.08 * logits[informed_count:]
+    return signal, logits
+
+
+def test_sites_that_never_saw_a_provisional_finding_do_not_dispute_it():
+    signal, logits = generate_logits_with_uninformed_sites(60, 50)
+
+    labels, statistics = combine_sparse_finding(logits)
+
+    assert statistics.get_categories()[:110] == [["eligible"]] * 60 + [["constant"]] * 50
+    assert spearmanr(labels, signal).statistic > 0.95
+    assert labels.mean() == pytest.approx(expit(signal).mean(), rel=0.4)
+
+
+@pytest.mark.parametrize(
+    ("informed_count", "uninformed_count", "eligible_count"),
+    [(220, 50, 220), (250, 50, 300), (90, 250, 340)],
+)
+def test_sites_that_never_saw_a_finding_do_not_complete_the_quorum_of_the_others(
+    informed_count, uninformed_count, eligible_count
+):
+    _, logits = generate_logits_with_uninformed_sites(informed_count, uninformed_count)
+
+    _, statistics = combine_sparse_finding(logits)
+
+    assert statistics.is_eligible.sum() == eligible_count
 
 
 @pytest.mark.parametrize("narrow_count", [20, 40])

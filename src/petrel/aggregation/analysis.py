@@ -14,11 +14,11 @@ from petrel.aggregation import tracking, weighting
 from petrel.aggregation.calibration import Calibration, fit_calibration
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
-from petrel.aggregation.disputes import shrink_calibration
+from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables, build_tables
-from petrel.aggregation.reference_labels import compute_reference_weights
+from petrel.aggregation.reference_labels import compute_reference_weights, find_inverted_sites
 from petrel.aggregation.release import Tile
 from petrel.aggregation.secret_weights import draw_secret_factors
 from petrel.aggregation.state import State, round_centers
@@ -134,15 +134,10 @@ def _screen_with_references(
     """Return the screening, and the weights that the reference labels give the counted sites.
 
     Colluders who know the truth can win nearly all of that weight. So it chooses the consensus
-    and the calibration only of a finding that has too few voters to be trusted either way.
+    only of a finding that has too few voters to be trusted either way, and never its level.
     """
-    categories = np.full(len(sample.votes), Category.ELIGIBLE, np.uint8)
-    if inputs.settings.enable_screening:
-        categories[scores.deviations < MIN_DEVIATION_LOGITS] = Category.CONSTANT
-        categories[scores.vote_counts < MIN_VOTE_SHARE * sample.votes.shape[1]] = Category.ABSTAINED
-    categories[~inputs.may_vote[:, 0]] = Category.NOT_PERMITTED
-    is_candidate = categories == Category.ELIGIBLE
-    screening = _screen_sites(inputs, scores, categories, MAX_WEIGHT * is_candidate)
+    screening = _screen_without_references(inputs, scores)
+    is_candidate = screening.priors + screening.rejected_weights > 0
     labels = sample.reference_labels
     if (
         sample.reference_votes is None
@@ -151,16 +146,43 @@ def _screen_with_references(
     ):
         return screening, screening.priors / MAX_WEIGHT
 
-    reference_scores = apply_tables(scores.tables, sample.reference_votes)[is_candidate]
-    factors = compute_reference_weights(reference_scores, labels)
-    weights = np.zeros(len(categories), np.int64)
+    reference_scores = apply_tables(scores.tables, sample.reference_votes)
+    factors = compute_reference_weights(reference_scores[is_candidate], labels)
+    weights = np.zeros(len(is_candidate), np.int64)
     weights[is_candidate] = np.rint(MAX_WEIGHT * factors).clip(min=1)
     trusted_count = inputs.trusted_vote_counts[0]
     if np.count_nonzero(screening.priors) < trusted_count:
-        weighted = _screen_sites(inputs, scores, categories, weights)
+        is_inverted = is_candidate & find_inverted_sites(reference_scores, labels)
+        is_inverted &= inputs.settings.enable_screening
+        categories = np.where(is_candidate, np.uint8(Category.ELIGIBLE), screening.categories)
+        categories[is_inverted] = Category.UNCORRELATED
+        weighted = _screen_sites(inputs, scores, categories, weights * ~is_inverted)
         if np.count_nonzero(weighted.priors) < trusted_count:
             return weighted, weighted.priors / MAX_WEIGHT
     return screening, weighting.cap_reference_weights(weights, screening.priors)
+
+
+def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _Screening:
+    """Sites that never saw the finding count as constant, unless either kind has the quorum alone.
+
+    Their standard scores can follow the consensus, but they must not complete a quorum or dispute
+    the level of a provisional finding.
+    """
+    categories = np.full(len(scores.deviations), Category.ELIGIBLE, np.uint8)
+    if inputs.settings.enable_screening:
+        categories[scores.deviations < MIN_DEVIATION_LOGITS] = Category.CONSTANT
+        categories[scores.vote_shares < MIN_VOTE_SHARE] = Category.ABSTAINED
+    categories[~inputs.may_vote[:, 0]] = Category.NOT_PERMITTED
+    is_candidate = categories == Category.ELIGIBLE
+    screening = _screen_sites(inputs, scores, categories, MAX_WEIGHT * is_candidate)
+    is_uninformed = is_candidate & find_uninformed_sites(scores)
+    if not (inputs.settings.enable_screening and is_uninformed.any()):
+        return screening
+    counts = np.bincount(is_uninformed[screening.priors > 0], minlength=2)
+    if counts.max() >= inputs.trusted_vote_counts[0]:
+        return screening
+    categories[is_uninformed] = Category.CONSTANT
+    return _screen_sites(inputs, scores, categories, MAX_WEIGHT * (is_candidate & ~is_uninformed))
 
 
 def _screen_sites(

@@ -54,8 +54,9 @@ class StandardScores:
         level_count = levels.shape[1]
         counts = np.array([np.bincount(row, minlength=level_count) for row in votes])
         counts *= ~np.isnan(levels)
-        self.vote_counts: NDArray[np.int64] = counts.sum(axis=1)
-        self._divisors = np.maximum(self.vote_counts, 1)
+        vote_counts: NDArray[np.int64] = counts.sum(axis=1)
+        self.vote_shares = vote_counts / votes.shape[1]
+        self._divisors = np.maximum(vote_counts, 1)
         means, self.deviations = self._compute_moments(counts, np.nan_to_num(levels))
         self._gains = SCORES_PER_DEVIATION / self.deviations.clip(min=MIN_DEVIATION_LOGITS)
         self._offsets = MEAN_SCORE - self._gains * means
@@ -98,8 +99,7 @@ class StandardScores:
         A site that may reach `min_correlation` only through its own part in that consensus is
         compared with the consensus of the others instead. A large network has no such site.
         """
-        vote_shares = self.vote_counts / self._votes.shape[1]
-        weight_norm = np.sqrt((np.square(weights) * vote_shares).sum())
+        weight_norm = np.sqrt((np.square(weights) * self.vote_shares).sum())
         is_ambiguous = correlations * weight_norm < SELF_CORRELATION_MARGIN * weights
         corrected = correlations.copy()
         if np.count_nonzero(weights) > 1:

@@ -13,20 +13,29 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.calibration import Calibration, compute_quantile
 from petrel.aggregation.clipped_sums import Integers
-from petrel.aggregation.consensus import ConsensusFit
+from petrel.aggregation.consensus import ConsensusFit, StandardScores
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Doubles
+from petrel.aggregation.levels import Doubles, Mask
 from petrel.aggregation.state import CENTER_BITS
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, get_decoding_table
 
 MIN_MEAN_PROBABILITY = 2e-4
 """A site that failed screening with a lower mean never saw the finding, and disputes nothing."""
+MAX_UNINFORMED_DEVIATION_LOGITS = 0.25
+"""Nor did any site with such a mean whose logits deviate by less than this."""
 MAX_LEVEL_RANGE_CODES = 3.5 * CODES_PER_LOGIT
 MIN_DISPUTING_CORRELATION = -0.1
-LEVEL_POSITION = 0.3
-"""Where the teacher's level is in its range. Overstating a rare finding costs the most."""
+UPPER_PROBABILITIES, LEVEL_POSITIONS = (0.1, 0.3), (0.15, 0.3)
+"""Where the teacher's level is in its range, by the range's upper bound. Overstating a finding
+costs more than understating it, most of all if it is certainly rare."""
 MIN_SHRINKAGE_FACTOR = 0.15
 """Keeps the ranking resolvable in codes."""
+
+
+def find_uninformed_sites(scores: StandardScores) -> Mask:
+    """Return the sites whose scores are all near zero, as after training on negatives only."""
+    is_flat = scores.deviations < MAX_UNINFORMED_DEVIATION_LOGITS
+    return is_flat & (scores.compute_mean_probabilities() <= MIN_MEAN_PROBABILITY)
 
 
 def shrink_calibration(
@@ -41,25 +50,28 @@ def shrink_calibration(
     """Return a more cautious calibration, or None if the finding is disputed.
 
     Sites with `rejected_weights` failed screening, but they are the honest ones if colluders made
-    the consensus. `centers` are those of the sample under `calibration`.
+    the consensus. `centers` are those of the sample under `calibration`. The bounds on the level
+    and the scale count sites, because colluders can win the weights of reference labels.
     """
     weights = priors + rejected_weights * (mean_probabilities > MIN_MEAN_PROBABILITY)
+    unit_weights = np.sign(weights)
     voter_count = int(np.count_nonzero(weights))
     honest_count = max(inputs.settings.min_contributors, voter_count - inputs.fault_budgets[0])
     share = min(honest_count / voter_count, 1) / 2
 
-    def compute_range(values: Doubles) -> list[float]:
+    def compute_range(values: Doubles, weights: NDArray[np.int64]) -> list[float]:
         return [compute_quantile(values, weights, rank) for rank in (share, 1 - share)]
 
     probabilities = get_decoding_table()[:NAN_CODE].astype(np.float64)
     site_levels = probabilities.searchsorted(mean_probabilities).clip(max=MAX_CODE)
-    min_level, max_level = compute_range(site_levels.astype(np.float64))
-    min_correlation, max_correlation = compute_range(fit.correlations)
+    min_level, max_level = compute_range(site_levels.astype(np.float64), unit_weights)
+    min_correlation, max_correlation = compute_range(fit.correlations, weights)
     if max_level - min_level > MAX_LEVEL_RANGE_CODES or min_correlation < MIN_DISPUTING_CORRELATION:
         return None
 
     codes = centers / (1 << CENTER_BITS)
-    max_deviation = compute_range(fit.scales)[0] * fit.consensus.std() * CODES_PER_LOGIT
+    min_scale, _ = compute_range(fit.scales, unit_weights)
+    max_deviation = min_scale * fit.consensus.std() * CODES_PER_LOGIT
     factor = min_correlation / max(max_correlation, MIN_SHRINKAGE_FACTOR)
     factor = max(factor * min(max_deviation / max(codes.std(), 1), 1), MIN_SHRINKAGE_FACTOR)
 
@@ -67,7 +79,8 @@ def shrink_calibration(
         shifted = np.rint(factor * codes + offset).clip(0, MAX_CODE).astype(np.intp)
         return float(probabilities[shifted].mean())
 
-    target = probabilities[round(min_level + LEVEL_POSITION * (max_level - min_level))]
+    position = np.interp(probabilities[round(max_level)], UPPER_PROBABILITIES, LEVEL_POSITIONS)
+    target = probabilities[round(min_level + position * (max_level - min_level))]
     offsets = range(-MAX_CODE, MAX_CODE)
     offset = offsets.start + bisect_left(offsets, target, key=compute_mean_probability)
     return replace(

@@ -28,11 +28,8 @@ def compute_reference_weights(scores: Codes, labels: Mask) -> Doubles:
     """
     if labels.all() or not labels.any():
         return np.ones(len(scores))
-    has_voted = (scores != NAN_CODE).astype(np.float64)
-    values = (scores - float(MEAN_SCORE)) / SCORES_PER_DEVIATION * has_voted
-    centered = values - values.sum(axis=1, keepdims=True) / has_voted.sum(1, keepdims=True).clip(1)
-    z_scores = _compute_z_scores(centered * has_voted, labels - labels.mean())
-    penalties = INVERTED_PENALTY * (z_scores < INVERTED_Z_SCORE).astype(np.float64)
+    values, has_voted = _decode_scores(scores)
+    penalties = INVERTED_PENALTY * find_inverted_sites(scores, labels).astype(np.float64)
     for _ in range(ITERATION_COUNT):
         weights = np.exp(penalties.min() - penalties)
         consensus = weights @ values / np.maximum(weights @ has_voted, 1e-9)
@@ -40,6 +37,22 @@ def compute_reference_weights(scores: Codes, labels: Mask) -> Doubles:
         z_scores = _compute_z_scores(residuals, labels - _fit_probabilities(consensus, labels))
         penalties -= LEARNING_RATE * np.minimum(z_scores + TOLERANCE, 0)
     return np.asarray(np.exp(penalties.min() - penalties))
+
+
+def find_inverted_sites(scores: Codes, labels: Mask) -> Mask:
+    """Return the sites that clearly rank the negatives above the positives.
+
+    Unlike a weight, this depends only on a site's own `scores`, so colluders cannot cause it.
+    """
+    values, has_voted = _decode_scores(scores)
+    centered = values - values.sum(axis=1, keepdims=True) / has_voted.sum(1, keepdims=True).clip(1)
+    return _compute_z_scores(centered * has_voted, labels - labels.mean()) < INVERTED_Z_SCORE
+
+
+def _decode_scores(scores: Codes) -> tuple[Doubles, Doubles]:
+    """Return the scores in deviations, with 0 for an abstention, and a 1 for each vote."""
+    has_voted = (scores != NAN_CODE).astype(np.float64)
+    return (scores - float(MEAN_SCORE)) / SCORES_PER_DEVIATION * has_voted, has_voted
 
 
 def _compute_z_scores(values: Doubles, errors: Doubles) -> Doubles:
