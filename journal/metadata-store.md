@@ -90,3 +90,17 @@ Exclusions were a list of (site, finding, last round) in one value, copied into 
 **No election.** The design elected a coordinator through etcd. Since safety may not depend on there being only one, an election would add just a lease, which must expire before anyone takes over. The coordinator is instead the lowest healthy index in each node's view of its peers. Differing views cost duplicate work. The first version ignored readiness, so a node that reached etcd but too few peers could hold the role while the others deferred to it; ready nodes now rank first.
 
 **Receipts are archived later.** The design synced the receipt archive before each publication. Receipts are already on a majority in etcd, so that would lengthen teacher wait and protect nothing. They move to a blob in a separate transaction, once the round is audited and a later round is published. etcd holds the receipts of about two rounds instead of one.
+
+## Checksums in the records
+
+etcd's database file has no checksums, and the members compare their keys only every 10 s. A mirror
+that reloaded in between could load a flipped value and serve it. Each record now ends with a CRC-32
+of its key and value, written as whitespace so that every reader of the JSON works unchanged. It
+costs 32 bytes a record; its time was not measured.
+
+Comparing the members' hashes at each reload was rejected: a reload can follow an election, so that
+would lengthen a failover, and a single node has nothing to compare with.
+
+What remains is a flip in etcd's own revision of a record. That member then evaluates a transaction
+differently from the others, and only the comparison finds it. Reading the revision from a second
+member would close this, at the price of a peer call in every linearizable read. It is not built.

@@ -6,9 +6,11 @@ import math
 import pytest
 
 from petrel.etcd import store as store_module
+from petrel.etcd.checksums import has_checksum
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Table, Transaction
-from petrel.protocol.errors import ConflictError
+from petrel.metadata import migrations
+from petrel.protocol.errors import ConflictError, UnavailableError
 from tests.metadata.member_cluster import MemberCluster
 
 COUNTERS = Table("counters", int)
@@ -100,3 +102,29 @@ async def test_optimistic_decision_on_a_stale_mirror_is_repeated(store, monkeypa
     await store.run_optimistic_transaction(double_counter)
     assert values == [1, 2]
     assert (await store.read_snapshot()).get(COUNTERS, "a") == 4
+
+
+@pytest.mark.parametrize("byte_index", [1, -1], ids=["value", "checksum"])
+async def test_damaged_record_never_reaches_a_snapshot(store, monkeypatch, byte_index):
+    monkeypatch.setattr(store_module, "READ_TIMEOUT_SECONDS", 1.5)
+    await store.run_transaction(lambda transaction: transaction.put(TEXTS, "name", "intact"))
+    damage = Transaction(await store.read_snapshot())
+    value = bytearray(damage.snapshot.get_all_encoded(TEXTS)["name"])
+    value[byte_index] ^= 1
+    damage.writes[f"{TEXTS.prefix}name"] = bytes(value)
+    assert await store._commits.commit_transaction(damage)
+    with pytest.raises(UnavailableError):
+        await store.read_snapshot()
+    assert store.snapshot.get(TEXTS, "name") == "intact"
+
+
+async def test_migration_gives_every_record_a_checksum(store):
+    def write_plain_records(transaction):
+        transaction.writes |= {f"{COUNTERS.prefix}{index}": b"7" for index in range(60)}
+
+    await store.run_transaction(write_plain_records)
+    while await store.run_transaction(migrations.add_checksums):
+        pass
+    snapshot = await store.read_snapshot()
+    assert list(snapshot.get_all(COUNTERS).values()) == [7] * 60
+    assert all(map(has_checksum, snapshot.get_all_encoded(COUNTERS).values()))

@@ -10,6 +10,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import structlog
 
+from petrel.etcd.checksums import is_damaged
 from petrel.etcd.client import EtcdClient, KeyChange
 from petrel.etcd.commit_queue import CommitQueue
 from petrel.etcd.errors import EtcdError, EtcdFailure
@@ -25,6 +26,7 @@ from petrel.protocol.errors import (
 READ_TIMEOUT_SECONDS = 5.0
 TRANSACTION_TIMEOUT_SECONDS = 15.0
 RETRY_DELAY_SECONDS = 0.05
+DAMAGE_RETRY_SECONDS = 1.0
 QUORUM_CHECK_INTERVAL_SECONDS = 15.0
 MAX_OPTIMISTIC_AGE_SECONDS = 1.0
 # A watch that delivers nothing for this long, while etcd is known to be ahead, has lost events.
@@ -210,6 +212,7 @@ class MetadataStore:
             with suppress(EtcdError):
                 revision = await self._client.get_revision()
                 entries = await self._client.read_prefix(MIRRORED_PREFIX, revision)
+                await _verify_checksums(entries)
                 self.snapshot = Snapshot(revision).apply_changes(entries)
                 self._notify_waiters(self._subscribers)
                 await self._follow_watch()
@@ -227,6 +230,7 @@ class MetadataStore:
                     async for changes in watch:
                         if timeout.expired() or not _is_contiguous(self.snapshot.revision, changes):
                             break
+                        await _verify_checksums(changes)
                         self.snapshot = self.snapshot.apply_changes(changes)
                         self._notify_waiters({get_table_path(change.key) for change in changes})
                         timeout.reschedule(None)
@@ -252,6 +256,15 @@ class MetadataStore:
                 event.set()
         self._changed.set()
         self._changed = asyncio.Event()
+
+
+async def _verify_checksums(changes: list[KeyChange]) -> None:
+    """Raise EtcdError for a damaged record. The supervisor then replaces the member."""
+    for change in changes:
+        if change.value is not None and is_damaged(change.key, change.value):
+            logger.error("etcd record damaged", revision=change.revision)
+            await asyncio.sleep(DAMAGE_RETRY_SECONDS)
+            raise EtcdError(f"the record of revision {change.revision} fails its checksum")
 
 
 def _is_contiguous(revision: int, changes: list[KeyChange]) -> bool:

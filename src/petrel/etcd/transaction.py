@@ -11,6 +11,7 @@ from typing import Any, Generic, TypeVar, TypeVarTuple
 
 import msgspec
 
+from petrel.etcd.checksums import append_checksum, has_checksum
 from petrel.etcd.client import KeyChange
 
 ROOT_PREFIX = "/petrel/"
@@ -117,6 +118,16 @@ class Snapshot:
     def get_all_encoded(self, table: Table[Record]) -> dict[str, bytes]:
         return {name: entry.value for name, entry in self._get_entries(table).items()}
 
+    def list_records_without_checksum(self) -> list[tuple[Table[Any], str, bytes]]:
+        """Return the table, the name and the value of each."""
+        return [
+            (Table(prefix.removeprefix(ROOT_PREFIX).removesuffix("/"), object), name, entry.value)
+            for prefix, version in self._tables.items()
+            if prefix.startswith(ROOT_PREFIX)
+            for name, entry in version.entries.items()
+            if not has_checksum(entry.value)
+        ]
+
     def count_records(self, table: Table[Record]) -> int:
         return len(self._get_entries(table))
 
@@ -161,7 +172,8 @@ class Transaction:
         return self.snapshot.get_all(table)
 
     def put(self, table: Table[Record], name: Name, record: Record) -> None:
-        self.writes[f"{table.prefix}{name}"] = msgspec.json.encode(record)
+        key = f"{table.prefix}{name}"
+        self.writes[key] = append_checksum(key, msgspec.json.encode(record))
 
     def delete(self, table: Table[Record], name: Name) -> None:
         self.writes[f"{table.prefix}{name}"] = None

@@ -20,6 +20,7 @@ from petrel.placement.membership import Membership
 
 BATCH_RECORD_COUNT = 50
 """etcd accepts 128 operations in a transaction."""
+BATCH_BYTES = 2**17
 
 
 class Format1Round(msgspec.Struct):
@@ -84,6 +85,18 @@ def extract_version(transaction: Transaction, round_number: str) -> None:
         transaction.delete(LATEST_TEACHER, "")
     transaction.put(records.VERSIONS, number, version)
     transaction.put(records.ROUNDS, round_number, link_version(round_, version))
+
+
+def add_checksums(transaction: Transaction) -> bool:
+    """Rewrite a batch of the records that have no checksum; return whether there was one."""
+    byte_count = 0
+    for table, name, value in transaction.snapshot.list_records_without_checksum():
+        if len(transaction.writes) == BATCH_RECORD_COUNT or byte_count > BATCH_BYTES:
+            break
+        byte_count += len(value)
+        transaction.require_unchanged(table, name)
+        transaction.put(table, name, msgspec.Raw(value))
+    return transaction.has_writes
 
 
 def replace_archive_page(

@@ -69,6 +69,8 @@ class Migration:
         while await self._convert_next_page():
             pass
         await store.run_transaction(record_first_membership, self._membership)
+        while await store.run_transaction(migrations.add_checksums):
+            pass
         await store.run_transaction(migrations.finish_migration)
         logger.info("migration finished", format_version=records.FORMAT_VERSION)
 
