@@ -7,6 +7,8 @@ SLOW_TESTS := \
 	tests/admin/test_openapi.py \
 	tests/metadata/test_start_rules_model.py \
 	tests/server/test_combining_rule.py \
+	tests/server/test_public_port.py \
+	tests/server/test_scan_interruptions.py \
 	tests/simulation/test_accuracy_suite.py \
 	tests/simulation/test_populations.py \
 	tests/simulation/test_round_benchmark.py \
