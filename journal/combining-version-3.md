@@ -94,6 +94,8 @@ By attacks that the rule's author did not write:
 | Decoys: a push on the 4% of images that matter least, beside the real targets | The scan took the colluders for a family, and the group weights hardly counted those images | Every image counts at least 2 mean importances, not 1/8. The colluders' share of the weight fell from about 15% to under 10% on 16 of 20 findings; other attacks did not change. A push of 1.2 deviations still passes on `pretrained`, with 1.6 times the shift of a median |
 | A full budget of faulty votes in a cell at its quorum, with noise | With 17 honest and 15 faulty votes, 31% of the targets broke the noiseless bound, by up to 8 logits, because the bisection took a wrong turn | The quorum gained a margin of 4 noise multipliers, which leaves under 1%, but only up to half of the roster. A roster of 60 would need 46 votes, and 40 already cost 1 / 4 with no attack and 5 / 7 under attack, as a mean over ten findings. No guard can repair the label later: the two sides differ by two votes, which the noise exists to hide. Smaller rosters got the [support test](support-test.md) |
 
+Three later defects have [their own entry](screening-and-disputes.md).
+
 **Reference labels in a cluster** are fixed when a round opens, so that the gateway can store each upload's votes on them beside the sample. Fixing them at the close would have meant reading every shard before the statistics. They are in etcd, not in a blob, because at most 220 kB need no repair path of their own.
 
 ## What is left

@@ -68,6 +68,6 @@ Reading `release.py`, `noise_schedule.py` and `accounting.py` against the deriva
 - A receipt has the SHA-256 of its upload. A holder who knows all but one of that site's scores can find the last, so the bounds cover the teachers only.
 - The scan's decision has no noise, as the derivation says.
 
-**Failed votes never count.** With `min_contributors` 16, 15 good sites beside 17 constant or inverted ones published nothing, and 16 published everything. But a site's own vote is part of the consensus that screens it: 12 or 20 sites of pure noise all pass, and their labels are trusted. At 40 and 100 sites they are withheld.
+**Failed votes never count.** With `min_contributors` 16, 15 good sites beside 17 constant or inverted ones published nothing, and 16 published everything. But a site's own vote was part of the consensus that screened it: 12 or 20 sites of pure noise all passed, and their labels were trusted. That is [fixed](screening-and-disputes.md).
 
 **No label is one site's value.** Colluders who bracket the only honest voter of a finding got provisional labels that correlate with its deviation at 0.05 (200 sites) and 0.12 (600). In smaller networks the finding was withheld.
