@@ -13,6 +13,7 @@ from petrel.aggregation import (
     FindingSample,
     SiteStatistics,
     analyze_finding,
+    choose_network_settings,
     merge_analyses,
 )
 from petrel.aggregation.groups import _invert_positive_definite
@@ -63,6 +64,13 @@ def test_uploads_of_pure_noise_fail_screening_in_a_small_network(
     logits[rng.random(logits.shape) < abstention_share] = np.nan
 
     assert set(get_categories(create_inputs(site_count), logits)) == {"uncorrelated"}
+
+
+def test_small_network_keeps_sites_that_follow_the_others_weakly_but_clearly():
+    rng = np.random.default_rng(1)
+    logits = rng.normal(-2, 1.5, (12, 2000)) + rng.normal(0, 0.45, 2000)
+
+    assert "uncorrelated" not in get_categories(create_inputs(12), logits)
 
 
 @pytest.mark.parametrize("site_count", [4, 12])
@@ -273,6 +281,15 @@ def test_sites_that_never_saw_a_finding_do_not_complete_the_quorum_of_the_others
     _, statistics = combine_sparse_finding(logits)
 
     assert statistics.is_eligible.sum() == eligible_count
+
+
+def test_sites_that_never_saw_a_finding_complete_its_quorum_in_a_small_network():
+    _, logits = generate_logits_with_uninformed_sites(5, 7)
+    logits[9:] = np.nan
+
+    categories = get_categories(create_inputs(12, **choose_network_settings(12)), logits)
+
+    assert not {"constant", "uncorrelated"} & set(categories)
 
 
 @pytest.mark.parametrize("narrow_count", [20, 40])

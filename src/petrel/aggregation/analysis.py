@@ -165,8 +165,9 @@ def _screen_with_references(
 def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _Screening:
     """Sites that never saw the finding count as constant, unless either kind has the quorum alone.
 
-    Their standard scores can follow the consensus, but they must not complete a quorum or dispute
-    the level of a provisional finding.
+    Their standard scores can follow the consensus, but they must not dispute the level of a
+    provisional finding. They may complete a quorum only if the faulty sites are too few to publish
+    a finding alone, as in a small network, which needs every vote.
     """
     categories = np.full(len(scores.deviations), Category.ELIGIBLE, np.uint8)
     if inputs.settings.enable_screening:
@@ -179,7 +180,8 @@ def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _
     if not (inputs.settings.enable_screening and is_uninformed.any()):
         return screening
     counts = np.bincount(is_uninformed[screening.priors > 0], minlength=2)
-    if counts.max() >= inputs.trusted_vote_counts[0]:
+    has_small_budget = inputs.fault_budgets[0] < inputs.settings.min_contributors
+    if (counts.sum() if has_small_budget else counts.max()) >= inputs.trusted_vote_counts[0]:
         return screening
     categories[is_uninformed] = Category.CONSTANT
     return _screen_sites(inputs, scores, categories, MAX_WEIGHT * (is_candidate & ~is_uninformed))
@@ -194,10 +196,10 @@ def _screen_sites(
         member_weights = weights * (fit.correlations >= MIN_CORRELATION)
         if not np.array_equal(member_weights, weights):
             fit = scores.fit_consensus(member_weights)
-        correlations = scores.remove_self_correlations(
+        is_self_correlated = scores.find_self_correlated_sites(
             fit.correlations, member_weights, MIN_CORRELATION
         )
-        is_rejected = (weights > 0) & (correlations < MIN_CORRELATION)
+        is_rejected = (weights > 0) & (fit.correlations < MIN_CORRELATION) | is_self_correlated
     categories = np.where(is_rejected, np.uint8(Category.UNCORRELATED), categories)
     return _Screening(fit, weights * ~is_rejected, categories, weights * is_rejected)
 

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Voters
-from petrel.aggregation.levels import Doubles, Floats, apply_tables, build_tables
+from petrel.aggregation.levels import Doubles, Floats, Mask, apply_tables, build_tables
 from petrel.aggregation.state import CENTER_BITS
 from petrel.aggregation.windows import Window, locate_centers
 from petrel.protocol.codes import (
@@ -29,6 +29,8 @@ MIN_DEVIATION_LOGITS = 1e-5
 BLOCK_ROW_COUNT = 64
 SELF_CORRELATION_MARGIN = 2
 """One of n independent voters correlates with their consensus at up to about 1 / sqrt(n)."""
+MIN_Z_SCORE = 3
+"""In standard errors. The consensus of a few weak sites is noisy, so any clear relation counts."""
 
 
 @dataclass(frozen=True)
@@ -91,35 +93,35 @@ class StandardScores:
         intercepts = (score_means - self._offsets) / self._gains - scales * correlations * means
         return ConsensusFit(consensus, intercepts, correlations, scales)
 
-    def remove_self_correlations(
+    def find_self_correlated_sites(
         self, correlations: Doubles, weights: NDArray[np.int64], min_correlation: float
-    ) -> Doubles:
-        """Return `correlations` with the consensus of `weights`, corrected for screening.
+    ) -> Mask:
+        """Return the sites that reach `min_correlation` only through their own `weights`.
 
-        A site that may reach `min_correlation` only through its own part in that consensus is
-        compared with the consensus of the others instead. A large network has no such site.
+        `correlations` are with the consensus of `weights`. A site whose own part in it could
+        explain that is compared with the others' consensus. A large network has no such site.
         """
         weight_norm = np.sqrt((np.square(weights) * self.vote_shares).sum())
         is_ambiguous = correlations * weight_norm < SELF_CORRELATION_MARGIN * weights
-        corrected = correlations.copy()
+        is_self_correlated = np.zeros(len(weights), np.bool_)
         if np.count_nonzero(weights) > 1:
             for row in np.flatnonzero(is_ambiguous & (correlations >= min_correlation)):
-                corrected[row] = self._correlate_with_others(int(row), weights)
-        return corrected
+                correlation, image_count = self._correlate_with_others(int(row), weights)
+                is_significant = correlation * np.sqrt(image_count) >= MIN_Z_SCORE
+                is_self_correlated[row] = correlation < min_correlation and not is_significant
+        return is_self_correlated
 
-    def _correlate_with_others(self, row: int, weights: NDArray[np.int64]) -> float:
-        """Use only the images on which both `row` and another site with a weight voted."""
+    def _correlate_with_others(self, row: int, weights: NDArray[np.int64]) -> tuple[float, int]:
+        """Return the correlation, and the count of images that `row` shares with other voters."""
         weights = weights * (np.arange(len(weights)) != row)
         has_voted = self._scores != NAN_CODE
         is_shared = has_voted[row] & has_voted[weights > 0].any(axis=0)
-        if not is_shared.any():
-            return 0
         voters = Voters.from_weights(weights)
         centers = locate_centers(self._votes, self.tables, voters, CONSENSUS_WINDOW)
         pairs = np.stack([self._scores[row], centers]).astype(np.int64)[:, is_shared]
-        sums = pairs.sum(axis=1)
-        covariances = (pairs.shape[1] * (pairs @ pairs.T) - np.outer(sums, sums)).astype(np.float64)
-        return float(covariances[0, 1] / max(np.sqrt(covariances.diagonal().prod()), 1))
+        sums, image_count = pairs.sum(axis=1), pairs.shape[1]
+        covariances = (image_count * (pairs @ pairs.T) - np.outer(sums, sums)).astype(np.float64)
+        return covariances[0, 1] / max(np.sqrt(covariances.diagonal().prod()), 1), image_count
 
     def _compute_moments(
         self, counts: NDArray[np.int64], values: Floats | Codes
