@@ -168,9 +168,9 @@ def list_steps(services: Services) -> list[Loop]:
 
     async def collect_garbage() -> None:
         """A node with a stalled upload is never idle, and a quiet one rarely collects cycles."""
-        if not list_backlog(store.snapshot):
-            gc.collect()
-            await run_on_cpu(trim_heap)
+        await store.wait_until([ROUNDS], lambda snapshot: not list_backlog(snapshot))
+        gc.collect()
+        await run_on_cpu(trim_heap)
 
     async def migrate_if_coordinating() -> None:
         if coordinator.is_active and not migrations.is_current(store.snapshot):

@@ -23,7 +23,7 @@ from petrel.storage.encryption import Keyring, SliceCipher
 from petrel.storage.fragment_store import FileName
 from petrel.storage.layout import Layout, get_layout
 
-CACHED_UPLOAD_COUNT = 5000
+CACHED_ROUND_COUNT = 5
 REFERENCE_LABELS_PURPOSE = "reference-labels"
 
 
@@ -61,8 +61,9 @@ class RoundPlanner:
         self._proxy_set = proxy_set
         self._keyring = keyring
         self._find_encrypted_labels = find_encrypted_labels
-        self._uploads = LRUCache[str, StoredUpload](CACHED_UPLOAD_COUNT)
-        self._get_cached_plan = lru_cache(maxsize=8)(self._create_plan)
+        self._uploads = LRUCache[int, dict[str, StoredUpload]](CACHED_ROUND_COUNT)
+        """By round number and attempt ID."""
+        self._get_cached_plan = lru_cache(CACHED_ROUND_COUNT)(self._create_plan)
 
     def get_plan(self, round_: Round) -> RoundPlan:
         return self._get_cached_plan(
@@ -94,8 +95,9 @@ class RoundPlanner:
         )
 
     def describe_upload(self, round_: Round, upload: SavedUpload) -> StoredUpload:
-        if (stored := self._uploads.get(upload.attempt_id)) is None:
-            stored = self._uploads[upload.attempt_id] = self._describe_file(
+        uploads = self._uploads.setdefault(round_.number, {})
+        if (stored := uploads.get(upload.attempt_id)) is None:
+            stored = uploads[upload.attempt_id] = self._describe_file(
                 round_,
                 upload.site_index,
                 upload.attempt_id,

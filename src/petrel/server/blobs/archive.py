@@ -20,7 +20,7 @@ from petrel.server.blobs.key_index import extend_index
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.storage.blob_store import BlobName
 
-CACHED_PAGE_COUNT = 8
+CACHED_PAGE_COUNT = 4
 
 
 def list_pointers(snapshot: Snapshot) -> list[ArchivePointer]:
@@ -39,13 +39,15 @@ class Archive:
     def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs) -> None:
         self._store = store
         self._blobs = blobs
-        self._pages = LRUCache[ArchivePointer, ArchivePage](CACHED_PAGE_COUNT)
+        self._pages = LRUCache[int, tuple[ArchivePointer, ArchivePage]](CACHED_PAGE_COUNT)
+        """By page index, so a page that has grown replaces its earlier content."""
 
     async def read_page(self, pointer: ArchivePointer) -> ArchivePage:
-        if (page := self._pages.get(pointer)) is None:
+        index = publication.get_page_index(pointer.last_round)
+        if (cached := self._pages.get(index)) is None or cached[0] != pointer:
             content = await self._blobs.read_range(get_page_name(pointer))
-            page = self._pages[pointer] = msgspec.json.decode(content, type=ArchivePage)
-        return page
+            cached = self._pages[index] = pointer, msgspec.json.decode(content, type=ArchivePage)
+        return cached[1]
 
     async def write_page(
         self, rounds: list[ArchivedRound], audit_records: list[AuditRecord], versions: list[Version]
