@@ -238,3 +238,11 @@ same seeds.
 
 **Not covered.** The fault workload downloads neither `patch`, which is now the SDK's usual
 download, nor `provisional`, so the checker compares neither with the recomputed teacher.
+
+## Memory over 500 rounds
+
+`test_resources_stay_flat_over_500_rounds` passed on a loaded machine and failed on a quiet one, with
+about 100 kB more per round on every node. Counting objects showed two bounded caches that were still
+filling: 5,000 ciphers of finished uploads, and eight copies of the growing archive page. The periodic
+collection also skipped its turn whenever a round awaited publication. All three were changed together,
+and the test was not.

@@ -40,6 +40,14 @@ One parser for both APIs changes three edge cases. Operator integers must be pla
 of sites were (`1e3` was accepted). An invalid `wait` is refused even without `after`. Operator GET
 routes answer HEAD.
 
+## The simulation
+
+`Services` takes the function that creates its connections to other processes. Five real nodes then
+run in one process on virtual time (`tests/server/simulated_cluster.py`), with lost messages and
+cut-off nodes, and every teacher must equal `Aggregator`'s. 60 seeds found no violation. The clock is
+replaced for the whole process, not passed to each of the 16 modules that read it; the simulation has
+no restarts and no HTTP.
+
 ## Where we disagree with the review
 
 | Recommendation | Decision and reason |
