@@ -103,3 +103,6 @@ run each; every site got its receipt.
 
 So receipts did not regress, but memory did. The cause was not measured; the buffers of 1,667 uploads
 and their probes on each node are the suspect.
+
+Three further pairs on a quiet machine, at commit c72b7b6, gave ratios of 1.58, 1.42 and 1.77, and 791,
+750 and 775 MiB. So the single pair at 1.50 was a good one, and both goals are still missed.
