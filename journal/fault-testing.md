@@ -245,4 +245,4 @@ download, nor `provisional`, so the checker compares neither with the recomputed
 about 100 kB more per round on every node. Counting objects showed two bounded caches that were still
 filling: 5,000 ciphers of finished uploads, and eight copies of the growing archive page. The periodic
 collection also skipped its turn whenever a round awaited publication. All three were changed together,
-and the test was not. The growth that it bounds fell from 17 to 26 MiB to 4 to 5 MiB.
+and the test was not. The growth that it bounds fell from 16 to 27 MiB to 4 to 5 MiB.
