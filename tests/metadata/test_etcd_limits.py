@@ -1,9 +1,11 @@
 """Paging and compaction against a real etcd."""
 
+import ssl
+
 import pytest
 
 from petrel.etcd import compaction
-from petrel.etcd.client import EtcdError
+from petrel.etcd.client import EtcdClient, EtcdError
 from tests.metadata.member_cluster import RECEIPT_PREFIX, MemberCluster, retry_request
 
 
@@ -27,3 +29,10 @@ async def test_compaction_discards_old_revisions_and_keeps_recent_ones(tmp_path,
         await cluster.kill(0)
         cluster.start(0)
         await cluster.check_receipts()
+
+
+async def test_closed_client_raises_an_etcd_error():
+    client = EtcdClient("https://localhost:1", ssl.create_default_context())
+    await client.close()
+    with pytest.raises(EtcdError, match="the client is closed"):
+        await client.get_revision()

@@ -125,6 +125,9 @@ class EtcdClient:
         timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
         requires_leader: bool = True,
     ) -> dict[str, Any]:
+        # A peer's request may outlive the supervisor that owns this client.
+        if self._session.closed:
+            raise EtcdError(f"etcd {method} failed: the client is closed")
         try:
             async with (
                 asyncio.timeout(timeout_seconds),

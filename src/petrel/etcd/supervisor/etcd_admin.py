@@ -159,6 +159,8 @@ class EtcdAdmin:
         return True
 
     async def _call_peer_port(self, path: str, request: object, timeout_seconds: float) -> Any:
+        if self._peer_session.closed:
+            raise EtcdError(f"etcd {path} failed: the client is closed")
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
