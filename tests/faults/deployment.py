@@ -8,6 +8,7 @@ from pathlib import Path
 from petrel.protocol.credentials import read_credentials
 from petrel.protocol.settings import Settings
 from petrel.server.config import NodeDirectory
+from tests.faults.testbed.commands import COMMAND_TIMEOUT_SECONDS
 
 IMAGE_COUNT = 1999
 FINDING_COUNT = 4
@@ -54,7 +55,7 @@ class Deployment:
 
 def run_petrel(*arguments):
     command = [sys.executable, "-m", "petrel", *map(str, arguments)]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=COMMAND_TIMEOUT_SECONDS)
 
 
 def initialize_cluster(directory: Path, hosts: list[str], base_port: int, overrides: dict):

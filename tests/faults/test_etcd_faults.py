@@ -1,12 +1,8 @@
 """Faults of the etcd member under a real node."""
 
 import asyncio
-import os
 import ssl
-import subprocess
-import time
 from contextlib import contextmanager
-from pathlib import Path
 
 import psutil
 import pytest
@@ -16,6 +12,7 @@ from petrel.etcd.client import EtcdClient
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, create_predictions
+from tests.faults.testbed.tracer import trace_processes
 
 
 @pytest.fixture
@@ -30,17 +27,9 @@ def cluster(tmp_path, request):
 def delay_log_writes(cluster, delay_milliseconds):
     [etcd] = [p for p in psutil.Process(cluster.get_process_id(0)).children() if p.name() == "etcd"]
     [segment] = cluster.get_data_directory(0).glob("etcd/**/*.wal")
-    command = ["strace", "--follow-forks", "--output", os.devnull, "--quiet=all", "--trace=write"]
-    command += [f"--trace-path={segment}", f"--inject=write:delay_enter={delay_milliseconds}ms"]
-    with subprocess.Popen([*command, f"--attach={etcd.pid}"]) as tracer:
-        try:
-            statuses = [path / "status" for path in Path(f"/proc/{etcd.pid}/task").iterdir()]
-            while not all(f"TracerPid:\t{tracer.pid}\n" in path.read_text() for path in statuses):
-                assert tracer.poll() is None, "strace did not attach"
-                time.sleep(0.01)
-            yield etcd
-        finally:
-            tracer.terminate()
+    injection = f"--inject=write:delay_enter={delay_milliseconds}ms"
+    with trace_processes([etcd.pid], "--trace=write", f"--trace-path={segment}", injection):
+        yield etcd
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)

@@ -12,7 +12,8 @@ import pytest
 from tests.faults.testbed import network
 from tests.faults.testbed.disk import Disk
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY, mount_runtime_directory
-from tests.faults.testbed.node import compile_clock_library, tamper_with_syncs
+from tests.faults.testbed.node import compile_clock_library
+from tests.faults.testbed.tracer import tamper_with_syncs
 
 pytestmark = pytest.mark.isolated
 
@@ -36,6 +37,13 @@ for _ in sys.stdin:
         print("synced", flush=True)
     except OSError as error:
         print(error.errno, flush=True)
+"""
+SPAWN_SCRIPT = """
+import subprocess, threading
+def spawn_children():
+    while True:
+        subprocess.run(["true"])
+threading.Thread(target=spawn_children, daemon=True).start()
 """
 
 
@@ -111,6 +119,16 @@ def test_syncs_are_delayed_or_fail(tmp_path):
         assert send_command(process, "") == "synced"
         assert time.monotonic() - started_at >= 0.5
     assert send_command(process, "") == "synced"
+
+
+def test_injection_ends_while_the_process_starts_children(tmp_path):
+    """A node restarts its etcd member after each failed sync, so strace may detach during vfork."""
+    process = start_script(SPAWN_SCRIPT + SYNC_SCRIPT)
+    assert send_command(process, "") == "synced"
+    for _ in range(30):
+        with tamper_with_syncs([process.pid], "error=EIO"):
+            assert send_command(process, "") == str(errno.EIO)
+        assert send_command(process, "") == "synced"
 
 
 def test_clock_offset_moves_only_the_wall_clock(tmp_path):

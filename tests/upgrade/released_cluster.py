@@ -79,7 +79,11 @@ class ReleasedCluster(LocalCluster):
         command = [python, "-m", "petrel", *arguments, "--credentials", credentials_path]
         environment = os.environ | {"XDG_STATE_HOME": str(self.directory / "state")}
         result = subprocess.run(
-            list(map(str, command)), capture_output=True, text=True, env=environment
+            list(map(str, command)),
+            capture_output=True,
+            text=True,
+            env=environment,
+            timeout=2 * TIMEOUT_SECONDS,
         )
         assert not check or result.returncode == 0, result.stderr
         return result
@@ -97,7 +101,9 @@ class ReleasedCluster(LocalCluster):
         """Close or abandon a round, and wait for the next one to open."""
         path = f"/v1/admin/rounds/{round_number}/{action}"
         self.send_request(self.admin_credentials, "POST", path)
+        deadline = time.monotonic() + TIMEOUT_SECONDS
         while json.loads(self.get_body(0, "/v1/rounds/current"))["state"] != "open":
+            assert time.monotonic() < deadline, f"round {round_number + 1} did not open"
             time.sleep(0.01)
 
     def send_upload(self, round_number, site_index, key_round=None):

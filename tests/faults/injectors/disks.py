@@ -12,7 +12,7 @@ from tests.faults.injectors.context import Injection
 from tests.faults.injectors.processes import restart_nodes
 from tests.faults.local_run import LocalRun
 from tests.faults.testbed.disk import Disk
-from tests.faults.testbed.node import kill_nodes
+from tests.faults.testbed.node import Node, kill_nodes
 
 
 def count_blob_copies(run: LocalRun) -> tuple[Counter, list]:
@@ -83,10 +83,21 @@ async def _degrade_disks(injection: Injection, degrade_disk):
         for node in injection.targets:
             stack.enter_context(degrade_disk(node))
         await injection.hold(requires_progress=True)
-    # A node may exit on a disk error; the service manager then starts it again.
     for node in injection.targets:
-        if not node.is_running:
-            node.start()
+        await _restart_node_if_it_exits(injection.run, node)
+
+
+async def _restart_node_if_it_exits(run: LocalRun, node: Node):
+    """A disk error may end a node, also just after the fault; a service manager restarts it."""
+
+    async def get_problem():
+        operation = await run.recorder.read_as_operator(node.index, "/readyz")
+        is_decided = operation.is_successful or not node.is_running
+        return None if is_decided else f"node {node.index} is not ready: {operation}"
+
+    await wait_until_resolved(get_problem)
+    if not node.is_running:
+        node.start()
 
 
 async def fill_disks(injection: Injection):

@@ -16,6 +16,7 @@ from tests.faults.testbed.commands import run_command
 from tests.faults.testbed.disk import Disk
 from tests.faults.testbed.isolation import REPOSITORY_DIRECTORY, RUNTIME_DIRECTORY
 from tests.faults.testbed.network import build_namespace_prefix
+from tests.faults.testbed.tracer import tamper_with_syncs
 
 EXIT_TIMEOUT_SECONDS = 60
 STOP_TIMEOUT_SECONDS = 5
@@ -78,8 +79,12 @@ class Node:
 
     @contextmanager
     def pause(self, includes_etcd=True):
-        processes = self.list_processes()[: None if includes_etcd else 1]
+        processes = self.list_processes()[:1]
         _stop_processes(processes)
+        if includes_etcd:
+            # Only a stopped node's list of children is complete.
+            processes = self.list_processes()
+            _stop_processes(processes)
         try:
             yield
         finally:
@@ -93,23 +98,6 @@ class Node:
         return tamper_with_syncs([process.pid for process in self.list_processes()], injection)
 
 
-@contextmanager
-def tamper_with_syncs(process_ids: list[int], injection: str):
-    """Apply an strace injection, such as `error=EIO`, to the processes and their new children."""
-    command = ["strace", "--follow-forks", "--output", os.devnull, "--trace=fsync,fdatasync"]
-    command += ["--quiet=all", f"--inject=fsync,fdatasync:{injection}"]
-    tracer = subprocess.Popen([*command, *(f"--attach={number}" for number in process_ids)])
-    status_path = Path(f"/proc/{process_ids[0]}/status")
-    try:
-        while f"TracerPid:\t{tracer.pid}\n" not in status_path.read_text():
-            assert tracer.poll() is None, f"strace did not attach to {process_ids}"
-            time.sleep(0.002)
-        yield
-    finally:
-        tracer.terminate()
-        tracer.wait()
-
-
 def kill_nodes(nodes: list[Node]):
     """Send SIGKILL to each node but not to its etcd member, which must exit with it."""
     _stop_processes([process for node in nodes for process in node.list_processes()[:1]])
@@ -117,7 +105,7 @@ def kill_nodes(nodes: list[Node]):
     for node in nodes:
         node.process.kill()
     for node in nodes:
-        node.process.wait()
+        node.process.wait(EXIT_TIMEOUT_SECONDS)
         node.process = None
     deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
     while running := [child for child in children if child.is_running()]:
