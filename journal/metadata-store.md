@@ -98,9 +98,21 @@ that reloaded in between could load a flipped value and serve it. Each record no
 of its key and value, written as whitespace so that every reader of the JSON works unchanged. It
 costs 32 bytes a record; its time was not measured.
 
-Comparing the members' hashes at each reload was rejected: a reload can follow an election, so that
-would lengthen a failover, and a single node has nothing to compare with.
+## A flipped revision
 
-What remains is a flip in etcd's own revision of a record. That member then evaluates a transaction
-differently from the others, and only the comparison finds it. Reading the revision from a second
-member would close this, at the price of a peer call in every linearizable read. It is not built.
+A record's checksum cannot cover etcd's revision of it, which the writer does not know. After a flip
+there, one member evaluates conditions differently from the others. We first took that for a stale
+read of at most 10 s. It is worse: a mirror that loads the flipped revision builds conditions that
+hold on its own member alone, so its node confirms a write that no other member has.
+
+| Option | Assessment |
+|---|---|
+| Read the revision from a second member too | A peer call in every read, and not enough: a member that skipped one transaction reaches the same revision with the next |
+| Compare a digest of the mirror with a peer's in every read and write | Correct, at a second linearizable read and a peer call each |
+| Conditions on values | A value flips as easily |
+| **Store each request's conditions, and evaluate them again in every mirror** | Chosen. One small put per request, no peer call |
+
+The mirror has each revision from the watch, so from memory. A writer waits until its mirror has
+checked its request. A load takes the revisions from the disk, so the members' hashes are compared
+after each one. We had rejected that for lengthening a failover, but an election alone ends no watch.
+Without the two checks, `tests/faults/test_damaged_revisions.py` reads the overwritten value.

@@ -22,7 +22,12 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, PrivacyParameters
 from petrel.protocol.settings import RoundSettings, Settings
 from petrel.server.scheduling.reports import ReceivedReport, ScheduleReport, select_clock_offset
-from tests.metadata.simulated_etcd import SimulatedEtcd, UnreliableClient, VirtualTimeLoop
+from tests.metadata.simulated_etcd import (
+    IntactMember,
+    SimulatedEtcd,
+    UnreliableClient,
+    VirtualTimeLoop,
+)
 
 NODE_COUNT = 3
 COPY_COUNT = 2
@@ -71,7 +76,7 @@ class Simulation:
         self.seen_version = 0
 
     def create_store(self):
-        return MetadataStore(UnreliableClient(self.etcd, self.generator), lambda: True)
+        return MetadataStore(UnreliableClient(self.etcd, self.generator), IntactMember())
 
     def create_token(self):
         return f"{next(self.identifiers):064x}"

@@ -40,42 +40,39 @@ class SimulatedEtcd:
 
     def apply_transaction(self, request):
         """Like etcd, evaluate the comparisons of nested transactions before any write."""
-        if "compare" in request:
-            return self._apply_operations(request) if self._evaluate_comparisons(request) else {}
-        self.batch_count += 1
-        nested = [operation["request_txn"] for operation in request["success"]]
-        outcomes = list(map(self._evaluate_comparisons, nested))
-        responses = [
-            {"response_txn": self._apply_operations(transaction) if has_succeeded else {}}
-            for transaction, has_succeeded in zip(nested, outcomes, strict=True)
-        ]
-        return {"succeeded": True, "responses": responses}
-
-    def _evaluate_comparisons(self, request):
-        return all(map(self._evaluate_comparison, request["compare"]))
-
-    def _apply_operations(self, request):
+        conditions_put, *nested = request["success"]
+        transactions = [operation["request_txn"] for operation in nested]
+        outcomes = [all(map(self._evaluate_comparison, t["compare"])) for t in transactions]
+        self.batch_count += len(transactions) > 1
         revision = len(self.history) + 1
+        all_changes = self._apply_operations([conditions_put], revision)
+        for transaction, has_succeeded in zip(transactions, outcomes, strict=True):
+            operations = transaction["success" if has_succeeded else "failure"]
+            all_changes += self._apply_operations(operations, revision, is_checked=has_succeeded)
+        assert len({c.key for c in all_changes}) == len(all_changes), "etcd refuses duplicates"
+        self.history.append(all_changes)
+        self.changed.set()
+        self.changed = asyncio.Event()
+        responses = [{"response_txn": {"succeeded": outcome}} for outcome in outcomes]
+        return {"header": {"revision": revision}, "responses": [{}, *responses]}
+
+    def _apply_operations(self, operations, revision, is_checked=False):
         changes = []
-        for operation in request["success"]:
+        for operation in operations:
             if put := operation.get("request_put"):
                 key, value = b64decode(put["key"]).decode(), b64decode(put["value"])
                 changes.append(KeyChange(key, value, revision))
             else:
                 entries = self._select_entries(operation["request_delete_range"])
                 changes += [KeyChange(entry.key, None, revision) for entry in entries]
-        assert len({change.key for change in changes}) == len(changes), "etcd refuses duplicates"
-        if changes:
+        if changes and is_checked:
             self._check_commit(changes)
-            for change in changes:
-                self._entries[change.key] = change
-                if change.value is None:
-                    del self._entries[change.key]
-            self.snapshot = self.snapshot.apply_changes(changes)
-            self.history.append(changes)
-            self.changed.set()
-            self.changed = asyncio.Event()
-        return {"succeeded": True}
+        for change in changes:
+            self._entries[change.key] = change
+            if change.value is None:
+                del self._entries[change.key]
+        self.snapshot = self.snapshot.apply_changes(changes)
+        return changes
 
     def _select_entries(self, key_range):
         start = b64decode(key_range["key"]).decode()
@@ -92,6 +89,15 @@ class SimulatedEtcd:
         if comparison["result"] == "EQUAL":
             return revisions == [comparison["mod_revision"]]
         return max(revisions) < comparison["mod_revision"]
+
+
+class IntactMember:
+    """Stands in for MemberSupervisor."""
+
+    is_serving = True
+
+    async def confirm_data(self):
+        pass
 
 
 class ReliableClient:

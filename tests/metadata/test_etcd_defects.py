@@ -13,7 +13,12 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor.etcd_binary import EtcdBinaryError, find_etcd_binary
 from petrel.etcd.transaction import Table
 from petrel.protocol.errors import ApiError, ErrorCode
-from tests.metadata.simulated_etcd import SimulatedEtcd, UnreliableClient, VirtualTimeLoop
+from tests.metadata.simulated_etcd import (
+    IntactMember,
+    SimulatedEtcd,
+    UnreliableClient,
+    VirtualTimeLoop,
+)
 
 NUMBERS = Table("numbers", int)
 
@@ -44,7 +49,7 @@ class DefectiveClient(UnreliableClient):
 
 def run_with_stores(scenario, *clients):
     async def run_scenario():
-        stores = [MetadataStore(client, lambda: True) for client in clients]
+        stores = [MetadataStore(client, IntactMember()) for client in clients]
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(store.run()) for store in stores]
             await scenario(*stores)

@@ -9,6 +9,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Table
 from petrel.protocol.errors import ApiError, ErrorCode
 from tests.metadata.member_cluster import MemberCluster
+from tests.metadata.simulated_etcd import IntactMember
 
 TEXTS = Table("texts", str)
 
@@ -21,7 +22,7 @@ def write_text(transaction, name, text):
 async def test_full_database_refuses_writes_until_the_node_frees_it(tmp_path, monkeypatch):
     monkeypatch.setattr(quota, "BACKEND_QUOTA_BYTES", 2**22)
     async with MemberCluster(tmp_path, 1) as cluster:
-        store = MetadataStore(cluster.clients[0], lambda: True)
+        store = MetadataStore(cluster.clients[0], IntactMember())
         task = asyncio.create_task(store.run())
         with pytest.raises(ApiError) as error:
             for index in range(1000):

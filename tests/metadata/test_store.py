@@ -20,7 +20,7 @@ TEXTS = Table("texts", str)
 @pytest.fixture
 async def store(tmp_path):
     async with MemberCluster(tmp_path, 1) as cluster:
-        store = MetadataStore(cluster.clients[0], lambda: True)
+        store = MetadataStore(cluster.clients[0], cluster.supervisors[0])
         task = asyncio.create_task(store.run())
         yield store
         task.cancel()
@@ -91,7 +91,8 @@ async def test_optimistic_decision_on_a_stale_mirror_is_repeated(store, monkeypa
     monkeypatch.setattr(store_module, "MAX_OPTIMISTIC_AGE_SECONDS", math.inf)
 
     def double_counter(transaction):
-        store.snapshot = current
+        if not values:
+            store.snapshot = current
         values.append(value := transaction.get(COUNTERS, "a"))
         if value == 1 and stale_outcome == "error":
             raise ConflictError("the counter is 1")
@@ -112,7 +113,7 @@ async def test_damaged_record_never_reaches_a_snapshot(store, monkeypatch, byte_
     value = bytearray(damage.snapshot.get_all_encoded(TEXTS)["name"])
     value[byte_index] ^= 1
     damage.writes[f"{TEXTS.prefix}name"] = bytes(value)
-    assert await store._commits.commit_transaction(damage)
+    assert (await store._commits.submit_item(damage)).is_committed
     with pytest.raises(UnavailableError):
         await store.read_snapshot()
     assert store.snapshot.get(TEXTS, "name") == "intact"

@@ -7,7 +7,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc.peers import Peers
 from tests.metadata.member_cluster import create_peer_certificates
-from tests.metadata.simulated_etcd import ReliableClient, SimulatedEtcd
+from tests.metadata.simulated_etcd import IntactMember, ReliableClient, SimulatedEtcd
 
 
 def create_isolated_peers(directory, node_count):
@@ -19,7 +19,7 @@ def create_isolated_peers(directory, node_count):
 @asynccontextmanager
 async def run_metadata_store():
     etcd = SimulatedEtcd(check_commit=lambda changes: None)
-    store = MetadataStore(ReliableClient(etcd), lambda: True)
+    store = MetadataStore(ReliableClient(etcd), IntactMember())
     task = asyncio.create_task(store.run())
     try:
         yield store

@@ -19,7 +19,12 @@ from petrel.server.config import NodeDirectory
 from petrel.server.loops import run_loop
 from petrel.server.node import list_steps, register_peer_methods
 from petrel.server.services import Services
-from tests.metadata.simulated_etcd import SimulatedEtcd, UnreliableClient, VirtualTimeLoop
+from tests.metadata.simulated_etcd import (
+    IntactMember,
+    SimulatedEtcd,
+    UnreliableClient,
+    VirtualTimeLoop,
+)
 
 PROCESS_STEPS = {"check_quota", "compact_if_coordinating", "trim_heap_if_idle", "collect_garbage"}
 """These maintain etcd's file and the process's heap."""
@@ -41,7 +46,7 @@ class InlineExecutorLoop(VirtualTimeLoop):
         return self.create_task(run_later())
 
 
-class ServingSupervisor:
+class ServingSupervisor(IntactMember):
     is_serving = has_leader = True
     has_slow_disk = is_diverged = False
 

@@ -1,42 +1,24 @@
 """Group commit: concurrent transactions of one node share one etcd request and one log entry."""
 
-from base64 import b64encode
 from collections.abc import Iterable
-from typing import Any
+from functools import partial
 
-from petrel.etcd.client import EtcdClient, encode_key, encode_prefix
+from petrel.etcd.client import EtcdClient
+from petrel.etcd.conditions import Outcome, send_transactions
 from petrel.etcd.transaction import Transaction
 from petrel.rpc.batch_queue import BatchQueue
 
 # Each request in flight needs its own TLS connection, which costs etcd a handshake and memory.
 CONCURRENT_REQUEST_COUNT = 2
-# etcd allows 128 operations, less the batch size in a nested transaction, and 1.5 MiB per request.
+# These keep a request below etcd's limit of 1.5 MiB.
 MAX_BATCH_SIZE = 64
 MAX_BATCHED_KEY_COUNT = 64
 MAX_BATCHED_VALUE_BYTES = 8192
 
 
-class CommitQueue:
-    def __init__(self, client: EtcdClient) -> None:
-        self._client = client
-        self._queue = BatchQueue[Transaction, bool](
-            self._commit_batch, get_batch_size, CONCURRENT_REQUEST_COUNT
-        )
-
-    async def commit_transaction(self, transaction: Transaction) -> bool:
-        """Return whether the conditions held. After an EtcdError, it may still commit."""
-        return await self._queue.submit_item(transaction)
-
-    async def _commit_batch(self, transactions: list[Transaction]) -> list[bool]:
-        results = await self._send_batch(list(map(_build_request, transactions)))
-        return [bool(result.get("succeeded")) for result in results]
-
-    async def _send_batch(self, requests: list[dict[str, Any]]) -> list[dict[str, Any]]:
-        if len(requests) == 1:
-            return [await self._client.call("kv/txn", requests[0])]
-        operations = [{"request_txn": request} for request in requests]
-        response = await self._client.call("kv/txn", {"success": operations})
-        return [entry["response_txn"] for entry in response["responses"]]
+def create_commit_queue(client: EtcdClient) -> BatchQueue[Transaction, Outcome]:
+    """After an EtcdError, a submitted transaction may still commit."""
+    return BatchQueue(partial(send_transactions, client), get_batch_size, CONCURRENT_REQUEST_COUNT)
 
 
 def get_batch_size(transactions: Iterable[Transaction]) -> int:
@@ -62,24 +44,3 @@ def get_batch_size(transactions: Iterable[Transaction]) -> int:
         count += 1
         written_keys |= transaction.writes.keys()
     return max(1, count)
-
-
-def _build_request(transaction: Transaction) -> dict[str, Any]:
-    comparisons: list[dict[str, Any]] = [
-        {"key": encode_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
-        for key, revision in transaction.key_conditions.items()
-    ]
-    comparisons += [
-        {**encode_prefix(prefix), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
-        for prefix, revision in transaction.prefix_conditions.items()
-    ]
-    operations = [
-        {"request_delete_range": encode_prefix(prefix)} for prefix in transaction.deleted_prefixes
-    ]
-    operations += [
-        {"request_delete_range": {"key": encode_key(key)}}
-        if value is None
-        else {"request_put": {"key": encode_key(key), "value": b64encode(value).decode()}}
-        for key, value in transaction.writes.items()
-    ]
-    return {"compare": comparisons, "success": operations}

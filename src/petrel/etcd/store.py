@@ -6,13 +6,14 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import aclosing, contextmanager, suppress
 from itertools import groupby
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
 
 import structlog
 
 from petrel.etcd.checksums import is_damaged
 from petrel.etcd.client import EtcdClient, KeyChange
-from petrel.etcd.commit_queue import CommitQueue
+from petrel.etcd.commit_queue import create_commit_queue
+from petrel.etcd.conditions import find_misjudged_revision
 from petrel.etcd.errors import EtcdError, EtcdFailure
 from petrel.etcd.transaction import Snapshot, Table, Transaction, get_table_path
 from petrel.protocol.errors import (
@@ -40,14 +41,26 @@ Result = TypeVar("Result")
 logger = structlog.get_logger()
 
 
+class SupervisedMember(Protocol):
+    """The etcd member that a store's client talks to."""
+
+    @property
+    def is_serving(self) -> bool: ...
+
+    async def confirm_data(self) -> None:
+        """Return if enough other members have the same keys; raise EtcdError."""
+
+
 class MetadataStore:
     """`snapshot` is the newest that the mirror has, and may be stale; `read_snapshot` is not."""
 
-    def __init__(self, client: EtcdClient, is_member_serving: Callable[[], bool]) -> None:
+    def __init__(self, client: EtcdClient, member: SupervisedMember) -> None:
         self.snapshot = Snapshot()
         self._client = client
-        self._commits = CommitQueue(client)
-        self._is_member_serving = is_member_serving
+        self._commits = create_commit_queue(client)
+        self._member = member
+        self._loaded_revision = 0
+        """The watch has delivered every later revision of `snapshot`."""
         self._confirmed_at = float("-inf")
         self._changed = asyncio.Event()
         self._subscribers = defaultdict[str, set[asyncio.Event]](set)
@@ -71,14 +84,12 @@ class MetadataStore:
 
     async def read_snapshot(self) -> Snapshot:
         """Return a snapshot with every write committed before this call; raise UnavailableError."""
-        if not self._is_member_serving():
+        if not self._member.is_serving:
             raise UnavailableError("this node has not joined the metadata quorum")
         try:
             async with asyncio.timeout(READ_TIMEOUT_SECONDS):
                 self._read_requested.set()
-                revision = await asyncio.shield(self._next_read)
-                while self.snapshot.revision < revision:
-                    await self._changed.wait()
+                await self._wait_for_revision(await asyncio.shield(self._next_read))
         except TimeoutError:
             raise UnavailableError("this node cannot reach a metadata quorum") from None
         self._confirmed_at = asyncio.get_running_loop().time()
@@ -160,7 +171,7 @@ class MetadataStore:
                         )
                     was_unknown, is_outcome_unknown = is_outcome_unknown, True
                     try:
-                        if await self._commits.commit_transaction(transaction):
+                        if await self._commit_transaction(transaction):
                             return result
                         is_outcome_unknown = was_unknown
                     except EtcdError as error:
@@ -173,6 +184,19 @@ class MetadataStore:
             )
         raise UnavailableError("this node cannot reach a metadata quorum")
 
+    async def _commit_transaction(self, transaction: Transaction) -> bool:
+        """Return whether the conditions held, once the mirror agrees; raise EtcdError."""
+        outcome = await self._commits.submit_item(transaction)
+        await self._wait_for_revision(outcome.revision)
+        if self._loaded_revision >= outcome.revision:
+            raise EtcdError(f"the mirror did not check revision {outcome.revision}")
+        return outcome.is_committed
+
+    async def _wait_for_revision(self, revision: int) -> None:
+        self._expect_revision(revision)
+        while self.snapshot.revision < revision:
+            await self._changed.wait()
+
     def _decide_on_mirror(
         self, decide: Callable[[Transaction], Result]
     ) -> tuple[Transaction, Result] | None:
@@ -182,7 +206,7 @@ class MetadataStore:
         watch the mirror may be of a history that a recovery has replaced.
         """
         is_recent = self.read_age_seconds < MAX_OPTIMISTIC_AGE_SECONDS
-        if not is_recent or self._watch_timeout is None or not self._is_member_serving():
+        if not is_recent or self._watch_timeout is None or not self._member.is_serving:
             return None
         transaction = Transaction(self.snapshot)
         try:
@@ -201,7 +225,6 @@ class MetadataStore:
                 await self._wait_for_member()
                 try:
                     read.set_result(await self._client.get_revision())
-                    self._expect_revision(read.result())
                 except EtcdError:
                     self._confirmed_at = float("-inf")
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -212,7 +235,10 @@ class MetadataStore:
             with suppress(EtcdError):
                 revision = await self._client.get_revision()
                 entries = await self._client.read_prefix(MIRRORED_PREFIX, revision)
+                # Only the other members can tell whether the revisions of `entries` are intact.
+                await self._member.confirm_data()
                 await _verify_checksums(entries)
+                self._loaded_revision = self._expected_revision = revision
                 self.snapshot = Snapshot(revision).apply_changes(entries)
                 self._notify_waiters(self._subscribers)
                 await self._follow_watch()
@@ -231,6 +257,7 @@ class MetadataStore:
                         if timeout.expired() or not _is_contiguous(self.snapshot.revision, changes):
                             break
                         await _verify_checksums(changes)
+                        _verify_outcomes(self.snapshot, changes)
                         self.snapshot = self.snapshot.apply_changes(changes)
                         self._notify_waiters({get_table_path(change.key) for change in changes})
                         timeout.reschedule(None)
@@ -241,13 +268,14 @@ class MetadataStore:
 
     def _expect_revision(self, revision: int) -> None:
         """Start the watch's timeout if the mirror lacks `revision`, which etcd has."""
-        self._expected_revision = revision
+        self._expected_revision = max(self._expected_revision, revision)
         timeout = self._watch_timeout
-        if timeout and timeout.when() is None and self.snapshot.revision < revision:
+        is_behind = self.snapshot.revision < self._expected_revision
+        if timeout and timeout.when() is None and is_behind:
             timeout.reschedule(asyncio.get_running_loop().time() + WATCH_STALL_SECONDS)
 
     async def _wait_for_member(self) -> None:
-        while not self._is_member_serving():
+        while not self._member.is_serving:
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     def _notify_waiters(self, table_paths: Iterable[str]) -> None:
@@ -265,6 +293,13 @@ async def _verify_checksums(changes: list[KeyChange]) -> None:
             logger.error("etcd record damaged", revision=change.revision)
             await asyncio.sleep(DAMAGE_RETRY_SECONDS)
             raise EtcdError(f"the record of revision {change.revision} fails its checksum")
+
+
+def _verify_outcomes(snapshot: Snapshot, changes: list[KeyChange]) -> None:
+    """Raise EtcdError for a wrong outcome. The next load then has the member replaced."""
+    if (revision := find_misjudged_revision(snapshot, changes)) is not None:
+        logger.error("etcd outcome wrong", revision=revision)
+        raise EtcdError(f"the member misjudged the conditions of revision {revision}")
 
 
 def _is_contiguous(revision: int, changes: list[KeyChange]) -> bool:

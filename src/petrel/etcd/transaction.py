@@ -133,8 +133,22 @@ class Snapshot:
 
     def get_revision(self, table: Table[Record], name: Name = "") -> int:
         """Return the revision of the record's last write, or 0 if it is absent."""
-        entry = self._get_entries(table).get(str(name))
-        return 0 if entry is None else entry.revision
+        return self.get_key_revision(f"{table.prefix}{name}")
+
+    def get_key_revision(self, key: str) -> int:
+        """Like `get_revision`, for any key of etcd."""
+        path, _, name = key.rpartition("/")
+        version = self._tables.get(f"{path}/")
+        return version.entries[name].revision if version and name in version.entries else 0
+
+    def list_keys(self, prefix: str) -> list[str]:
+        """`prefix` ends with a slash."""
+        return [
+            f"{table_prefix}{name}"
+            for table_prefix, version in self._tables.items()
+            if table_prefix.startswith(prefix)
+            for name in version.entries
+        ]
 
     def _get_entries(self, table: Table[Record]) -> Mapping[str, _Entry]:
         version = self._tables.get(table.prefix)

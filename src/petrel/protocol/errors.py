@@ -4,6 +4,7 @@ Code inside a node raises and catches the subclasses of ApiError, which name a c
 public port turns them into a status. A plain ApiError is a refusal that only its client handles.
 """
 
+import errno
 from enum import StrEnum
 from typing import Self
 
@@ -11,6 +12,8 @@ import msgspec
 
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 RETRYABLE_STATUSES = frozenset({408, 429, 503, 507})
+# A lack of descriptors or memory, which is temporary and says nothing of the data.
+EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN}
 
 
 class ErrorCode(StrEnum):

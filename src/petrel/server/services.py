@@ -97,7 +97,7 @@ class Services:
         self.peers, self.supervisor, self.etcd = connect(directory, data_path, self.get_membership)
         peers = self.peers
         self.quota = QuotaMonitor(self.etcd)
-        self.store = store = MetadataStore(self.etcd, lambda: self.supervisor.is_serving)
+        self.store = store = MetadataStore(self.etcd, self.supervisor)
         self.planner = planner = RoundPlanner(
             config.proxy_set,
             keyring,

@@ -6,10 +6,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from petrel.protocol.errors import StorageFullError, UnavailableError
+from petrel.protocol.errors import EXHAUSTION_ERRNOS, StorageFullError, UnavailableError
 
 MAX_RESERVE_BYTES = 2**30
-EXHAUSTION_ERRNOS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN}
 
 
 def raise_if_exhausted(error: OSError) -> None:

@@ -11,13 +11,15 @@ import aiohttp
 import msgspec
 
 from petrel.etcd.client import EtcdClient, EtcdError, create_session, encode_key
+from petrel.etcd.conditions import send_transactions
 from petrel.etcd.errors import EtcdFailure
 from petrel.etcd.supervisor.messages import KeyHash
 from petrel.etcd.supervisor.replacement_rules import Member, ReplacementRecord
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.rpc.addresses import NodeAddress
 
 BARRIER_KEY = encode_key("/membership/barrier")
-RECORD_KEY = encode_key("/membership/replacement")
+RECORD_KEY = "/membership/replacement"
 DETACHED_TIMELINE_KEY = encode_key("/membership/detached-timeline")
 HASH_TIMEOUT_SECONDS = 10.0
 PROBE_TIMEOUT_SECONDS = 1.0
@@ -78,19 +80,18 @@ class EtcdAdmin:
 
     async def read_record(self) -> tuple[ReplacementRecord, int]:
         """Return the replacement record and its revision."""
-        response = await self._client.call("kv/range", {"key": RECORD_KEY})
+        response = await self._client.call("kv/range", {"key": encode_key(RECORD_KEY)})
         for entry in response.get("kvs", []):
             record = msgspec.json.decode(b64decode(entry["value"]), type=ReplacementRecord)
             return record, int(entry["mod_revision"])
         return ReplacementRecord(), 0
 
     async def swap_record(self, revision: int, record: ReplacementRecord) -> bool:
-        value = b64encode(msgspec.json.encode(record)).decode()
-        request = {
-            "compare": [{"key": RECORD_KEY, "target": "MOD", "mod_revision": revision}],
-            "success": [{"request_put": {"key": RECORD_KEY, "value": value}}],
-        }
-        return bool((await self._client.call("kv/txn", request)).get("succeeded"))
+        transaction = Transaction(
+            Snapshot(), {RECORD_KEY: revision}, writes={RECORD_KEY: msgspec.json.encode(record)}
+        )
+        (outcome,) = await send_transactions(self._client, [transaction])
+        return outcome.is_committed
 
     async def remove_member(self, member_id: int) -> None:
         await self._client.call("cluster/member/remove", {"ID": str(member_id)})

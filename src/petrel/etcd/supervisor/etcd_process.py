@@ -74,6 +74,8 @@ class EtcdOptions:
             "strict-reconfig-check": "false",
             "snapshot-count": 10_000,
             "max-wals": 2,
+            # A nested transaction gets this less the size of its batch, and needs 128.
+            "max-txn-ops": 256,
             "quota-backend-bytes": quota.BACKEND_QUOTA_BYTES,
             # The private authority identifies peers; their source address may be translated.
             "experimental-peer-skip-client-san-verification": "true",

@@ -96,6 +96,11 @@ class MemberMonitor:
         if has_failed_to_start and is_damage_report(f"{process.get_output()}\n{cause}"):
             self._member.record_damage(f"etcd failed to start: {cause}")
 
+    async def compare_data(self) -> bool:
+        """Return whether f other members confirm the keys. Raises EtcdError or OSError."""
+        match_count = get_fault_tolerance(self._peers.node_count)
+        return bool(await self._compare_hashes(self._peers.other_indices, match_count))
+
     async def answer_hash_request(self, revision: int) -> KeyHash | None:
         """After a recovery, all members ask at once, mostly for the same revision."""
         if not self.has_committed:
@@ -147,9 +152,7 @@ class MemberMonitor:
                 await self._catch_up()
                 delay_seconds = min(1.5 * delay_seconds, MAX_COMPARISON_DELAY_SECONDS)
                 self.status = MemberStatus(MemberState.COMPARING_DATA)
-                match_count = get_fault_tolerance(self._peers.node_count)
-                is_match = await self._compare_hashes(self._peers.other_indices, match_count)
-                self.is_verified = bool(is_match)
+                self.is_verified = await self.compare_data()
             except (EtcdError, OSError) as error:
                 if is_resource_error(error):
                     self._stall_count = 0

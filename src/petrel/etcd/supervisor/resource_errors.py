@@ -1,12 +1,12 @@
 """Running out of descriptors, memory or threads says nothing about the data, and is temporary."""
 
 import asyncio
-import errno
 from collections.abc import Awaitable, Callable
 
 import structlog
 
-RESOURCE_ERROR_NUMBERS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN}
+from petrel.protocol.errors import EXHAUSTION_ERRNOS
+
 RETRY_DELAY_SECONDS = 1.0
 
 logger = structlog.get_logger()
@@ -19,7 +19,7 @@ def is_resource_error(error: BaseException | None) -> bool:
             return False
         case MemoryError():
             return True
-        case OSError() if error.errno in RESOURCE_ERROR_NUMBERS:
+        case OSError() if error.errno in EXHAUSTION_ERRNOS:
             return True
         case RuntimeError() if "can't start new thread" in str(error):
             return True

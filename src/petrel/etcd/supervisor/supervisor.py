@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -111,6 +112,17 @@ class MemberSupervisor:
             return MemberStatus(MemberState.DIVERGED, self._member.divergence)
         monitor = self._get_live_monitor()
         return monitor.status if monitor else self._status
+
+    async def confirm_data(self) -> None:
+        """Return if f other members confirm the keys; raise EtcdError.
+
+        If a quorum contradicts them, the member is stopped and replaced.
+        """
+        with suppress(OSError):
+            if (monitor := self._get_live_monitor()) and await monitor.compare_data():
+                return
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        raise EtcdError("the other members did not confirm the keys")
 
     def declare_lost(self, node_indices: list[int]) -> None:
         """Let the pending recovery go ahead without these nodes. Raises ApiError.
