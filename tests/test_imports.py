@@ -14,7 +14,7 @@ SOURCE = ROOT / "src" / "petrel"
 LAYERS = [
     {"files"},
     {"protocol"},
-    {"rpc", "aggregation"},
+    {"rpc", "aggregation", "tables"},
     {"placement"},
     {"storage", "etcd"},
     {"metadata"},

@@ -3,6 +3,7 @@
 import gzip
 import io
 import pickle
+import re
 import zipfile
 
 import numpy as np
@@ -149,13 +150,16 @@ REFUSED_SOURCES = {
         "line 14, column 'Edema'.*duplicate of line 2",
     ),
     "unknown ID": (CSV + "MRN-5521,0.1,0.1,0.1\n", "line 14, column 'image_id': unknown image ID"),
-    "values without an ID": (CSV + ",0.1,0.1,0.1\n", "line 14.*no image ID"),
+    "values without an ID": (CSV + ",0.1,0.1,0.1\n", "line 14.*values but no ID"),
     "unmapped column": (CSV.replace("Nodule", "target"), "'target'.*--column SOURCE=FINDING"),
     "two columns for a finding": (FRAME.assign(prob_edema=0.5), "'Edema' and 'prob_edema'"),
     "no finding": (FRAME[[]].to_csv(), "no finding"),
     "no ID column": (FRAME.to_csv(index=False), "never matched by position"),
     "row counter only": (FRAME.reset_index(drop=True).to_csv(), "never matched by position"),
-    "no header": ("".join(ROWS), "unmapped columns"),
+    "no header": ("".join(ROWS), "no header.*image_id,Edema,Pleural Effusion,Nodule"),
+    "IDs of other images": (FRAME.rename(index="x{}".format).to_csv(), "every row.*'000003'"),
+    "labels with -1": (FRAME.round().replace(0, -1).to_csv(), "labels, not probabilities"),
+    "array of labels with -1": (-VALUES.round(), "labels, not probabilities"),
     "missing rows": (HEADER + "".join(ROWS[1:]), "1 of 12 images.*'000003'.*--allow-partial"),
     "transposed array": (VALUES.T, "transposed"),
     "transposed CSV": (FRAME.T.to_csv(), "transposed"),
@@ -233,11 +237,69 @@ def test_logits_are_converted_on_request(load, as_table):
     assert np.array_equal(load(source, input_scale="logits").codes, expected)
 
 
+def test_labels_with_minus_one_are_not_read_as_logits(load):
+    with pytest.raises(PredictionError, match="labels, not probabilities") as refusal:
+        load(FRAME.round().replace(0, -1).to_csv(), input_scale="logits")
+    assert "logits" not in str(refusal.value).split(": ", 1)[1]
+
+
+@pytest.mark.parametrize(
+    "header", ["filename,Edema,,,Nodule", f"filename,Edema,a,{'b' * 99},Nodule"]
+)
+def test_printed_column_names_work_with_ignore_column(load, header):
+    content = header + "\n" + FRAME.iloc[:, [0, 1, 1, 2]].to_csv(header=False)
+    with pytest.raises(PredictionError) as refusal:
+        load(content)
+    names = re.findall("'(.*?)'", re.search("unmapped columns (.*?);", str(refusal.value))[1])
+    assert np.array_equal(load(content, ignored_columns=names).codes[::2], EXPECTED_CODES[::2])
+
+
+@pytest.mark.parametrize(
+    ("proxy_pattern", "table_pattern"),
+    [
+        ("{}.png", "{}"),
+        ("{}", "{}.dcm"),
+        ("{}.png", "{}.JPG"),
+        ("{}.png", "/data/images/{}.png"),
+        ("images/{}.png", "{}.png"),
+        ("valid/{}/view1.jpg", "C:\\data\\valid\\{}\\view1.jpg"),
+    ],
+)
+def test_ids_match_with_another_extension_or_directory(load, proxy_pattern, table_pattern):
+    proxy_set = create_proxy_set(list(map(proxy_pattern.format, IMAGE_IDS)))
+    content = FRAME[::-1].rename(index=table_pattern.format).rename_axis("scan").to_csv()
+    assert np.array_equal(load(content, proxy_set).codes, EXPECTED_CODES)
+
+
+@pytest.mark.parametrize(
+    ("image_ids", "message"),
+    [
+        (["1", "2"], "fits several images"),
+        (["private/1.png", "private/2.png"], "unknown image ID, as in every row"),
+        (["a/1.png", "private/a/2.png"], "line 3.*1 of 2 rows are not in the proxy set"),
+    ],
+)
+def test_ids_that_could_be_other_images_are_refused(load, image_ids, message):
+    proxy_set = create_proxy_set(["a/1.png", "b/1.png", "a/2.png"], ["Edema"])
+    with pytest.raises(PredictionError, match=message):
+        load("image_id,Edema\n" + "".join(f"{name},0.5\n" for name in image_ids), proxy_set)
+
+
+def test_two_line_cells_in_a_large_file_are_read_and_keep_line_numbers(load):
+    proxy_set = create_proxy_set([f"image-{index:06d}" for index in range(60_000)], ["A"])
+    rows = "".join(f'{name},"é first\nsecond, é",0.5\n' for name in proxy_set.image_ids)
+    content = "image_id,note,A\n" + rows
+    assert len(content) > 2 * 2**20
+    assert (load(content, proxy_set, ignored_columns=["note"]).probabilities == 0.5).all()
+    with pytest.raises(PredictionError, match="line 120000, column 'A'"):
+        load(content[:-4] + "7\n", proxy_set, ignored_columns=["note"])
+
+
 def test_ids_that_differ_only_in_leading_zeros_stay_distinct(load):
     proxy_set = create_proxy_set(["7", "007"], ["Edema"])
     codes = load("image_id,Edema\n007,0\n7,1\n", proxy_set).codes
     assert codes.tolist() == [[254, 0]]
-    with pytest.raises(PredictionError, match=r"line 2.*unknown image ID"):
+    with pytest.raises(PredictionError, match=r"line 2.*fits several images"):
         load("image_id,Edema\n07,0\n7,1\n", proxy_set)
 
 

@@ -1,5 +1,6 @@
 """Options and progress output shared by the commands that a site runs."""
 
+import dataclasses
 import functools
 import math
 import os
@@ -11,10 +12,11 @@ from typing import Any
 
 import click
 
+from petrel.cli.column_options import pass_column_options
 from petrel.cli.options import ca_file_option, credentials_option, json_option
-from petrel.client.predictions import ReadOptions
 from petrel.client.site import DEFAULT_RETRY_SECONDS, Client
 from petrel.client.state import STATE_DIRECTORY_VARIABLE
+from petrel.tables.options import ColumnOptions
 
 Command = Callable[..., None]
 
@@ -77,23 +79,9 @@ def pass_client(retry_seconds: float = DEFAULT_RETRY_SECONDS) -> Callable[[Comma
 
 
 def pass_read_options(command: Command) -> Command:
-    """Add the options of the prediction readers; the command receives `options`."""
+    """Add the options of the prediction readers; the command receives `read_options`."""
 
-    @click.option(
-        "--column",
-        "assignments",
-        multiple=True,
-        metavar="SOURCE=FINDING",
-        help="Read the column SOURCE as FINDING. Repeatable.",
-    )
-    @click.option(
-        "--ignore-column",
-        "ignored_columns",
-        multiple=True,
-        metavar="NAME",
-        help="Skip a column. Repeatable.",
-    )
-    @click.option("--id-column", metavar="NAME", help="The column of image IDs.")
+    @pass_column_options
     @click.option(
         "--input-scale",
         type=click.Choice(["probabilities", "logits"]),
@@ -102,18 +90,11 @@ def pass_read_options(command: Command) -> Command:
     )
     @click.option("--allow-partial", is_flag=True, help="Abstain on images that have no row.")
     @functools.wraps(command)
-    def run(assignments: tuple[str, ...], **arguments: Any) -> None:
-        columns: dict[str, str] = {}
-        for assignment in assignments:
-            source, separator, finding = assignment.rpartition("=")
-            if not separator or columns.setdefault(source, finding) != finding:
-                raise click.BadParameter(
-                    f"{assignment!r}: expected SOURCE=FINDING, once per SOURCE",
-                    param_hint="--column",
-                )
-        names = ("ignored_columns", "id_column", "input_scale", "allow_partial")
-        options = ReadOptions(columns, **{name: arguments.pop(name) for name in names})
-        command(options=options, **arguments)
+    def run(
+        column_options: ColumnOptions, input_scale: str, allow_partial: bool, **arguments: Any
+    ) -> None:
+        value_options = {"input_scale": input_scale, "allow_partial": allow_partial}
+        command(read_options=dataclasses.asdict(column_options) | value_options, **arguments)
 
     return run
 

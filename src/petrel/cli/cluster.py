@@ -11,10 +11,11 @@ import click
 from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_settings
 from petrel.aggregation.secret_weights import MASKING_SITE_COUNT
 from petrel.cli.assignments import parse_assignments
+from petrel.cli.column_options import finding_names_option, pass_column_options
 from petrel.cli.privacy import describe_expected_privacy
 from petrel.metadata.enrolment import MAX_SITE_COUNT
 from petrel.placement.membership import get_fault_tolerance
-from petrel.protocol.proxy_set import MAX_FINDING_COUNT
+from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
 from petrel.protocol.settings import Settings, override_settings
 from petrel.provisioning import (
     certificate_files,
@@ -25,6 +26,7 @@ from petrel.provisioning import (
 from petrel.provisioning.certificates import DEFAULT_VALIDITY_DAYS
 from petrel.provisioning.node_processes import start_node_process, stop_node_processes
 from petrel.server.config import NodeDirectory
+from petrel.tables.options import ColumnOptions
 
 DEFAULT_IMAGE_COUNT = 10_000
 DEFAULT_FINDING_COUNT = 20
@@ -63,7 +65,7 @@ def cluster() -> None:
 @click.option(
     "--images",
     "image_count",
-    type=click.IntRange(1, proxy_sets.MAX_IMAGE_COUNT),
+    type=click.IntRange(1, MAX_IMAGE_COUNT),
     help=f"Images of a synthetic proxy set.  [default: {DEFAULT_IMAGE_COUNT}]",
 )
 @click.option(
@@ -76,8 +78,10 @@ def cluster() -> None:
     "--proxy-set",
     "proxy_set_path",
     type=EXISTING_FILE,
-    help="A CSV file with the header image_id,FINDING,... and one row per image.",
+    help="A table with the columns image_id,FINDING,... and one row per image.",
 )
+@finding_names_option
+@pass_column_options
 @click.option(
     "--sites",
     "site_count",
@@ -106,6 +110,8 @@ def initialize_cluster(
     image_count: int | None,
     finding_count: int | None,
     proxy_set_path: Path | None,
+    finding_names: tuple[str, ...],
+    column_options: ColumnOptions,
     site_count: int | None,
     assignments: tuple[str, ...],
     etcd_binary: str | None,
@@ -116,6 +122,8 @@ def initialize_cluster(
         raise click.UsageError("expected exactly one of --nodes and --hosts")
     if proxy_set_path and (image_count or finding_count):
         raise click.UsageError("--proxy-set cannot be combined with --images or --findings")
+    if not proxy_set_path and (finding_names or column_options != ColumnOptions()):
+        raise click.UsageError("--finding and the column options need --proxy-set")
     host_names = [node_addresses.LOOPBACK_HOST] * node_count if node_count else _split_list(hosts)
     addresses = node_addresses.plan_addresses(
         host_names, base_port, public_port, _split_list(endpoints)
@@ -124,7 +132,7 @@ def initialize_cluster(
     overrides = {f"aggregation.{name}": value for name, value in chosen.items()}
     settings = override_settings(Settings(), overrides | parse_assignments(assignments))
     if proxy_set_path:
-        proxy_set = proxy_sets.read_proxy_set(proxy_set_path)
+        proxy_set = proxy_sets.read_proxy_set(proxy_set_path, column_options, finding_names)
     else:
         proxy_set = proxy_sets.create_synthetic_proxy_set(
             image_count or DEFAULT_IMAGE_COUNT, finding_count or DEFAULT_FINDING_COUNT
@@ -150,6 +158,7 @@ def initialize_cluster(
         click.echo()
     click.echo(f"Proxy set: {proxy_set.image_count:,} images, {len(proxy_set.findings)} findings")
     if proxy_set_path:
+        click.echo(f"First image ID: {proxy_set.first_image_id}")
         click.echo(f"Findings, which cannot change later: {', '.join(proxy_set.findings)}")
     click.echo(f"Nodes: {len(addresses)}, of which {get_fault_tolerance(len(addresses))} may fail")
     for node_index, address in enumerate(addresses):

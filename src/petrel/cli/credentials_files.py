@@ -25,7 +25,7 @@ CONCURRENT_SYNC_COUNT = 16
 
 def get_credentials_path(directory: Path, name: str) -> Path:
     check_name(name)
-    return directory / f"{name}.toml"
+    return directory / f"{name.replace('/', '_')}.toml"
 
 
 def read_own_token(client: OperatorClient, path: Path, name: str) -> str | None:

@@ -5,11 +5,12 @@ from pathlib import Path
 import click
 import numpy as np
 
-from petrel.cli.assignments import parse_assignments
+from petrel.cli.column_options import pass_column_options
 from petrel.cli.operator_support import Output, format_table, pass_operator_client
 from petrel.client.operator import OperatorClient
-from petrel.client.predictions import ReadOptions, load_predictions
+from petrel.client.predictions.labels import read_reference_labels
 from petrel.protocol.reference_labels import ReferenceLabelsReport
+from petrel.tables.options import ColumnOptions
 
 
 @click.group()
@@ -21,28 +22,14 @@ def reference_labels() -> None:
 @click.argument(
     "path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path)
 )
-@click.option("--column", "columns", metavar="SOURCE=FINDING", multiple=True, help="Repeatable.")
-@click.option(
-    "--ignore-column", "ignored_columns", metavar="NAME", multiple=True, help="Repeatable."
-)
-@click.option("--id-column", metavar="NAME", help="The column of image IDs.")
+@pass_column_options
 @pass_operator_client
-def set_labels(
-    client: OperatorClient,
-    path: Path,
-    columns: tuple[str, ...],
-    ignored_columns: tuple[str, ...],
-    id_column: str | None,
-) -> Output:
+def set_labels(client: OperatorClient, path: Path, column_options: ColumnOptions) -> Output:
     """Replace the labels from the next round. They stay secret from sites.
 
     FILE is a table with the columns image_id,FINDING,... and the values 0, 1 or empty.
     """
-    proxy_set = client.download_proxy_set()
-    options = ReadOptions(
-        parse_assignments(columns), ignored_columns, id_column, allow_partial=True, is_binary=True
-    )
-    labels = load_predictions(path, proxy_set, options).probabilities.T
+    labels = read_reference_labels(path, client.download_proxy_set(), column_options)
     if np.isnan(labels).all():
         raise click.ClickException(f"{path} has no label; `reference-labels clear` removes them")
     return _format_report(client.set_reference_labels(labels))

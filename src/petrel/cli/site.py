@@ -8,6 +8,7 @@ from typing import Any
 import click
 import msgspec
 
+from petrel.cli.column_options import pass_column_options
 from petrel.cli.credentials_files import get_credentials_path, issue_credentials, read_own_token
 from petrel.cli.operator_support import (
     ROUND_NUMBER,
@@ -18,11 +19,17 @@ from petrel.cli.operator_support import (
     pass_operator_client,
     yes_option,
 )
-from petrel.cli.site_table import Rosters, match_findings, read_site_table
 from petrel.cli.tier_forecast import describe_tiers
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import MAX_SITES_PER_REQUEST, SiteDetails, check_new_name
+from petrel.protocol.admin_messages import (
+    MAX_SITES_PER_REQUEST,
+    Rosters,
+    SiteDetails,
+    check_new_name,
+)
 from petrel.protocol.credentials import Credentials
+from petrel.protocol.names import match_findings
+from petrel.tables.options import ColumnOptions
 
 names_argument = click.argument("names", metavar="NAME...", nargs=-1, required=True)
 
@@ -32,8 +39,8 @@ def roster_options(function: Callable[..., Any]) -> Callable[..., Any]:
         "--from-csv",
         "csv_path",
         type=click.Path(exists=True, dir_okay=False, path_type=Path),
-        help="A file with the columns name,findings or name,FINDING,...",
-    )(function)
+        help="A table with the columns name,findings or name,FINDING,...",
+    )(pass_column_options(function))
     function = click.option(
         "--finding",
         "findings",
@@ -58,14 +65,19 @@ def add_sites(
     names: tuple[str, ...],
     findings: tuple[str, ...],
     csv_path: Path | None,
+    column_options: ColumnOptions,
     output_directory: Path,
     first_round: int | None,
 ) -> Output:
     """Enrol sites and write their credentials. Safe to repeat after an interruption."""
-    rosters = _collect_rosters(client, names, findings, csv_path)
+    rosters = _collect_rosters(client, names, findings, csv_path, column_options)
     enrolled = {site.name.casefold(): site for site in client.list_sites()}
+    owners: dict[str, str] = {}
     for name in rosters:
         _check_addition(client, output_directory, name, enrolled.get(name.casefold()))
+        file_name = get_credentials_path(output_directory, name).name
+        if (owner := owners.setdefault(file_name.casefold(), name)) != name:
+            raise click.ClickException(f"{owner!r} and {name!r} would share the file {file_name}")
 
     def enrol_batch(batch: list[str], tokens: list[str]) -> list[Credentials]:
         batch_rosters = [rosters[name] for name in batch]
@@ -123,10 +135,14 @@ def rotate_tokens(client: OperatorClient, names: tuple[str, ...], output_directo
 @roster_options
 @pass_operator_client
 def approve_findings(
-    client: OperatorClient, names: tuple[str, ...], findings: tuple[str, ...], csv_path: Path | None
+    client: OperatorClient,
+    names: tuple[str, ...],
+    findings: tuple[str, ...],
+    csv_path: Path | None,
+    column_options: ColumnOptions,
 ) -> Output:
     """Replace the findings that sites are approved for, from the next close of a round."""
-    rosters = _collect_rosters(client, names, findings, csv_path)
+    rosters = _collect_rosters(client, names, findings, csv_path, column_options)
     _check_enrolled(client, list(rosters))
     current = {site.name: site.findings for site in client.list_sites()}
     changes: dict[tuple[str, ...] | None, list[str]] = {}
@@ -188,13 +204,21 @@ def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
 
 
 def _collect_rosters(
-    client: OperatorClient, names: Sequence[str], findings: Sequence[str], csv_path: Path | None
+    client: OperatorClient,
+    names: Sequence[str],
+    findings: Sequence[str],
+    csv_path: Path | None,
+    column_options: ColumnOptions,
 ) -> Rosters:
     if bool(names) == bool(csv_path) or (csv_path and findings):
         raise click.UsageError("expected either site names, with any --finding, or --from-csv")
     known_findings = client.get_proxy_set().findings
     if csv_path:
-        return read_site_table(csv_path, known_findings)
+        from petrel.tables.site_lists import read_site_list  # pyarrow is slow to import.
+
+        return read_site_list(csv_path, known_findings, column_options)
+    if column_options != ColumnOptions():
+        raise click.UsageError("the column options need --from-csv")
     if len({name.casefold() for name in names}) < len(names):
         raise click.UsageError("a site name is repeated")
     return dict.fromkeys(names, match_findings(findings, known_findings) if findings else None)

@@ -2,7 +2,6 @@
 
 import functools
 import math
-import os
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -17,11 +16,10 @@ from petrel.cli.client_support import (
 )
 from petrel.cli.options import format_json
 from petrel.client.errors import OutcomeUnknownError
-from petrel.client.predictions import ReadOptions
 from petrel.client.site import Client
 from petrel.protocol.errors import PetrelError
 
-EXIT_STATUSES = {"not_saved": 1, "unknown": os.EX_TEMPFAIL}
+EXIT_STATUSES = {"not_saved": 1, "unknown": 75}
 
 
 def report_failure(command: Command) -> Command:
@@ -61,7 +59,7 @@ def report_failure(command: Command) -> Command:
 def upload(
     client: Client,
     file: Path,
-    options: ReadOptions,
+    read_options: dict[str, Any],
     round_number: int | None,
     should_wait: bool,
     as_json: bool,
@@ -73,11 +71,7 @@ def upload(
     """
     receipt = client.upload_predictions(
         file,
-        columns=options.columns,
-        ignored_columns=options.ignored_columns,
-        id_column=options.id_column,
-        input_scale=options.input_scale,
-        allow_partial=options.allow_partial,
+        **read_options,
         round_number=round_number,
         wait_seconds=math.inf if should_wait else 0,
         on_progress=ProgressPrinter("Uploaded"),

@@ -1,13 +1,12 @@
 """`petrel validate`."""
 
-import dataclasses
 from pathlib import Path
+from typing import Any
 
 import click
 
 from petrel.cli.client_support import pass_client, pass_read_options
 from petrel.cli.options import print_json
-from petrel.client.predictions import ReadOptions
 from petrel.client.site import Client
 
 
@@ -15,12 +14,12 @@ from petrel.client.site import Client
 @click.argument("file", type=click.Path(path_type=Path))
 @pass_read_options
 @pass_client(retry_seconds=5)
-def validate(client: Client, file: Path, options: ReadOptions, as_json: bool) -> None:
+def validate(client: Client, file: Path, read_options: dict[str, Any], as_json: bool) -> None:
     """Check FILE as `upload` would, and compare it with the latest teacher. Nothing is sent.
 
     Exit status: 0 valid, 1 refused or at odds with the teacher.
     """
-    report = client.validate_predictions(file, **dataclasses.asdict(options))
+    report = client.validate_predictions(file, **read_options)
     if as_json:
         print_json(report)
     else:

@@ -23,19 +23,21 @@ Sha256 = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
 Ordinal = Annotated[int, Meta(ge=1, le=2**31)]
 VersionOrZero = Annotated[int, Meta(ge=0, le=2**31)]
 Roster = Annotated[list[str], Meta(max_length=MAX_FINDING_COUNT)]
+Rosters = dict[str, list[str] | None]
+"""By site name; None approves every finding."""
 OperatorRole = Literal["operator", "read-only"]
 SiteState = Literal["active", "scheduled", "departed", "revoked"]
 GapReason = Literal["roster", "uploads", "screening", "abstentions"]
 
 
 def check_name(name: str) -> None:
-    """Raise ApiError unless `name` is usable as a file name and a key."""
-    is_valid = name.isprintable() and re.fullmatch(r"\w([^/\\]*[^/\\ ])?", name)
+    """Raise ApiError unless `name` is usable as a key and, without its slashes, as a file name."""
+    is_valid = name.isprintable() and re.fullmatch(r"\w([^\\]*[^\\ ])?", name)
     if not is_valid or len(name.encode()) > MAX_NAME_BYTES:
         raise ApiError(
             ErrorCode.INVALID_REQUEST,
             f"the name {name[:MAX_NAME_BYTES]!r} is invalid; expected a letter or digit first, no "
-            f"slash, control character or final space, and at most {MAX_NAME_BYTES} bytes",
+            f"backslash, control character or final space, and at most {MAX_NAME_BYTES} bytes",
         )
 
 

@@ -4,6 +4,8 @@ import re
 import unicodedata
 from collections.abc import Sequence
 
+from petrel.protocol.errors import InvalidInputError
+
 UNNAMED_COLUMN = re.compile(r"|unnamed:_\d+|index_level_\d+")
 FORMULA_START = re.compile(r';[\s"]*[=+@-]')
 
@@ -33,3 +35,15 @@ def find_name(name: str, candidates: Sequence[str]) -> int | None:
     key = normalize_name(name)
     indices = [index for index, other in enumerate(candidates) if normalize_name(other) == key]
     return indices[0] if len(indices) == 1 else None
+
+
+def match_findings(names: Sequence[str], findings: Sequence[str]) -> list[str]:
+    """Return the named findings in the proxy set's order and spelling; raise InvalidInputError."""
+    indices = set()
+    for name in names:
+        if (index := find_name(name, findings)) is None:
+            raise InvalidInputError(
+                f"unknown finding {name!r}; expected one of {', '.join(findings)}"
+            )
+        indices.add(index)
+    return [findings[index] for index in sorted(indices)]

@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterable, Sequence
 
 MAX_FINDING_COUNT = 256
+MAX_IMAGE_COUNT = 10_000_000
 
 
 def join_image_ids(image_ids: Iterable[str]) -> bytes:

@@ -16,6 +16,8 @@ from petrel.client.predictions.values import convert_to_probabilities, round_to_
 from petrel.client.proxy_set import ProxySet
 from petrel.protocol.codes import Codes, encode_by_finding
 from petrel.protocol.votes import Probabilities, find_abstained_rows
+from petrel.tables.files import require_table_support
+from petrel.tables.options import TableError
 
 BLOCK_CELL_COUNT = 2**17
 """Blocks of this size are checked, converted and transposed within the CPU cache."""
@@ -67,13 +69,12 @@ def load_predictions(
     Raises PredictionError, which names the row, the column and the remedy.
     """
     options = options or ReadOptions()
-    if not isinstance(source, str | os.PathLike):
-        return _load_object(source, proxy_set, options)
+    is_path = isinstance(source, str | os.PathLike)
     try:
-        content = read_file(Path(source).expanduser(), proxy_set, options)
+        content = read_file(Path(source).expanduser(), proxy_set, options) if is_path else source
         return _load_object(content, proxy_set, options)
-    except PredictionError as error:
-        raise PredictionError(f"{source}: {error}") from error
+    except (PredictionError, TableError) as error:
+        raise PredictionError(f"{source}: {error}" if is_path else str(error)) from error
 
 
 def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Predictions:
@@ -83,12 +84,13 @@ def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Pred
         # A Series has image IDs in its index, which converting it to an array would ignore.
         source = source.to_frame()
     if isinstance(source, Mapping) or hasattr(source, "columns"):
+        require_table_support()
         # pyarrow takes longer to import than a full-size array takes to upload.
-        from petrel.client.predictions.tables import match_table
+        from petrel.client.predictions.matching import match_predictions
 
-        matched = match_table(source, proxy_set, options)
+        matched = match_predictions(source, proxy_set, options)
         predictions = Predictions(
-            proxy_set, matched.probabilities, matched.missing_row_count, matched.repeated_row_count
+            proxy_set, matched.values, int(matched.is_missing.sum()), matched.repeated_row_count
         )
     else:
         predictions = Predictions(proxy_set, _convert_array(_to_array(source), proxy_set, options))

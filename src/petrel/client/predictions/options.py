@@ -1,26 +1,19 @@
 """The options of the prediction readers."""
 
-from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Literal, get_args
 
 from petrel.client.errors import PredictionError
+from petrel.tables.options import ColumnOptions
 
 InputScale = Literal["probabilities", "logits"]
 
 
 @dataclass(frozen=True)
-class ReadOptions:
-    columns: Mapping[str, str] = field(default_factory=dict)
-    """Source column name -> finding."""
-    ignored_columns: Collection[str] = ()
-    id_column: str | None = None
-    """None selects the column by its name or its values."""
+class ReadOptions(ColumnOptions):
     input_scale: InputScale = "probabilities"
     allow_partial: bool = False
     """Abstain on the images that a table lacks, instead of refusing it."""
-    is_binary: bool = False
-    """The table holds labels: 0, 1 or empty, for any of the images."""
 
     def __post_init__(self) -> None:
         if self.input_scale not in get_args(InputScale):

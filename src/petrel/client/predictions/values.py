@@ -21,7 +21,7 @@ def convert_to_probabilities(
         if values.dtype != np.float16 or input_scale == "logits":
             values = values.astype(np.float32, copy=False)
         if input_scale == "logits":
-            is_invalid = np.isinf(values)
+            is_invalid = values == -1 if _are_uncertain_labels(values) else np.isinf(values)
         elif values.dtype == np.float16 and values.view(np.uint16).max(initial=0) <= 0x3C00:
             # 0x3C00 is 1.0. Comparing bit patterns avoids NumPy's slow float16 arithmetic.
             return values
@@ -34,10 +34,19 @@ def convert_to_probabilities(
         raise PredictionError(
             f"{describe_cell(*index)}: the value is infinite; use a finite one, or NaN to abstain"
         )
+    if _are_uncertain_labels(values):
+        raise PredictionError(
+            f"{describe_cell(*index)}: these are labels, not probabilities (1, 0, and -1 for "
+            "uncertain); upload the scores that the model gives the proxy images"
+        )
     raise PredictionError(
         f"{describe_cell(*index)}: the value is outside [0, 1]; if the values are logits, pass "
         "--input-scale logits, and if they are percentages, divide them by 100"
     )
+
+
+def _are_uncertain_labels(values: NDArray[Any]) -> bool:
+    return bool((values == -1).any() and (np.isin(values, [-1, 0, 1]) | np.isnan(values)).all())
 
 
 def round_to_float16(probabilities: NDArray[Any]) -> NDArray[np.float16]:

@@ -1,0 +1,79 @@
+"""Finding the proxy set's row for each image ID of a table."""
+
+from functools import partial
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from petrel.client.proxy_set import ProxySet
+
+UNKNOWN_ROW = -1
+AMBIGUOUS_ROW = -2
+IMAGE_EXTENSION = r"\.(png|jpe?g|dcm|dicom|tiff?|bmp|gif|webp|npy|nii(\.gz)?)$"
+
+
+class ImageIndex:
+    def __init__(self, proxy_set: ProxySet) -> None:
+        lines = pa.array([proxy_set.image_id_file[:-1]], pa.large_string())
+        self._image_ids = pc.split_pattern(lines, "\n").flatten()
+
+    def find_exact_rows(self, image_ids: Any) -> NDArray[np.int32]:
+        is_complete = len(image_ids) == len(self._image_ids)
+        if is_complete and pc.all(pc.equal(image_ids, self._image_ids)).as_py():
+            # A table in the template's order needs no hash table of the IDs.
+            return np.arange(len(image_ids), dtype=np.int32)
+        return _find_indices(image_ids, self._image_ids)
+
+    def find_rows(self, image_ids: Any) -> NDArray[np.int32]:
+        """Also accept another spelling of an ID, if only one ID of the proxy set has it.
+
+        Another directory or extension is accepted only for the whole column: in a single row, it
+        more probably belongs to a private image.
+        """
+        row_indices = self.find_exact_rows(image_ids)
+        if (is_unknown := row_indices < 0).any():
+            row_indices[is_unknown] = _find_unique_indices(
+                _canonicalize_ids(image_ids.filter(is_unknown)), _canonicalize_ids(self._image_ids)
+            )
+        if len(row_indices) and (row_indices == UNKNOWN_ROW).all():
+            depth = min(map(_get_max_depth, [image_ids, self._image_ids]))
+            shorten_paths = partial(_shorten_paths, depth=depth)
+            return _find_unique_indices(shorten_paths(image_ids), shorten_paths(self._image_ids))
+        return row_indices
+
+
+def _fold_case(image_ids: Any) -> Any:
+    return pc.utf8_lower(pc.utf8_normalize(image_ids, "NFD"))
+
+
+def _canonicalize_ids(image_ids: Any) -> Any:
+    """Undo what spreadsheets and pandas do to IDs: letter case, leading zeros, a trailing `.0`."""
+    return pc.replace_substring_regex(_fold_case(image_ids), r"^0*(\d+)([.,]0)?$", r"\1")
+
+
+def _get_max_depth(paths: Any) -> int:
+    return int(pc.max(pc.count_substring(pc.replace_substring(paths, "\\", "/"), "/")).as_py())
+
+
+def _shorten_paths(paths: Any, depth: int) -> Any:
+    """Keep the last `depth` directories, and the file name without its extension."""
+    paths = pc.replace_substring(_fold_case(paths), "\\", "/")
+    paths = pc.replace_substring_regex(
+        paths, rf"^.*/((?:[^/]*/){{{min(depth, 100)}}}[^/]*)$", r"\1"
+    )
+    return pc.replace_substring_regex(paths, IMAGE_EXTENSION, "")
+
+
+def _find_unique_indices(values: Any, candidates: Any) -> NDArray[np.int32]:
+    first_indices = _find_indices(values, candidates)
+    last_indices = len(candidates) - 1 - _find_indices(values, candidates[::-1])
+    first_indices[(first_indices >= 0) & (first_indices != last_indices)] = AMBIGUOUS_ROW
+    return first_indices
+
+
+def _find_indices(values: Any, candidates: Any) -> NDArray[np.int32]:
+    indices = pc.index_in(values.cast(pa.large_string()), candidates)
+    return np.asarray(indices.fill_null(UNKNOWN_ROW)).copy()

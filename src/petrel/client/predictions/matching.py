@@ -1,0 +1,170 @@
+"""Matching a table to the proxy set by image ID and finding name, never by position."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from petrel.client.predictions.files import build_schema
+from petrel.client.predictions.image_index import AMBIGUOUS_ROW, ImageIndex
+from petrel.client.predictions.options import ReadOptions
+from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
+from petrel.client.proxy_set import ProxySet
+from petrel.protocol.names import find_name, is_unnamed
+from petrel.tables.columns import describe_unmapped_columns, map_findings, select_columns
+from petrel.tables.options import ColumnOptions, TableError
+from petrel.tables.source import SourceTable, convert_table
+
+MAX_THREAD_COUNT = 4
+REPEAT_TOLERANCE = 2e-3
+"""Relative. Scoring one image on two GPUs can differ by a float16 rounding step."""
+
+
+@dataclass(frozen=True)
+class MatchedTable:
+    values: NDArray[np.float16]
+    """[finding, image], with NaN where the table has no value."""
+    is_missing: NDArray[np.bool_]
+    repeated_row_count: int
+
+
+def match_predictions(source: Any, proxy_set: ProxySet, options: ReadOptions) -> MatchedTable:
+    def parse_probabilities(table: SourceTable, column_index: int) -> NDArray[Any]:
+        describe_cell = partial(table.describe_cell, column_index=column_index)
+        values = table.parse_numbers(column_index)
+        return convert_to_probabilities(values, options.input_scale, describe_cell)
+
+    table = convert_table(source)
+    matched = match_table(table, proxy_set, options, parse_probabilities)
+    if matched.is_missing.any():
+        _check_missing_rows(table, matched.is_missing, proxy_set, options)
+    return matched
+
+
+def match_table(
+    table: SourceTable,
+    proxy_set: ProxySet,
+    options: ColumnOptions,
+    parse_column: Callable[[SourceTable, int], NDArray[Any]],
+) -> MatchedTable:
+    _check_orientation(table, proxy_set)
+    image_index = ImageIndex(proxy_set)
+    find_id_column = partial(_find_id_column, proxy_set, image_index)
+    selection = select_columns(table, build_schema(proxy_set), options, find_id_column)
+    finding_indices, other_columns = map_findings(selection, proxy_set.findings)
+    if other_columns or not finding_indices:
+        raise TableError(describe_unmapped_columns(selection, other_columns, proxy_set.findings))
+    table = selection.table
+    row_indices = _find_rows(table, selection.id_column, proxy_set, image_index)
+
+    source_rows = np.full(proxy_set.image_count, -1)
+    source_rows[row_indices[::-1]] = np.arange(len(row_indices))[::-1]
+    first_rows = source_rows[row_indices]
+    repeated_rows = np.flatnonzero(first_rows != np.arange(len(row_indices)))
+    is_missing = source_rows < 0
+
+    matched_values = np.full(proxy_set.shape[::-1], np.nan, np.float16)
+
+    def convert_column(column_index: int) -> None:
+        values = parse_column(table, column_index)
+        first_values = values[first_rows[repeated_rows]]
+        is_equal = np.isclose(values[repeated_rows], first_values, REPEAT_TOLERANCE, equal_nan=True)
+        if not is_equal.all():
+            row_index = repeated_rows[is_equal.argmin()]
+            raise TableError(
+                f"{table.describe_cell(row_index, column_index)}: the image ID is a duplicate of "
+                f"{table.describe_row(first_rows[row_index])} with a different value; keep one row "
+                "per image, or average them"
+            )
+        matched_values[finding_indices[column_index]] = round_to_float16(values)[source_rows]
+
+    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, pa.cpu_count())) as pool:
+        list(pool.map(convert_column, finding_indices))
+    if is_missing.any():
+        matched_values[:, is_missing] = np.nan
+    return MatchedTable(matched_values, is_missing, len(repeated_rows))
+
+
+def _check_orientation(table: SourceTable, proxy_set: ProxySet) -> None:
+    if not 0 < table.row_count <= len(proxy_set.findings) or len(table.names) < 2:
+        return
+    for column_index in (0, len(table.names) - 1):
+        cells = [table.names[column_index], *table.columns[column_index].to_pylist()]
+        finding_count = sum(find_name(str(cell), proxy_set.findings) is not None for cell in cells)
+        if finding_count > 1 or finding_count == len(proxy_set.findings) < len(table.names) - 2:
+            raise TableError(
+                "the table is transposed; write one row per image and one column per finding"
+            )
+
+
+def _find_id_column(
+    proxy_set: ProxySet, image_index: ImageIndex, table: SourceTable, candidates: list[int]
+) -> int:
+    """Prefer a named column with known IDs to an unnamed one."""
+    for index in sorted(candidates, key=lambda index: is_unnamed(table.names[index]))[:8]:
+        cells = table.get_text(index)[:1000]
+        cells = cells.filter(pc.not_equal(cells, ""))
+        # A row counter must not match IDs such as 0000, 0001: that would match by position.
+        # pandas counts from 0, and R writes an unnamed column that counts from 1.
+        start = int(is_unnamed(table.names[index]) and cells[:1].to_pylist() == ["1"])
+        row_counter = pa.array(np.arange(start, start + len(cells))).cast(pa.string())
+        is_row_counter = pc.all(pc.equal(cells, row_counter)).as_py()
+        find_rows = image_index.find_exact_rows if is_row_counter else image_index.find_rows
+        row_indices = find_rows(cells)
+        match_count = len(set(row_indices[row_indices >= 0])) + sum(row_indices == AMBIGUOUS_ROW)
+        if 2 * match_count >= max(1, len(cells)):
+            return index
+    raise TableError(
+        "no column holds the image IDs, and rows are never matched by position; add a column "
+        f"'image_id' with IDs such as {proxy_set.image_ids[0]!r}, or pass --id-column"
+    )
+
+
+def _find_rows(
+    table: SourceTable, id_column: int, proxy_set: ProxySet, image_index: ImageIndex
+) -> NDArray[np.int32]:
+    row_indices = image_index.find_rows(table.get_text(id_column))
+    if not (is_unknown := row_indices < 0).any():
+        return row_indices
+    row_index = int(is_unknown.argmax())
+    if row_indices[row_index] == AMBIGUOUS_ROW:
+        cause = "the image ID fits several images of the proxy set; write it in full"
+    elif is_unknown.all():
+        cause = (
+            "unknown image ID, as in every row; the column has another spelling or other images. "
+            f"Select another with --id-column, or write IDs such as {proxy_set.image_ids[0]!r}"
+        )
+    else:
+        cause = (
+            f"unknown image ID ({is_unknown.sum()} of {len(is_unknown)} rows are not in the proxy "
+            "set); delete those rows, or correct them"
+        )
+    # The ID may identify a patient, so it stays out of the message and the job's logs.
+    raise TableError(
+        f"{table.describe_cell(row_index, id_column)}: {cause}. `petrel proxy-set export` lists "
+        "the IDs. Nothing was sent"
+    )
+
+
+def _check_missing_rows(
+    table: SourceTable, is_missing: NDArray[np.bool_], proxy_set: ProxySet, options: ReadOptions
+) -> None:
+    summary = (
+        f"rows are missing for {is_missing.sum()} of {proxy_set.image_count} images, first for "
+        f"{proxy_set.image_ids[is_missing.argmax()]!r}"
+    )
+    if table.may_be_truncated:
+        raise TableError(
+            f"{summary}, and {table.describe_row(-1)} has no line ending, so the file may be "
+            "truncated; write it again, or end that line and pass --allow-partial"
+        )
+    if not options.allow_partial:
+        raise TableError(
+            f"{summary}; if the file is not truncated, pass --allow-partial to abstain on them"
+        )

@@ -1,0 +1,193 @@
+"""Reading delimited text as spreadsheets and scripts save it. Every cell is kept as text.
+
+Arrow parses the body. The `csv` module, which is slower but knows line numbers, finds the header,
+evens out irregular rows and locates errors.
+"""
+
+import codecs
+import csv
+import io
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+
+from petrel.protocol.names import normalize_name
+from petrel.tables.columns import strip_probability_prefix
+from petrel.tables.options import ColumnOptions, TableError, TableSchema
+from petrel.tables.source import SourceTable
+
+DELIMITERS = ",;\t|"
+MAX_TITLE_LINE_COUNT = 30
+MAX_HEADER_BYTES = 2**18
+MAX_COLUMN_COUNT = 1024
+LINE = re.compile(rb"([^\r\n]*)(?:\r*\n|\r|$)")
+NUMBER = re.compile(r"[\d.,_e+]*")
+ENCODING_REMEDY = "the text is not UTF-8; save the file as CSV UTF-8, or convert it with iconv"
+
+
+@dataclass(frozen=True)
+class Record:
+    """One row. A quoted cell can span several lines."""
+
+    cells: list[str]
+    delimiter: str
+    line_number: int
+    next_line_number: int
+    next_offset: int
+
+
+def read_csv(content: bytes, schema: TableSchema, options: ColumnOptions) -> SourceTable:
+    header = _find_header(content, schema, options)
+    if len(header.cells) > MAX_COLUMN_COUNT:
+        raise TableError(
+            f"line {header.line_number} has more than {MAX_COLUMN_COUNT} columns; if the table is "
+            "transposed, write one row per image and one column per finding"
+        )
+    if header.next_offset == len(content):
+        raise TableError("the file is empty below its header; expected one row per ID")
+    table = _parse_body(pa.py_buffer(content)[header.next_offset :], header)
+    # Arrow reads an unclosed quote as one cell that holds the rest of the file.
+    if table is None or re.search("[\r\n]", table.columns[-1][-1].as_py()):
+        table = _parse_body(pa.py_buffer(_even_out_rows(content, header, schema)), header)
+    if table is None:
+        raise TableError("a row is longer than 1 MiB; keep only the IDs and the findings")
+    return SourceTable(
+        [" ".join(cell.strip().strip('"').splitlines()) for cell in header.cells],
+        table.columns,
+        np.arange(table.num_rows),
+        partial(_find_line_number, content, header),
+        may_be_truncated=not content.endswith((b"\n", b"\r")),
+    )
+
+
+def _parse_body(body: Any, header: Record) -> Any:
+    """Return None if a row is irregular or not UTF-8."""
+    keys = [str(index) for index in range(len(header.cells))]
+    with suppress(pa.ArrowInvalid):
+        return pyarrow.csv.read_csv(
+            pa.BufferReader(body),
+            pyarrow.csv.ReadOptions(column_names=keys),
+            pyarrow.csv.ParseOptions(
+                delimiter=header.delimiter, ignore_empty_lines=False, newlines_in_values=True
+            ),
+            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(keys, pa.string())),
+        )
+    return None
+
+
+def _read_records(
+    content: bytes, delimiter: str, header: Record | None = None, *, is_strict: bool = False
+) -> Iterator[Record]:
+    """Yield the records after `header`, or else those that could be the header."""
+    start = len(codecs.BOM_UTF8) if content.startswith(codecs.BOM_UTF8) else 0
+    offset, stop = (header.next_offset, len(content)) if header else (start, MAX_HEADER_BYTES)
+    line_number = next_line_number = header.next_line_number if header else 1
+
+    def read_lines() -> Iterator[str]:
+        nonlocal offset, next_line_number
+        for line in LINE.finditer(content, offset, stop):
+            if not line[0]:
+                return
+            try:
+                text = line[1].decode()
+            except UnicodeDecodeError:
+                raise TableError(f"line {next_line_number}: {ENCODING_REMEDY}") from None
+            offset, next_line_number = line.end(), next_line_number + 1
+            yield text + "\n"
+
+    try:
+        for cells in csv.reader(read_lines(), delimiter=delimiter, strict=is_strict):
+            yield Record(cells, delimiter, line_number, next_line_number, offset)
+            line_number = next_line_number
+    except csv.Error as error:
+        if header:
+            raise TableError(
+                f"line {line_number}: a quoted cell is not closed properly ({error}); write a "
+                'quote inside a quoted cell as ""'
+            ) from None
+
+
+def _find_line_number(content: bytes, header: Record, row_index: int) -> int:
+    if content.find(b'"', header.next_offset) < 0:
+        return header.next_line_number + row_index
+    records = islice(_read_records(content, header.delimiter, header), row_index, None)
+    return next((record.line_number for record in records), header.next_line_number + row_index)
+
+
+def _even_out_rows(content: bytes, header: Record, schema: TableSchema) -> bytes:
+    """Return the body with as many cells in each row as in `header`. Raises TableError."""
+    column_count = len(header.cells)
+    min_count = 0 if schema.allows_short_rows else _count_used_cells(header.cells)
+    output = io.StringIO()
+    writer = csv.writer(output, delimiter=header.delimiter)
+    for record in _read_records(content, header.delimiter, header, is_strict=True):
+        used_count = _count_used_cells(record.cells)
+        if used_count > column_count or (used_count and len(record.cells) < min_count):
+            remedy = (
+                f"quote each cell that contains {header.delimiter!r}, and with decimal commas, "
+                "separate the columns with semicolons"
+                if used_count > column_count
+                else "the file may be truncated, so write it again; delete a row that is a note"
+            )
+            raise TableError(
+                f"line {record.line_number} has {len(record.cells)} columns, but the header on "
+                f"line {header.line_number} has {column_count}; {remedy}"
+            )
+        writer.writerow(record.cells[:used_count] + [""] * (column_count - used_count))
+    return output.getvalue().encode()
+
+
+def _count_used_cells(cells: list[str]) -> int:
+    """Return the count without the blank cells at the end."""
+    return next((count for count in range(len(cells), 0, -1) if cells[count - 1].strip()), 0)
+
+
+def _find_header(content: bytes, schema: TableSchema, options: ColumnOptions) -> Record:
+    """Return the first line and delimiter that give the most known names, then the most names."""
+    if b"\0" in content[:64]:
+        raise TableError(f"line 1: {ENCODING_REMEDY}")
+    user_names = [*options.columns, *options.ignored_columns, options.id_column or ""]
+    known_names = set(map(normalize_name, [*schema.id_names, *schema.value_names, *user_names]))
+
+    def score_header(record: Record) -> tuple[int, int, int]:
+        keys = [normalize_name(cell.strip(' "')) for cell in record.cells[:MAX_COLUMN_COUNT]]
+        known_count = sum(
+            not known_names.isdisjoint([key, strip_probability_prefix(key)]) for key in keys if key
+        )
+        # The first cell tells nothing: a header may leave it empty, and a row starts with its ID.
+        text_count = sum(NUMBER.fullmatch(key) is None for key in keys[1:])
+        return known_count, text_count, -record.line_number
+
+    candidates = [
+        record
+        for delimiter in DELIMITERS
+        for record in islice(_read_records(content, delimiter), MAX_TITLE_LINE_COUNT + 1)
+        if record.cells
+    ]
+    if not any(score_header(record)[0] for record in candidates) and any(
+        _is_data_row(record) for record in candidates if record.line_number == 1
+    ):
+        example = ",".join([schema.id_names[0], *(schema.value_names or ["FINDING", "..."])])
+        raise TableError(
+            f"line 1 holds values, so the file has no header; name the columns in a first line "
+            f"such as {example}"
+        )
+    if not candidates:
+        raise TableError("the file has no header line")
+    return max(candidates, key=score_header)
+
+
+def _is_data_row(record: Record) -> bool:
+    """Consecutive integers are the names that pandas gives the columns of an array."""
+    values = [cell.strip() for cell in record.cells[1:] if cell.strip()]
+    is_counter = values == [str(index) for index in range(len(values))]
+    has_numbers = any(re.fullmatch(r"-?\d[\d.,e+-]*", value) for value in values)
+    return has_numbers and not is_counter and bool(re.search(r"\d", record.cells[0]))

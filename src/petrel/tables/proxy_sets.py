@@ -1,0 +1,145 @@
+"""Reading the image IDs and findings of a proxy set from an operator's table."""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow.compute as pc
+
+from petrel.protocol.names import has_formula, is_unnamed, normalize_name
+from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
+from petrel.tables.columns import Selection, format_names, select_columns
+from petrel.tables.files import prefix_errors, read_table
+from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError, TableSchema
+from petrel.tables.source import SourceTable
+
+SCHEMA = TableSchema(IMAGE_ID_NAMES, allows_short_rows=True)
+MAX_FILE_SIZE = 2**31 - 1
+MAX_NAME_LENGTH = 256
+NAME_RULE = (
+    f"expected 1 to {MAX_NAME_LENGTH} printable characters, with no =, +, - or @ at the start or "
+    "after a semicolon, where a spreadsheet would read a formula"
+)
+ID_NAME = re.compile(r"^id_|id$|name$|path$|image|img|file")
+METADATA_NAME = re.compile(
+    r"(patient_?)?(sex|gender|age(_approx)?|id)|.+_u?id|fold|split|view(_position)?|index|comments?"
+    r"|notes?"
+)
+"""Such a column can be empty or hold only 0 and 1, as a finding does."""
+SUMMARY_ID = re.compile(r"# .*|((grand |sub)?totals?|sum|mean|average|count|end):?", re.IGNORECASE)
+NOTE = re.compile(r".*\s(?!.*\.[A-Za-z]{2,5}$).*")
+"""Several words that do not end in a file extension."""
+
+
+def read_proxy_table(
+    path: Path, options: ColumnOptions, findings: Sequence[str] = ()
+) -> tuple[list[str], list[str]]:
+    """Return the image IDs, and `findings` or else the other columns' names. Raises TableError."""
+    with prefix_errors(path):
+        table = read_table(path, SCHEMA, options, MAX_FILE_SIZE)
+        selection = select_columns(table, SCHEMA, options, _find_id_column)
+        if not findings:
+            _check_finding_columns(selection)
+            findings = list(selection.names.values())
+        _check_finding_names(findings)
+        return _read_image_ids(selection.table, selection.id_column), list(findings)
+
+
+def _find_id_column(table: SourceTable, candidates: list[int]) -> int:
+    """Accept only the first column after any row counter, if its name suggests IDs."""
+    for index in candidates:
+        if not is_unnamed(table.names[index]):
+            # With a digit, it is more probably the first ID of a file without a header.
+            name = normalize_name(table.names[index])
+            if ID_NAME.search(name) and not re.search(r"[\d.]", name):
+                return index
+            break
+        if not pc.all(pc.match_substring_regex(table.get_text(index), r"^\d*$")).as_py():
+            return index
+    raise TableError(
+        "no column is named 'image_id'; add a header line with that name, or pass --id-column "
+        f"with one of {format_names([table.get_label(index) for index in candidates])}"
+    )
+
+
+def _check_finding_columns(selection: Selection) -> None:
+    def holds_labels(column_index: int) -> bool:
+        try:
+            return not (np.abs(selection.table.parse_labels(column_index)) > 1).any()
+        except TableError:
+            return False
+
+    metadata_columns = [
+        index
+        for index, name in selection.names.items()
+        if index not in selection.renamed_columns
+        and (
+            is_unnamed(name)
+            or METADATA_NAME.fullmatch(normalize_name(name))
+            or not holds_labels(index)
+        )
+    ]
+    if metadata_columns:
+        raise TableError(
+            f"the columns {selection.format_labels(metadata_columns)} do not look like findings, "
+            "which have a name and hold labels, probabilities or nothing; skip each with "
+            "--ignore-column NAME, or list the findings with --finding NAME"
+        )
+
+
+def _check_finding_names(findings: Sequence[str]) -> None:
+    if not 1 <= len(findings) <= MAX_FINDING_COUNT:
+        raise TableError(
+            f"the table has {len(findings)} finding columns; expected 1 to {MAX_FINDING_COUNT}, "
+            "or list the findings with --finding NAME"
+        )
+    # Sites' files are matched to findings in any letter case.
+    name_counts = Counter(name.casefold() for name in ["image_id", *findings])
+    for finding in findings:
+        if not _is_valid_name(finding):
+            raise TableError(f"a finding is named {finding[:40]!r}; {NAME_RULE}")
+        if name_counts[finding.casefold()] > 1:
+            raise TableError(f"the column name {finding!r} occurs more than once")
+
+
+def _read_image_ids(table: SourceTable, id_column: int) -> list[str]:
+    if table.row_count > MAX_IMAGE_COUNT:
+        raise TableError(f"the table has more than the limit of {MAX_IMAGE_COUNT:,} images")
+    image_ids: list[str] = table.get_text(id_column).to_pylist()
+
+    def describe_id(row_index: int) -> str:
+        label = table.get_label(id_column)
+        return f"{table.describe_row(row_index)}: {label} {image_ids[row_index][:40]!r}"
+
+    first_rows: dict[str, int] = {}
+    for row_index, image_id in enumerate(image_ids):
+        if not _is_valid_name(image_id):
+            raise TableError(f"{describe_id(row_index)} is invalid; {NAME_RULE}")
+        if (first_row := first_rows.setdefault(image_id, row_index)) != row_index:
+            raise TableError(
+                f"{describe_id(row_index)} repeats {table.describe_row(first_row)}; keep one row "
+                "per image, or select another column with --id-column"
+            )
+    if (remark_row := _find_remark_row(image_ids)) is not None:
+        raise TableError(
+            f"{describe_id(remark_row)} looks like a total or a note, not an image; delete the row"
+        )
+    return image_ids
+
+
+def _find_remark_row(image_ids: list[str]) -> int | None:
+    """Return a row with a total or a comment, or the first of the notes that end the table."""
+    for row_index, image_id in enumerate(image_ids):
+        if SUMMARY_ID.fullmatch(image_id):
+            return row_index
+    if not NOTE.fullmatch(image_ids[-1]):
+        return None
+    note_rows = [index for index, image_id in enumerate(image_ids) if NOTE.fullmatch(image_id)]
+    is_footer = len(note_rows) == len(image_ids) - note_rows[0] < note_rows[0]
+    return note_rows[0] if is_footer else None
+
+
+def _is_valid_name(name: str) -> bool:
+    return 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable() and not has_formula(name)
