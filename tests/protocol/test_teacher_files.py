@@ -32,11 +32,19 @@ def test_frames_of_consecutive_image_ranges_restore_the_codes():
     assert np.array_equal(apply_delta(parent_codes, delta), codes)
 
 
-@pytest.mark.parametrize("noise_codes", [1.5, 4])
-def test_dense_patch_is_within_a_tenth_of_the_entropy(noise_codes):
-    parent_codes, codes = generate_versions(noise_codes)
+def compute_entropy_ratio(encode, parent_codes, codes):
     entropy_bits = stats.entropy(np.bincount((codes - parent_codes).ravel()), base=2)
-    assert 8 * len(encode_patch(codes, parent_codes)) / codes.size < 1.1 * entropy_bits
+    return 8 * len(encode(codes, parent_codes)) / codes.size / entropy_bits
+
+
+@pytest.mark.parametrize("noise_codes", [0.8, 1.5, 4])
+def test_dense_patch_is_within_a_tenth_of_the_entropy(noise_codes):
+    assert compute_entropy_ratio(encode_patch, *generate_versions(noise_codes)) < 1.1
+
+
+@pytest.mark.parametrize(("noise_codes", "max_ratio"), [(0.8, 1.16), (1.5, 1.1), (4, 1.1)])
+def test_dense_delta_is_close_to_the_entropy(noise_codes, max_ratio):
+    assert compute_entropy_ratio(encode_delta, *generate_versions(noise_codes)) < max_ratio
 
 
 @pytest.mark.parametrize(
@@ -72,9 +80,7 @@ def test_sections_of_consecutive_image_ranges_restore_the_codes(changed_share):
 
 @pytest.mark.parametrize("changed_share", [0.1, 0.2, 0.4])
 def test_patch_is_within_a_tenth_of_the_entropy(changed_share):
-    parent_codes, codes = generate_sparse_versions(changed_share)
-    entropy_bits = stats.entropy(np.bincount((codes - parent_codes).ravel()), base=2)
-    assert 8 * len(encode_patch(codes, parent_codes)) / codes.size < 1.1 * entropy_bits
+    assert compute_entropy_ratio(encode_patch, *generate_sparse_versions(changed_share)) < 1.1
 
 
 @pytest.mark.parametrize(

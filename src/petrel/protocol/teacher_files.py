@@ -25,7 +25,11 @@ SECTION_HEADER = struct.Struct("<III")
 """The number of cells that the section covers, and the lengths of its two arrays."""
 
 # The arrays are mostly noise, where a match costs more bits than Huffman codes do.
-_COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
+_FAST_PARSER = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
+# Only this one prices matches. It takes 15 times as long, so it gets only a patch's differences.
+_OPTIMAL_PARSER = zstandard.ZstdCompressionParameters.from_level(
+    1, strategy=zstandard.STRATEGY_BTOPT, min_match=7, hash_log=6, chain_log=6, target_length=64
+)
 
 
 def build_labels_header(image_count: int, finding_count: int) -> bytes:
@@ -40,7 +44,7 @@ def build_labels_header(image_count: int, finding_count: int) -> bytes:
 
 def encode_delta(codes: Codes, parent_codes: Codes) -> bytes:
     """Return one frame. Frames of consecutive image ranges concatenate to a `delta`."""
-    return _compress_frames((codes - parent_codes).tobytes())
+    return _compress_frame((codes - parent_codes).tobytes(), _FAST_PARSER)
 
 
 def apply_delta(parent_codes: Codes, delta: bytes) -> Codes:
@@ -60,7 +64,7 @@ def encode_patch(codes: Codes, base_codes: Codes) -> bytes:
     differences = (codes - base_codes).reshape(-1)
     is_changed = differences != 0
     changes = differences.take(np.flatnonzero(is_changed))
-    return encode_section(codes.size, np.packbits(is_changed), changes)
+    return encode_section(codes.size, np.packbits(is_changed), changes, _OPTIMAL_PARSER)
 
 
 def apply_patch(codes: Codes, patch: bytes | memoryview) -> None:
@@ -76,10 +80,16 @@ def apply_patch(codes: Codes, patch: bytes | memoryview) -> None:
         cells[indices] = cells.take(indices) + changes
 
 
-def encode_section(cell_count: int, first_array: Codes, second_array: Codes) -> bytes:
+def encode_section(
+    cell_count: int,
+    first_array: Codes,
+    second_array: Codes,
+    second_parser: zstandard.ZstdCompressionParameters = _FAST_PARSER,
+) -> bytes:
     """Each array gets its own frame, and so its own Huffman table."""
     header = SECTION_HEADER.pack(cell_count, first_array.size, second_array.size)
-    return _compress_frames(header + first_array.tobytes(), second_array.tobytes())
+    first_frame = _compress_frame(header + first_array.tobytes(), _FAST_PARSER)
+    return first_frame + _compress_frame(second_array.tobytes(), second_parser)
 
 
 def read_sections(
@@ -105,6 +115,5 @@ def read_sections(
         raise VerificationError(f"the sections cover {start} cells; expected {cell_count}")
 
 
-def _compress_frames(*contents: bytes) -> bytes:
-    compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION_PARAMETERS)
-    return b"".join(map(compressor.compress, contents))
+def _compress_frame(content: bytes, parser: zstandard.ZstdCompressionParameters) -> bytes:
+    return zstandard.ZstdCompressor(compression_params=parser).compress(content)
