@@ -103,6 +103,23 @@ def test_check_names_the_failing_layer(network, credentials, tmp_path, changes, 
     assert {check["name"] for check in checks if check["status"] == "failed"} == {failed_check}
 
 
+def test_check_fails_on_an_altered_manifest(network, credentials, interceptor, tmp_path):
+    network.publish_round()
+
+    def alter_manifest(exchange):
+        response = exchange.forward()
+        body = response.data
+        if exchange.path == "/v1/teachers/latest":
+            body = body.replace(b'"round":', b'"round":1')
+        exchange.reply(response.status, body, response.headers)
+
+    interceptor.hook = alter_manifest
+    result = SiteShell(tmp_path, interceptor.route(credentials)).run_petrel("check", "--json")
+    [failure] = [check for check in json.loads(result.stdout)["checks"] if check["status"] != "ok"]
+    assert (result.returncode, failure["name"], failure["status"]) == (1, "teacher", "failed")
+    assert "signature" in failure["detail"]
+
+
 def test_help_imports_no_heavy_library():
     command = [sys.executable, "-X", "importtime", "-m", "petrel", "--help"]
     result = subprocess.run(command, capture_output=True, text=True, check=True)

@@ -20,7 +20,7 @@ NO_DESCRIPTOR = '{"error":"too many open files"}\n\tpanic: runtime error: invali
         ('{"msg":"failed","error":"read-only file system"}', "read-only file system", False),
         ("panic: a message of a later release", "a message of a later release", False),
         (NO_THREAD, "exit status 1", False),
-        (NO_DESCRIPTOR, "invalid memory address", False),
+        (NO_DESCRIPTOR, "runtime error: invalid memory address", False),
         ("panic: tocommit(9) is out of range", "tocommit(9) is out of range", True),
         ('{"msg":"discovery failed","error":"walpb: crc mismatch"}', "walpb: crc mismatch", True),
         ("unexpected fault address 0x7f00\nfatal error: fault", "fault", True),
@@ -34,5 +34,5 @@ async def test_member_is_discarded_only_if_its_data_is_at_fault(tmp_path, line, 
     damages = []
     member = SimpleNamespace(record_damage=damages.append, get_timeline=lambda: (0, ""))
     MemberMonitor(member, process, None, None).classify_exit()
-    assert process.get_exit_cause().endswith(cause)
+    assert process.get_exit_cause() == cause
     assert bool(damages) == is_damage

@@ -279,14 +279,21 @@ def compute_error(labels):
     return (codes - encode_by_finding(expit(CONSENSUS_LOGITS)).astype(float)).std()
 
 
-def compute_expected_error(noise_sigma_logits):
-    settings = {"min_contributors": 4, "noise_sigma_logits": noise_sigma_logits}
-    aggregator = Aggregator(len(SITE_NAMES), *SHAPE, settings=settings, secret=bytes(32))
-    return compute_error(aggregator.combine_round(dict(enumerate(PREDICTIONS))))
+def compute_labels(observer, noise_sigma_logits):
+    secret = NodeDirectory(observer.cluster.get_node_directory(0)).secrets.cluster_secret
+    settings = {
+        "min_contributors": 4,
+        "shard_cell_count": 1500,
+        "noise_sigma_logits": noise_sigma_logits,
+    }
+    aggregator = Aggregator(
+        len(SITE_NAMES), *SHAPE, settings=settings, secret=bytes.fromhex(secret)
+    )
+    return aggregator.combine_round(dict(enumerate(PREDICTIONS)))
 
 
 def test_cluster_adds_noise_by_default(observer):
     response = observer.send("operator", "GET", "/v1/teachers/1/labels.npy")
-    error = compute_error(np.load(io.BytesIO(response.data)))
-    # The error varies by 2% with the secret, and grows faster than the noise.
-    assert error > compute_expected_error(0.9 * 16) > 1.5 * compute_expected_error(1e-6)
+    labels = np.load(io.BytesIO(response.data))
+    assert labels.tobytes() == compute_labels(observer, 16).tobytes()
+    assert compute_error(labels) > 1.5 * compute_error(compute_labels(observer, 1e-6))
