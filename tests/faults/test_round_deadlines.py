@@ -79,7 +79,9 @@ class FaultyCluster(LocalCluster):
         """Abandon the open round, and upload to the next from the first `honest_count` sites."""
         self.number = self.operator.get_current_round().round + 1
         self.operator.abandon_round(self.number - 1)
+        timeout_at = time.monotonic() + 120
         while (current := self.operator.get_current_round()).state != "open":
+            assert time.monotonic() < timeout_at, f"round {self.number} did not open"
             time.sleep(0.01)
         self.deadline = current.deadline
         self.upload_sites(range(honest_count))
@@ -105,7 +107,7 @@ class FaultyCluster(LocalCluster):
 
     def wait_for_close(self):
         """Return the seconds from the original deadline to the close."""
-        timeout_at = time.monotonic() + 60
+        timeout_at = time.monotonic() + 120
         while (report := self.operator.get_round(self.number)).state == "open":
             assert time.monotonic() < timeout_at, "the round did not close"
             time.sleep(0.05)
@@ -157,8 +159,11 @@ FAULTY_PREDICTIONS = {
 
 @pytest.mark.parametrize("kind", FAULTY_PREDICTIONS)
 def test_bad_sites_neither_close_a_round_nor_hold_it_open(tmp_path, kind):
-    """With 200 sites, 30 may be faulty, and the default round.min_uploads is 64."""
-    with FaultyCluster(tmp_path, 1, {}) as cluster:
+    """With 200 sites, 30 may be faulty, and the default round.min_uploads is 64.
+
+    Up to 120 uploads must fit in one window, also on a fraction of a core.
+    """
+    with FaultyCluster(tmp_path, 1, {"round.window_seconds": 5 * WINDOW_SECONDS}) as cluster:
         cluster.enrol_sites(200)
         cluster.begin_round(honest_count=50)
         cluster.upload_sites(range(170, 200), FAULTY_PREDICTIONS[kind])
