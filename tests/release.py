@@ -10,6 +10,21 @@ RELEASE_COMMIT = "039d992"
 REPOSITORY_DIRECTORY = Path(__file__).parents[1]
 
 
+def build_publication_stall(round_number: int) -> str:
+    """Return startup code with which the release records a round's statistics, and stops there."""
+    return f"""
+import asyncio, sys
+if "node" in sys.orig_argv:
+    from petrel.server.publishing.publisher import Publisher
+    build_teacher = Publisher._build_teacher
+    async def build_teacher_or_stall(publisher, closed):
+        if closed.round.number == {round_number}:
+            await asyncio.Future()
+        return await build_teacher(publisher, closed)
+    Publisher._build_teacher = build_teacher_or_stall
+"""
+
+
 def install_release(directory: Path, startup_code: str = "") -> Path:
     """Return a Python executable that imports the release, and runs `startup_code` first."""
     command = ["git", "-C", REPOSITORY_DIRECTORY, "archive", RELEASE_COMMIT, "src"]

@@ -22,7 +22,8 @@ SETTINGS = {
     "aggregation.max_faulty_fraction": 0.1,
     "aggregation.min_contributors": 4,
     "aggregation.quorum_margin": 2,
-    "aggregation.noise_sigma_logits": 1.25,
+    # A cell with 4 to 6 votes must pass the support test to be trusted, and some fail it.
+    "aggregation.noise_sigma_logits": 3,
     # Every vote is eligible, so the checker can count votes without the product's code.
     # The collusion scan searches no finding at a fault budget of 1.
     "aggregation.enable_screening": "false",
@@ -53,23 +54,29 @@ class Deployment:
         return range(len(self.endpoints))
 
 
-def run_petrel(*arguments):
-    command = [sys.executable, "-m", "petrel", *map(str, arguments)]
+def run_petrel(python, *arguments):
+    command = [python, "-m", "petrel", *map(str, arguments)]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=COMMAND_TIMEOUT_SECONDS)
 
 
-def initialize_cluster(directory: Path, hosts: list[str], base_port: int, overrides: dict):
+def initialize_cluster(
+    directory: Path, hosts: list[str], base_port: int, overrides: dict, python=sys.executable
+):
     settings = [f"--set={name}={value}" for name, value in (SETTINGS | overrides).items()]
     run_petrel(
+        python,
         *("cluster", "init", directory, "--hosts", ",".join(hosts), "--base-port", base_port),
         *("--images", IMAGE_COUNT, "--findings", FINDING_COUNT, *settings),
     )
 
 
-def enrol_sites(admin_path: Path, node_path: Path, output_directory: Path) -> Deployment:
+def enrol_sites(
+    admin_path: Path, node_path: Path, output_directory: Path, python=sys.executable
+) -> Deployment:
     """Enrol SITE_NAMES in a running cluster that has no other sites."""
     site_directory = output_directory / "sites"
     run_petrel(
+        python,
         *("site", "add", *SITE_NAMES, "--output-directory", site_directory),
         *("--credentials", admin_path),
     )

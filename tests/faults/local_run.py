@@ -3,6 +3,7 @@
 import asyncio
 import random
 import ssl
+import sys
 import time
 from pathlib import Path
 
@@ -35,13 +36,14 @@ def run_scenario(
     seed=0,
     patch_name=None,
     cache_mib=None,
+    python=sys.executable,
 ) -> Report:
     """Await `scenario(run)` on a new cluster. The nodes end with the isolated process."""
     mount_runtime_directory()
     create_network(node_count)
     cluster_directory = output_directory / "cluster"
     hosts = [get_host(index) for index in range(node_count)]
-    initialize_cluster(cluster_directory, hosts, BASE_PORT, settings or {})
+    initialize_cluster(cluster_directory, hosts, BASE_PORT, settings or {}, python)
     if cache_mib is not None:
         for path in cluster_directory.glob("node-*/node.toml"):
             path.write_text(f"cache_mib = {cache_mib}\n{path.read_text()}")
@@ -51,10 +53,11 @@ def run_scenario(
         for name in (f"node-{index}" for index in range(node_count))
     ]
     for node in nodes:
+        node.python = python
         node.start()
     admin_path = cluster_directory / "admin.toml"
     _wait_for_first_start(admin_path, nodes)
-    deployment = enrol_sites(admin_path, cluster_directory / "node-0", output_directory)
+    deployment = enrol_sites(admin_path, cluster_directory / "node-0", output_directory, python)
 
     async def execute():
         return await LocalRun(deployment, output_directory, seed, nodes).execute(scenario)

@@ -29,6 +29,7 @@ FIRST_BLOCK = np.concatenate(
     [MARKER_VALUES, np.full(40, 0.1), np.resize(MARKER_VALUES, 64)]
 ).astype(np.float16)
 """The whole first block of finding 0 is common, so the marker has the same 4-bit votes too."""
+BODY_FORMATS = ["codes", "votes", "float16", "float32"]
 MEDIA_TYPES = {"codes": CODES_MEDIA_TYPE, "votes": VOTES_MEDIA_TYPE}
 
 
@@ -37,7 +38,7 @@ def create_generator(name: str) -> np.random.Generator:
 
 
 def choose_body_format(body_id: str) -> str:
-    return str(create_generator(body_id).choice(["codes", "votes", "float16", "float32"]))
+    return str(create_generator(body_id).choice(BODY_FORMATS))
 
 
 def generate_predictions(body_id: str, shape: tuple[int, int]):

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.checker.oracle import recompute_teachers
 from tests.faults.clients.final_reads import read_final_state, wait_until_ready
 from tests.faults.clients.progress import PROGRESS_TIMEOUT_SECONDS, StallError
 from tests.faults.clients.recorder import Recorder
@@ -44,6 +45,7 @@ class RecordedRun:
         self.sender = Sender(self.recorder, seed)
         self.final_node_indices = list(deployment.node_indices)
         """The nodes that must serve every version at the end."""
+        self.oracle = recompute_teachers
 
     async def execute(self, scenario) -> Report:
         """Await `scenario(self)`, read the final state and check the history."""
@@ -57,7 +59,8 @@ class RecordedRun:
         finally:
             await self.sender.cancel_tasks()
             await self.recorder.close()
-        report = Report(self._count_events(), check_history(self.history, self.deployment))
+        violations = check_history(self.history, self.deployment, self.oracle)
+        report = Report(self._count_events(), violations)
         (self.output_directory / "report.txt").write_text(f"{report}\n")
         return report
 

@@ -32,7 +32,7 @@ def generate_schedule(run: LocalRun, fault_names, round_count: int):
 @click.option("--output-directory", type=click.Path(path_type=Path), required=True)
 @click.option("--nodes", "node_count", type=click.IntRange(3, 27), default=3, show_default=True)
 @click.option("--redundancy", type=click.Choice(["replicated", "coded"]), default="coded")
-@click.option("--rounds", "round_count", type=click.IntRange(1), default=100, show_default=True)
+@click.option("--rounds", "round_count", type=click.IntRange(1), default=300, show_default=True)
 @click.option("--seed", type=int, default=1, show_default=True)
 @click.option("--fault", "fault_names", type=click.Choice(INJECTORS), multiple=True)
 def run_soak(output_directory, node_count, redundancy, round_count, seed, fault_names):

@@ -8,13 +8,15 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from petrel.aggregation import Aggregator
+from petrel.aggregation import ALGORITHM_VERSION
 from petrel.protocol.codes import NAN_CODE, decode_codes, encode_by_finding
 from petrel.protocol.messages import Manifest, PrivacyParameters, Receipt
 from petrel.protocol.settings import Settings, override_settings
 from petrel.protocol.signatures import sign_document
-from petrel.protocol.teacher_files import build_labels_header
+from petrel.protocol.teacher_files import build_labels_header, encode_patch
 from tests.faults.checker import check_history
+from tests.faults.checker.evidence import Evidence
+from tests.faults.checker.oracle import create_aggregator
 from tests.faults.deployment import FINDING_COUNT, IMAGE_COUNT, SETTINGS, SITE_NAMES, Deployment
 from tests.faults.history import Fault, FinalRound, History, Operation, Stall
 from tests.faults.predictions import CONSTANT_IMAGES, Upload, generate_predictions
@@ -44,12 +46,8 @@ class HistoryBuilder:
         self.history = History()
         self.manifests = {}
         self.labels = {}
-        self._aggregator = Aggregator(
-            len(SITE_NAMES),
-            *SHAPE,
-            settings=DEPLOYMENT.settings.aggregation,
-            secret=DEPLOYMENT.cluster_secret,
-        )
+        self._aggregator = create_aggregator(DEPLOYMENT)
+        self._parent_codes = None
 
     def add_operation(self, kind, status, document="", site="site-0", path="", **fields):
         time = len(self.history.events)
@@ -81,7 +79,9 @@ class HistoryBuilder:
         digest = self.history.add_file(content)
         self.add_operation("download", 200, digest, path=file_name, version=version, **fields)
 
-    def add_round(self, number, change_inputs=None, change_labels=None, sites=UPLOADING_SITES):
+    def add_round(
+        self, number, change_inputs=None, change_labels=None, sites=UPLOADING_SITES, **files
+    ):
         predictions = {}
         for site in sites:
             self.add_upload(site, number, 201)
@@ -92,8 +92,18 @@ class HistoryBuilder:
         self.labels[number] = labels = self._aggregator.combine_round(predictions)
         if change_labels:
             change_labels(labels)
-        codes = np.ascontiguousarray(encode_by_finding(labels).T)
-        self.add_publication(number, codes, build_labels_header(*SHAPE) + labels.tobytes())
+        all_labels = self._aggregator.get_labels(include_provisional=True)
+        codes, all_codes = (
+            np.ascontiguousarray(encode_by_finding(array).T)
+            for array in (labels, np.where(np.isnan(labels), all_labels, labels))
+        )
+        files.setdefault("provisional", encode_patch(all_codes, codes))
+        if number > 1:
+            files.setdefault("patch", encode_patch(codes, self._parent_codes))
+        self._parent_codes = codes
+        labels_file = build_labels_header(*SHAPE) + labels.tobytes()
+        provisional_coverage = (all_codes != codes).mean(axis=0).tolist()
+        self.add_publication(number, codes, labels_file, provisional_coverage, **files)
         for site in SITE_NAMES:
             if site in sites:
                 self.add_receipt_read(site, number, teacher_version=number)
@@ -101,18 +111,23 @@ class HistoryBuilder:
                 self.add_denial(site, number)
         self.history.append(FinalRound(number))
 
-    def add_publication(self, version, codes, labels_file):
+    def add_publication(self, version, codes, labels_file, provisional_coverage=(), **files):
         coverage = (codes != NAN_CODE).mean(axis=0).tolist()
         manifest = Manifest(
             *("cluster", version, version, version - 1 or None, DEPLOYMENT.proxy_set_id),
             *(IMAGE_COUNT, [], hashlib.sha256(labels_file).hexdigest()),
             *(hashlib.sha256(codes.tobytes()).hexdigest(), None, coverage),
             *(PrivacyParameters("", {}, 0.0, 0.0), TIMESTAMP),
+            algorithm_version=ALGORITHM_VERSION,
+            provisional_coverage=list(provisional_coverage),
+            **{f"{name}_sha256": hashlib.sha256(file).hexdigest() for name, file in files.items()},
         )
         self.manifests[version] = sign_document(manifest, SIGNING_KEY)
         self.add_operation("read_latest", 200, self.manifests[version])
         self.add_download(version, labels_file)
         self.add_download(version, labels_file[5:9], byte_range=(5, 9))
+        for file_name, content in files.items():
+            self.add_download(version, content, file_name)
 
     def add_changed_manifest(self, kind, base_version, requested_version=None, **changes):
         manifest = msgspec.structs.replace(self.manifests[base_version], **changes)
@@ -164,6 +179,14 @@ def test_correct_history_has_no_violation(builder):
     builder.add_operation("read_round", 200, {"round": 2}, started_at=0)
     builder.add_audit_log([1, 2])
     assert builder.get_violation_names() == set()
+
+
+def test_cells_at_the_quorum_both_pass_and_fail_the_support_test(builder):
+    teacher = Evidence(builder.history, DEPLOYMENT).teachers[0]
+    vote_counts = (~np.isnan(list(teacher.predictions.values()))).sum(axis=0)
+    is_trusted, is_published = ~np.isnan(teacher.labels[:, vote_counts == 4])
+    assert is_published.all()
+    assert is_trusted.sum() > 10 and (~is_trusted).sum() > 10
 
 
 def add_refused_but_saved_upload(builder):
@@ -231,6 +254,7 @@ def add_wrong_coverage(builder):
     builder.add_publication(3, np.zeros(SHAPE, np.uint8), labels_file)
 
 
+EMPTY_PATCH = encode_patch(*np.zeros((2, *SHAPE), np.uint8))
 FIRST_RECEIPT = create_receipt(create_upload("site-0", 1), 1)
 DEFECTS = [
     ("lost_receipt", lambda b: b.add_denial("site-0", 2, round_state="open")),
@@ -251,6 +275,14 @@ DEFECTS = [
     ("published_below_quorum", lambda b: b.add_round(3, lambda p: p.update({9: p[4]}))),
     ("too_few_uploads", lambda b: b.add_round(3, sites=SITE_NAMES[:3])),
     ("wrong_teacher", add_mixed_version),
+    ("wrong_teacher", lambda b: b.add_round(3, provisional=EMPTY_PATCH)),
+    ("withheld_at_quorum", lambda b: b.add_round(3, provisional=EMPTY_PATCH)),
+    ("wrong_coverage", lambda b: b.add_round(3, provisional=EMPTY_PATCH)),
+    ("incomplete_history", lambda b: b.add_round(3, provisional=b"malformed")),
+    ("inconsistent_files", lambda b: b.add_round(3, patch=EMPTY_PATCH)),
+    ("wrong_download", lambda b: b.add_download(2, EMPTY_PATCH, "patch")),
+    ("wrong_download", lambda b: b.add_download(2, b"other", "provisional")),
+    ("missing_version", lambda b: b.add_operation("download", 404, path="patch", version=2)),
     ("missing_noise", add_noiseless_version),
     ("inconsistent_files", add_inconsistent_codes),
     ("changed_manifest", lambda b: b.add_changed_manifest("read_latest", 2, sha256="other")),

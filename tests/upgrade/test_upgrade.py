@@ -9,7 +9,7 @@ from importlib.metadata import version
 import numpy as np
 import pytest
 
-from tests.release import install_release
+from tests.release import build_publication_stall, install_release
 from tests.upgrade.released_cluster import (
     NODE_COUNT,
     SITE_COUNT,
@@ -22,22 +22,13 @@ from tests.upgrade.released_cluster import (
 ABANDONED_ROUND_COUNT = 130
 """More than an archive page has, and more keys than the release remembered."""
 STALLED_ROUND = ABANDONED_ROUND_COUNT + 3
-STALL_PUBLICATION = f"""
-import asyncio, sys
-if "node" in sys.orig_argv:
-    from petrel.server.publishing.publisher import Publisher
-    build_teacher = Publisher._build_teacher
-    async def build_teacher_or_stall(publisher, closed):
-        if closed.round.number == {STALLED_ROUND}:
-            await asyncio.Future()
-        return await build_teacher(publisher, closed)
-    Publisher._build_teacher = build_teacher_or_stall
-"""
 
 
 @pytest.fixture(scope="module")
 def release_python(tmp_path_factory):
-    return install_release(tmp_path_factory.mktemp("release"), STALL_PUBLICATION)
+    return install_release(
+        tmp_path_factory.mktemp("release"), build_publication_stall(STALLED_ROUND)
+    )
 
 
 def check_receipts(cluster, receipts):

@@ -1,7 +1,10 @@
 """Tests a recorded history against the promises P1 to P8. Performs no I/O."""
 
+from functools import partial
+
 from tests.faults.checker import audit_log, counting, partitions, receipts, responses, versions
 from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.checker.oracle import recompute_teachers
 from tests.faults.deployment import Deployment
 from tests.faults.history import History
 
@@ -22,12 +25,14 @@ CHECKS = [
     audit_log.check_publication_records,
     counting.check_vote_counts,
     counting.check_noise,
-    counting.check_recomputed_teachers,
     partitions.check_isolated_nodes,
     partitions.check_progress,
 ]
 
 
-def check_history(history: History, deployment: Deployment) -> list[Violation]:
+def check_history(
+    history: History, deployment: Deployment, oracle=recompute_teachers
+) -> list[Violation]:
     evidence = Evidence(history, deployment)
-    return [violation for check in CHECKS for violation in check(evidence)]
+    checks = [*CHECKS, partial(counting.check_recomputed_teachers, oracle=oracle)]
+    return [violation for check in checks for violation in check(evidence)]

@@ -5,41 +5,41 @@ from fractions import Fraction
 
 import numpy as np
 
-from petrel.aggregation import Aggregator
 from tests.faults.checker.evidence import Evidence, Violation
-from tests.faults.predictions import CONSTANT_IMAGES, generate_predictions
+from tests.faults.predictions import CONSTANT_IMAGES
+
+
+def _compute_fault_budget(deployment) -> int:
+    fraction = Fraction(str(deployment.settings.aggregation.max_faulty_fraction))
+    return math.ceil(fraction * len(deployment.site_names))
 
 
 def compute_quorum(deployment) -> int:
     """Return the documented quorum, without the product's code."""
     settings = deployment.settings.aggregation
-    fraction = Fraction(str(settings.max_faulty_fraction))
-    fault_budget = math.ceil(fraction * len(deployment.site_names))
-    return max(settings.min_contributors, 2 * fault_budget + settings.quorum_margin)
+    margin = settings.quorum_margin
+    return max(settings.min_contributors, 2 * _compute_fault_budget(deployment) + margin)
 
 
-def _iterate_teachers(evidence: Evidence):
-    """Yield manifest, labels and predictions by site index, up to the first incomplete version."""
-    for version in range(1, len(evidence.manifests) + 1):
-        labels = evidence.get_labels(version)
-        if labels is None:
-            return
-        manifest = evidence.manifests[version]
-        inputs = evidence.get_round_inputs(manifest.round)
-        if inputs is None:
-            return
-        shape = evidence.deployment.shape
-        yield manifest, labels, {i: generate_predictions(id_, shape) for i, id_ in inputs.items()}
+def _compute_untested_vote_count(deployment) -> int:
+    """Return the fewest votes that need no support test: 2b + 24 at the default noise."""
+    settings = deployment.settings.aggregation
+    margin = math.ceil(3 * settings.noise_sigma_logits / settings.clip_radius_logits)
+    return 2 * _compute_fault_budget(deployment) + margin
 
 
 def check_vote_counts(evidence: Evidence):
-    """A cell is published if and only if the receipts give it a quorum of votes."""
+    """A cell has a label if and only if the receipts give it a quorum of votes.
+
+    The label may be provisional only while the cell has to pass the support test.
+    """
     deployment = evidence.deployment
     settings = deployment.settings.aggregation
     may_drop_votes = settings.enable_screening or settings.enable_collusion_filter
     quorum = compute_quorum(deployment)
-    checked_round = 0
-    for manifest, labels, predictions in _iterate_teachers(evidence):
+    checked_round, was_trusted = 0, np.zeros(deployment.shape, bool)
+    for teacher in evidence.teachers:
+        manifest, predictions = teacher.manifest, teacher.predictions
         checked_round = manifest.round
         context = f"version {manifest.version}, round {manifest.round}, sites {list(predictions)}"
         if len(predictions) < (deployment.settings.round.min_uploads or quorum):
@@ -51,15 +51,18 @@ def check_vote_counts(evidence: Evidence):
             assert has_vote[:, vote_counts == vote_count].any(axis=1).all(), (
                 f"an upload has no cell with vote_count={vote_count}: {context}"
             )
-        is_published = ~np.isnan(labels)
-        if (is_extra := is_published & (vote_counts < quorum)).any():
+        is_trusted, is_published = ~np.isnan(teacher.labels)
+        if (is_extra := (is_trusted | is_published) & (vote_counts < quorum)).any():
             suspects = _get_common_voters(predictions, has_vote, is_extra)
             detail = f"{is_extra.sum()} cells; {context}; counted twice: {suspects}"
             yield Violation("P5", "published_below_quorum", detail)
-        if not may_drop_votes and (is_missing := ~is_published & (vote_counts >= quorum)).any():
+        is_tested = ~was_trusted & (vote_counts < _compute_untested_vote_count(deployment))
+        is_missing = ~np.where(is_tested, is_published, is_trusted) & (vote_counts >= quorum)
+        if not may_drop_votes and is_missing.any():
             suspects = _get_common_voters(predictions, has_vote, is_missing)
             detail = f"{is_missing.sum()} cells; {context}; skipped: {suspects}"
             yield Violation("P2", "withheld_at_quorum", detail)
+        was_trusted |= is_trusted
     if checked_round < evidence.final_round:
         detail = f"teachers are checked up to round {checked_round} of {evidence.final_round}"
         yield Violation("P8", "incomplete_history", detail)
@@ -78,22 +81,18 @@ def check_noise(evidence: Evidence):
             yield Violation("P6", "missing_noise", f"version {version}")
 
 
-def check_recomputed_teachers(evidence: Evidence):
-    """Each teacher equals, bit for bit, the one that a single process computes without faults."""
-    deployment = evidence.deployment
-    aggregator = Aggregator(
-        len(deployment.site_names),
-        *deployment.shape,
-        settings=deployment.settings.aggregation,
-        secret=deployment.cluster_secret,
-    )
-    for manifest, labels, predictions in _iterate_teachers(evidence):
-        if not predictions or manifest.round <= aggregator.round_number:
-            return
-        expected = aggregator.combine_round(predictions, round_number=manifest.round)
-        if labels.tobytes() != expected.tobytes():
-            is_different = labels.view(np.uint16) != expected.view(np.uint16)
-            image_indices = np.flatnonzero(is_different.any(axis=1))
+def check_recomputed_teachers(evidence: Evidence, oracle):
+    """Both tiers of each teacher equal, bit for bit, those of `oracle(deployment, teachers)`."""
+    teachers, last_round = [], 0
+    for teacher in evidence.teachers:
+        if not teacher.predictions or teacher.manifest.round <= last_round:
+            break
+        teachers.append(teacher)
+        last_round = teacher.manifest.round
+    for teacher, expected in zip(teachers, oracle(evidence.deployment, teachers), strict=True):
+        is_different = (teacher.labels.view(np.uint16) != expected.view(np.uint16)).any(axis=0)
+        if is_different.any():
+            manifest, image_indices = teacher.manifest, np.flatnonzero(is_different.any(axis=1))
             yield Violation(
                 "P3",
                 "wrong_teacher",

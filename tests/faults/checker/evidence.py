@@ -3,13 +3,18 @@
 import io
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import cached_property
 
 import msgspec
 import numpy as np
 
+from petrel.protocol.codes import decode_codes, encode_by_finding
+from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest, Receipt
+from petrel.protocol.teacher_files import apply_patch
 from tests.faults.deployment import Deployment
 from tests.faults.history import History, Operation
+from tests.faults.predictions import generate_predictions
 
 FINAL_ROUND_STATES = ("closed", "published", "abandoned")
 
@@ -22,6 +27,15 @@ class Violation:
 
     def __str__(self):
         return f"{self.promise} {self.name}: {self.detail}"
+
+
+@dataclass(frozen=True)
+class Teacher:
+    manifest: Manifest
+    labels: np.ndarray
+    """[2, image, finding]: the trusted labels, and the same with the provisional ones."""
+    predictions: dict[int, np.ndarray]
+    """The uploads that the round's receipts name, by site index."""
 
 
 class Evidence:
@@ -57,6 +71,21 @@ class Evidence:
             for operation in history.get_operations("upload")
         }
 
+    @cached_property
+    def teachers(self) -> list[Teacher]:
+        """The versions before the first one whose files or receipts are incomplete."""
+        teachers, shape = [], self.deployment.shape
+        for version in range(1, len(self.manifests) + 1):
+            if (all_labels := self.get_all_labels(version)) is None:
+                break
+            manifest = self.manifests[version]
+            if (inputs := self.get_round_inputs(manifest.round)) is None:
+                break
+            predictions = {index: generate_predictions(id_, shape) for index, id_ in inputs.items()}
+            labels = np.stack([self.get_labels(version), all_labels])
+            teachers.append(Teacher(manifest, labels, predictions))
+        return teachers
+
     def get_round_inputs(self, round_number: int) -> dict[int, str] | None:
         """Return the body ID by site index, or None unless every site's outcome is known."""
         inputs = {}
@@ -73,6 +102,18 @@ class Evidence:
         manifest = self.manifests.get(version)
         content = manifest and self.history.files.get(manifest.sha256)
         return np.load(io.BytesIO(content)) if content else None
+
+    def get_all_labels(self, version: int):
+        """Return the trusted and provisional labels, or None if a file is missing or malformed."""
+        labels = self.get_labels(version)
+        if labels is None or (digest := self.manifests[version].provisional_sha256) is None:
+            return labels
+        codes = np.ascontiguousarray(encode_by_finding(labels).T)
+        try:
+            apply_patch(codes, self.history.files[digest])
+        except (KeyError, VerificationError):
+            return None
+        return decode_codes(codes)
 
 
 def strip_unsigned_fields(receipt: Receipt) -> Receipt:

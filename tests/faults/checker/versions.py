@@ -7,9 +7,9 @@ import json
 
 import numpy as np
 
-from petrel.protocol.codes import decode_codes
+from petrel.protocol.codes import decode_codes, encode_by_finding
 from petrel.protocol.errors import VerificationError
-from petrel.protocol.teacher_files import apply_delta, build_labels_header
+from petrel.protocol.teacher_files import apply_delta, apply_patch, build_labels_header
 from tests.faults.checker.evidence import Evidence, Violation
 
 
@@ -33,11 +33,7 @@ def check_downloads(evidence: Evidence):
         manifest = evidence.manifests.get(operation.version)
         if not operation.is_successful or manifest is None:
             continue
-        expected_digest = {
-            "labels.npy": manifest.sha256,
-            "codes": manifest.codes_sha256,
-            "delta": manifest.delta_sha256,
-        }[operation.path.rpartition("/")[2]]
+        expected_digest = _get_file_digest(manifest, operation)
         if operation.byte_range:
             if expected_digest not in files:
                 continue
@@ -45,22 +41,40 @@ def check_downloads(evidence: Evidence):
             expected_digest = hashlib.sha256(expected_bytes).hexdigest()
         if operation.response != expected_digest:
             yield Violation("P3", "wrong_download", f"{operation}; expected {expected_digest}")
-    yield from _check_delta_chain(evidence)
+    yield from _check_chain(evidence, "delta_sha256", apply_delta)
+    yield from _check_chain(evidence, "patch_sha256", _apply_patch_to_copy)
 
 
-def _check_delta_chain(evidence: Evidence):
+def _get_file_digest(manifest, operation) -> str | None:
+    file_name = operation.path.rpartition("/")[2]
+    return (
+        manifest.sha256 if file_name == "labels.npy" else getattr(manifest, f"{file_name}_sha256")
+    )
+
+
+def _apply_patch_to_copy(parent_codes, patch: bytes):
+    codes = parent_codes.copy()
+    apply_patch(codes, patch)
+    return codes
+
+
+def _check_chain(evidence: Evidence, digest_field: str, apply_difference):
+    """Each version follows from its parent and the file that `digest_field` names."""
     files, shape = evidence.history.files, evidence.deployment.shape
     codes = None
     for version in itertools.takewhile(evidence.manifests.__contains__, itertools.count(1)):
         manifest = evidence.manifests[version]
-        if codes is not None and manifest.delta_sha256 in files:
+        digest = getattr(manifest, digest_field)
+        if codes is not None and digest in files:
             try:
-                codes = apply_delta(codes, files[manifest.delta_sha256])
+                codes = apply_difference(codes, files[digest])
             except VerificationError as error:
                 yield Violation("P3", "inconsistent_files", f"version {version}: {error}")
                 return
         elif manifest.codes_sha256 in files:
             codes = np.frombuffer(files[manifest.codes_sha256], np.uint8).reshape(shape)
+        elif (labels := evidence.get_labels(version)) is not None:
+            codes = np.ascontiguousarray(encode_by_finding(labels).T)
         else:
             return
         labels = build_labels_header(*shape) + decode_codes(codes).tobytes()
@@ -95,11 +109,20 @@ def check_read_order(evidence: Evidence):
             detail = f"{operation} after version {get_seen_version(operation)}"
             yield Violation("P4", "stale_latest", detail)
     for operation in evidence.history.get_operations("read_latest", "read_manifest", "download"):
-        is_first_delta = operation.version == 1 and operation.path.endswith("/delta")
-        is_denied = operation.status in (404, 410) and not is_first_delta
+        is_denied = operation.status in (404, 410) and not _is_file_optional(evidence, operation)
         if is_denied and (operation.version or 1) <= get_seen_version(operation):
             detail = f"{operation} after version {get_seen_version(operation)}"
             yield Violation("P4", "missing_version", detail)
+
+
+def _is_file_optional(evidence: Evidence, operation) -> bool:
+    """Version 1 has no differences, and the rule's version 2 had no patch or provisional file."""
+    file_name = operation.path.rpartition("/")[2]
+    manifest = evidence.manifests.get(operation.version)
+    is_old_rule = manifest is not None and manifest.algorithm_version == 2
+    return (operation.version == 1 and file_name in ("delta", "patch")) or (
+        is_old_rule and file_name in ("patch", "provisional")
+    )
 
 
 def check_round_order(evidence: Evidence):
@@ -116,10 +139,15 @@ def check_round_order(evidence: Evidence):
 
 
 def check_coverage(evidence: Evidence):
-    """A manifest's `coverage` is the fraction of each finding's labels that are published."""
+    """A manifest's coverages are the fractions of each finding's labels that are in each tier."""
     for version, manifest in evidence.manifests.items():
-        if (labels := evidence.get_labels(version)) is not None:
-            expected = (~np.isnan(labels)).mean(axis=0).tolist()
-            if manifest.coverage != expected:
-                detail = f"version {version}: {manifest.coverage}; expected {expected}"
+        if (labels := evidence.get_labels(version)) is None:
+            continue
+        tiers = [(manifest.coverage, ~np.isnan(labels))]
+        all_labels = evidence.get_all_labels(version)
+        if manifest.provisional_sha256 and all_labels is not None:
+            tiers.append((manifest.provisional_coverage, np.isnan(labels) & ~np.isnan(all_labels)))
+        for coverage, is_in_tier in tiers:
+            if coverage != (expected := is_in_tier.mean(axis=0).tolist()):
+                detail = f"version {version}: {coverage}; expected {expected}"
                 yield Violation("P3", "wrong_coverage", detail)

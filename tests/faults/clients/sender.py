@@ -6,7 +6,7 @@ import json
 import random
 
 from tests.faults.clients.recorder import Recorder
-from tests.faults.predictions import Upload
+from tests.faults.predictions import BODY_FORMATS, Upload, choose_body_format
 
 FINAL_UPLOAD_ERRORS = {"already_uploaded", "idempotency_key_reused", "round_closed"}
 MAX_HEDGE_DELAY_SECONDS = 16
@@ -18,6 +18,7 @@ class Sender:
         self.progress = recorder.progress
         self.deployment = recorder.deployment
         self.random = random.Random(seed)
+        self.body_formats = BODY_FORMATS
         self._key_counter = itertools.count()
         self._tasks = set()
         self._errors = []
@@ -30,7 +31,8 @@ class Sender:
 
     def create_upload(self, site: str, key: str | None = None) -> Upload:
         """Return new predictions, under `key` or a new idempotency key."""
-        body_id = f"{site}-{next(self._key_counter)}"
+        body_ids = (f"{site}-{number}" for number in self._key_counter)
+        body_id = next(id_ for id_ in body_ids if choose_body_format(id_) in self.body_formats)
         return Upload(site, key or body_id, body_id, self.deployment.shape)
 
     def start_task(self, coroutine) -> asyncio.Task:

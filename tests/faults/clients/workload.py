@@ -113,9 +113,9 @@ class Workload:
         return self._random.randint(self._random.choice([1, max(1, maximum - 2)]), maximum)
 
     async def _download_version(self, site, node_index, version):
-        file_name = self._random.choice(["labels.npy", "codes", "delta"])
+        file_name = self._random.choice(["labels.npy", "codes", "delta", "patch", "provisional"])
         byte_range = None
-        if file_name != "delta" and self._random.random() < 0.3:
+        if file_name in ("labels.npy", "codes") and self._random.random() < 0.5:
             image_count, finding_count = self._sender.deployment.shape
             byte_range = tuple(sorted(self._random.sample(range(image_count * finding_count), 2)))
         await self._recorder.download_file(site, node_index, version, file_name, byte_range)

@@ -32,7 +32,7 @@ def compile_clock_library() -> Path:
 class Node:
     """`patch_name` selects a function of `node_patches.py` to apply inside the process.
 
-    A change of `patch_name` or `environment` takes effect at the next start.
+    A change of `patch_name`, `python` or `environment` takes effect at the next start.
     """
 
     def __init__(self, node_path: Path, log_path: Path, clock_library_path: Path, patch_name=None):
@@ -45,6 +45,7 @@ class Node:
         self._clock_path = RUNTIME_DIRECTORY / f"clock-{self.index}"
         self._clock_path.write_bytes(bytes(8))
         self.patch_name = patch_name
+        self.python = sys.executable
         self.environment = os.environ | {
             "PYTHONFAULTHANDLER": "1",
             "LD_PRELOAD": str(clock_library_path),
@@ -59,7 +60,7 @@ class Node:
     def start(self):
         assert not self.is_running, f"node {self.index} is already running"
         module = ["tests.faults.node_patches", self.patch_name] if self.patch_name else ["petrel"]
-        command = [*build_namespace_prefix(self.index), sys.executable, "-m", *module]
+        command = [*build_namespace_prefix(self.index), self.python, "-m", *module]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(
                 [*command, *self._arguments],

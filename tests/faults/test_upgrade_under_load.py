@@ -1,0 +1,91 @@
+"""A cluster of the last release is upgraded under load, and the checker tests the whole history."""
+
+import asyncio
+import sys
+from functools import partial
+
+import pytest
+
+from petrel.aggregation import ALGORITHM_VERSION
+from tests.faults.checker.evidence import Evidence
+from tests.faults.clients.workload import Workload
+from tests.faults.local_run import run_scenario
+from tests.faults.predictions import BODY_FORMATS
+from tests.faults.release_oracle import recompute_upgraded_teachers
+from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round, upload_from_sites
+from tests.faults.testbed.node import EXIT_TIMEOUT_SECONDS, kill_nodes
+from tests.release import build_publication_stall, install_release
+
+pytestmark = pytest.mark.isolated
+
+RELEASE_BODY_FORMATS = ["codes", "float16", "float32"]
+
+
+def start_current_code(node):
+    node.python = sys.executable
+    node.start()
+
+
+def run_upgrade(upgrade_nodes, tmp_path, settings, startup_code=""):
+    """Await `upgrade_nodes(run)` on five nodes of the release, and publish more rounds."""
+    release_python = install_release(tmp_path, startup_code)
+
+    async def upgrade_and_continue(run):
+        run.sender.body_formats = RELEASE_BODY_FORMATS
+        await upgrade_nodes(run)
+        last_seen_round = max(run.progress.open_round, *run.progress.saved_sites)
+        run.oracle = partial(recompute_upgraded_teachers, release_python, last_seen_round)
+        await run.require_recovery()
+        await run.require_publication(run.progress.open_round)
+        run.sender.body_formats = BODY_FORMATS
+        await run.require_publication(run.progress.open_round + 1)
+        manifests = Evidence(run.history, run.deployment).manifests.values()
+        assert {manifest.algorithm_version for manifest in manifests} == {2, ALGORITHM_VERSION}
+
+    report = run_scenario(upgrade_and_continue, tmp_path, 5, settings, python=release_python)
+    assert not report.violations, str(report)
+
+
+@pytest.mark.parametrize("redundancy", ["coded", "replicated"])
+def test_rounds_in_every_state_survive_an_upgrade(tmp_path, redundancy):
+    """Rounds 1 and 2 are published, 3 has statistics, 4 is only closed, and 5 is open."""
+
+    async def upgrade_all_nodes(run):
+        workload, site_names = Workload(run.sender), run.deployment.site_names
+        workload.start_readers()
+        for round_number in (1, 2):
+            await complete_round(run, round_number)
+        for round_number, site_count in [(3, 10), (4, 10), (5, 6)]:
+            await upload_from_sites(run, round_number, site_names[:site_count])
+        upload = run.sender.create_upload(site_names[6])
+        await run.sender.send_upload(5, upload)
+        assert run.progress.latest_version == 2
+        kill_nodes(run.nodes)
+        # The first node's fragments must be decoded from the release's parity.
+        run.nodes[0].disk.erase()
+        for node in run.nodes[1:]:
+            node.disk.drop_unsynced_writes()
+        for node in run.nodes:
+            start_current_code(node)
+        run.sender.start_task(run.sender.send_upload(6, upload))
+        workload.start_sites(site_names)
+
+    settings = MANUAL_ROUND_SETTINGS | {"storage.redundancy": redundancy}
+    run_upgrade(upgrade_all_nodes, tmp_path, settings, build_publication_stall(3))
+
+
+@pytest.mark.parametrize(
+    ("redundancy", "node_indices"), [("coded", range(5)), ("replicated", range(4, -1, -1))]
+)
+def test_upgrade_node_by_node_under_load(tmp_path, redundancy, node_indices):
+    async def upgrade_each_node(run):
+        Workload(run.sender).start()
+        await run.require_publication(2)
+        for count, node in enumerate((run.nodes[index] for index in node_indices), start=1):
+            node.process.terminate()
+            await asyncio.to_thread(node.process.wait, EXIT_TIMEOUT_SECONDS)
+            start_current_code(node)
+            if count <= run.fault_tolerance:
+                await run.require_publication(run.progress.open_round + 1)
+
+    run_upgrade(upgrade_each_node, tmp_path, {"storage.redundancy": redundancy})
