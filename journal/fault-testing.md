@@ -236,8 +236,52 @@ same seeds.
 | The page cache warmer's tests are deleted | Obsolete with that component |
 | An idle node's reads of etcd: 0.8 a second, not 2.4; the load check's cells: at least 4,000, not 1,000 | Stricter |
 
-**Not covered.** The fault workload downloads neither `patch`, which is now the SDK's usual
-download, nor `provisional`, so the checker compares neither with the recomputed teacher.
+## Restoring the weaker checks
+
+| Weakness in the table above | Now |
+|---|---|
+| Upgrades ran without load or the checker | `faults/test_upgrade_under_load.py`: with a backlog and an erased disk, after a power cut, and node by node in both orders. The release's `Aggregator` recomputes its versions; the current one continues from that state. Both are bit-exact, with calibration on, which the release's own test turned off |
+| Default noise: at least 90% | The teacher equals `Aggregator`'s at a noise of 16 and the cluster's secret, bit for bit. Any other noise fails, and the random secret no longer matters |
+| No entropy case of 0.8 codes | Restored for `patch`: 1.066 times the entropy, from 1.118. Its differences get the optimal parser, which costs 0.15 core-s per 20,000,000 cells when 10% change, and 1.1 when most do. A 10% patch also shrinks by 2% |
+| No bound on `delta` | 1.1 again at 1.5 and 4 codes. **Still weaker at 0.8 codes: 1.16.** Meeting 1.1 takes 0.7 to 1.6 core-s instead of 0.07 in every publication, for a file that only older programs fetch |
+| The exit cause was matched by its end | Equality |
+| No download of `patch` or `provisional` | Readers fetch both, and the final reads do so from every node. The patches must form a chain, and both tiers must equal `Aggregator`'s |
+| Noise of 1.25 skipped the support test | 2 again. Only one cell then failed the test, so a twelfth of the cells now get scattered votes. A noise of 3 was tried first, but it raises the quorum when all ten sites upload. A cell must have a label if and only if it has a quorum, and may be provisional only while it awaits the test |
+| The `teacher` check never failed | A proxy alters the manifest |
+
+## Review of three earlier changes to the suite
+
+This is a model's review, by one that wrote none of them.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 57c635b | Only the newest request starts a successor, and the delay grows to 16 s, not 4 | Needed. A site may have two attempts, so a shorter limit aborts every upload on a disk whose syncs take 3 s |
+| 57c635b | The first hedge after 1 s, not 0.5; for resumable uploads 2 s, not 1 | **Weakened without need**: fewer attempts raced their predecessor's commit. Restored in the workload. Scripted rounds keep 1 s |
+| 57c635b | 17 shards, not 32; now 16 | Kept. A shard is now at least one block of 128 images, so 32 would double every body. Each of nine nodes still owns a shard, most own two, and the last is shorter. `test_layout_subsets.py` covers a stripe at every owner, which 32 did not |
+| 57c635b | A repair must also end with no pending count | Stricter |
+| 493e4e5 | The soak's default of 100 rounds, not 300 | **Weakened without need**, since no test runs it. 100 rounds have about 15 of the 88 pairs of fault and phase. Restored |
+| 493e4e5 | The resource test's output and file name | The same comparison |
+| c2ee8ed | A pause waits until every thread has stopped | Stricter |
+| c2ee8ed | No bound of 256 KiB on the growth of fragments | Kept. The size follows the round rate, and a correct run used 218 kB of it. One leftover file now fails the test |
+| c2ee8ed | etcd's file may grow by 4 MiB, not 1 | Kept, though weaker. A correct run used 0.65 MB, also by the round rate. The limit of 100 keys catches a leak of keys, and 4 MiB a missing compaction; growth below 20 kB a round inside one value passes |
+
+## Failures of the harness on a busy machine
+
+**strace deadlocked on SIGTERM**, and one run hung for 1,800 s. The first guess was an unreaped zombie.
+In a loop that attached to a process which starts children, 11 of 46 detaches hung, and the three that
+were inspected agreed: strace was in `wait4` for the parent, the parent in `vfork`, and the child in a
+ptrace stop that only strace could end. Failing syncs make a node restart etcd repeatedly, which opens
+that window. strace now gets SIGKILL after 1 s. SIGTERM stays first, because a killed tracer can drop
+the SIGCHLD that it was forwarding. `test_testbed.py` has the loop.
+
+Reading the harness showed three more races. An injection began once the node's first thread was
+traced, perhaps before etcd was. A pause listed a node's children before it had stopped the node. A node
+that exited just after a disk fault was not restarted.
+
+**`test_bad_sites_neither_close_a_round_nor_hold_it_open` failed twice at a load of 130.** Those logs
+are gone. On two cores shared with eight busy loops, two of its three cases failed in the test's own
+precondition: its first 80 uploads, each with a new TLS client, ended 12 s into a window of 8 s. The
+node had done nothing wrong. The window is now 40 s, and the assertions are the same.
 
 ## Memory over 500 rounds
 

@@ -48,7 +48,7 @@ Bits per cell and CPU time for 20,000,000 cells, on synthetic differences of 2 t
 | 40% | 1.79 | 1.88 | 2.11 | 1.94 | 1.88 |
 | Encoding at 10%, ms | | 1,448 | 67 | 42 | 25 |
 
-Run lengths were built first, and were the wrong choice: Huffman codes spend at least a bit on each run, so when most cells change, as in a small network, they were over 10% above the entropy. The largest patches set the worst teacher wait, so the bitmap won. `delta` stays for programs that use it, about 20% larger than before, because its parser cost a tenth of the shards' time.
+Run lengths were built first, and were the wrong choice: Huffman codes spend at least a bit on each run, so when most cells change, as in a small network, they were over 10% above the entropy. The largest patches set the worst teacher wait, so the bitmap won. `delta` stays for programs that use it, about 20% larger than before, because its parser cost a tenth of the shards' time. A patch's differences later got that parser back; see [fault-testing.md](fault-testing.md#restoring-the-weaker-checks).
 
 A site that is behind gets one patch from its own version, derived on request in 0.07 to 0.13 s, and asks for it while it waits for the round. The new patch then comes in the long poll's answer, which saves a round trip and a linearizable read.
 

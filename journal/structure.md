@@ -44,9 +44,15 @@ routes answer HEAD.
 
 `Services` takes the function that creates its connections to other processes. Five real nodes then
 run in one process on virtual time (`tests/server/simulated_cluster.py`), with lost messages and
-cut-off nodes, and every teacher must equal `Aggregator`'s. 60 seeds found no violation. The clock is
-replaced for the whole process, not passed to each of the 16 modules that read it; the simulation has
+cut-off nodes, and every teacher must equal `Aggregator`'s. 60 seeds found no violation. The simulation has
 no restarts and no HTTP.
+
+The clock is replaced for the whole process, not injected. 31 of a node's modules read it, so a
+parameter would pass through most constructors, and any module that forgot it would mix real time into
+a seeded run without failing. Replacing `time.monotonic` and `time.time` takes two lines and cannot
+miss one; sleeps and timeouts already follow the injected event loop. The pure rules do take the time
+as an argument. The cost is that all simulated nodes share one clock, so skew is tested only on real
+processes (`tests/faults`).
 
 ## Where we disagree with the review
 

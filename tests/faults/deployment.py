@@ -22,8 +22,8 @@ SETTINGS = {
     "aggregation.max_faulty_fraction": 0.1,
     "aggregation.min_contributors": 4,
     "aggregation.quorum_margin": 2,
-    # A cell with 4 to 6 votes must pass the support test to be trusted, and some fail it.
-    "aggregation.noise_sigma_logits": 3,
+    # A cell with 4 votes must pass the support test to be trusted. More noise raises the quorum.
+    "aggregation.noise_sigma_logits": 2,
     # Every vote is eligible, so the checker can count votes without the product's code.
     # The collusion scan searches no finding at a fault budget of 1.
     "aggregation.enable_screening": "false",

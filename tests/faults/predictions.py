@@ -29,6 +29,8 @@ FIRST_BLOCK = np.concatenate(
     [MARKER_VALUES, np.full(40, 0.1), np.resize(MARKER_VALUES, 64)]
 ).astype(np.float16)
 """The whole first block of finding 0 is common, so the marker has the same 4-bit votes too."""
+SCATTERED_CELLS = np.s_[::3, -1]
+"""The votes disagree so much here that cells fail the support test, and are provisional."""
 BODY_FORMATS = ["codes", "votes", "float16", "float32"]
 MEDIA_TYPES = {"codes": CODES_MEDIA_TYPE, "votes": VOTES_MEDIA_TYPE}
 
@@ -45,6 +47,7 @@ def generate_predictions(body_id: str, shape: tuple[int, int]):
     """Return float16 probabilities [image, finding] that correlate with those of other uploads."""
     generator = create_generator(body_id)
     logits = create_generator("truth").normal(-2, 1.5, shape) + generator.normal(0, 0.5, shape)
+    logits[SCATTERED_CELLS] = generator.choice([-8, 4], logits[SCATTERED_CELLS].shape)
     predictions = (1 / (1 + np.exp(-logits))).astype(np.float16)
     predictions[generator.random(shape) > np.linspace(0, 1, shape[0])[:, None]] = np.nan
     predictions[: len(FIRST_BLOCK), 0] = FIRST_BLOCK

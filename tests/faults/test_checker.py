@@ -125,6 +125,7 @@ class HistoryBuilder:
         self.manifests[version] = sign_document(manifest, SIGNING_KEY)
         self.add_operation("read_latest", 200, self.manifests[version])
         self.add_download(version, labels_file)
+        self.add_download(version, codes.tobytes(), "codes")
         self.add_download(version, labels_file[5:9], byte_range=(5, 9))
         for file_name, content in files.items():
             self.add_download(version, content, file_name)
@@ -186,7 +187,7 @@ def test_cells_at_the_quorum_both_pass_and_fail_the_support_test(builder):
     vote_counts = (~np.isnan(list(teacher.predictions.values()))).sum(axis=0)
     is_trusted, is_published = ~np.isnan(teacher.labels[:, vote_counts == 4])
     assert is_published.all()
-    assert is_trusted.sum() > 10 and (~is_trusted).sum() > 10
+    assert is_trusted.any() and not is_trusted.all()
 
 
 def add_refused_but_saved_upload(builder):
@@ -236,7 +237,6 @@ def add_inconsistent_codes(builder):
     labels_file = build_labels_header(*SHAPE) + decode_codes(codes - 1).tobytes()
     builder.history.events.clear()
     builder.add_publication(1, codes, labels_file)
-    builder.add_download(1, codes.tobytes(), "codes")
 
 
 def add_forged_receipt(builder):

@@ -51,8 +51,8 @@ def test_rounds_in_every_state_survive_an_upgrade(tmp_path, redundancy):
     """Rounds 1 and 2 are published, 3 has statistics, 4 is only closed, and 5 is open."""
 
     async def upgrade_all_nodes(run):
-        workload, site_names = Workload(run.sender), run.deployment.site_names
-        workload.start_readers()
+        Workload(run.sender).start_readers()
+        site_names = run.deployment.site_names
         for round_number in (1, 2):
             await complete_round(run, round_number)
         for round_number, site_count in [(3, 10), (4, 10), (5, 6)]:
@@ -68,10 +68,27 @@ def test_rounds_in_every_state_survive_an_upgrade(tmp_path, redundancy):
         for node in run.nodes:
             start_current_code(node)
         run.sender.start_task(run.sender.send_upload(6, upload))
-        workload.start_sites(site_names)
+        # A round needs every site, so none may wait for the end of its window.
+        Workload(run.sender, hostile_behaviours=[], spread_seconds=0).start_sites(site_names)
 
     settings = MANUAL_ROUND_SETTINGS | {"storage.redundancy": redundancy}
     run_upgrade(upgrade_all_nodes, tmp_path, settings, build_publication_stall(3))
+
+
+def test_upgrade_after_a_power_cut_under_load(tmp_path):
+    async def upgrade_all_nodes(run):
+        Workload(run.sender).start()
+        await run.require_publication(2)
+        number = run.progress.open_round + 1
+        await run.progress.wait_until(
+            lambda: len(run.progress.saved_sites[number]) >= 4, f"4 receipts in round {number}"
+        )
+        kill_nodes(run.nodes)
+        for node in run.nodes:
+            node.disk.drop_unsynced_writes()
+            start_current_code(node)
+
+    run_upgrade(upgrade_all_nodes, tmp_path, {"storage.redundancy": "coded"})
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ import json
 
 import numpy as np
 
-from petrel.protocol.codes import decode_codes, encode_by_finding
+from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.teacher_files import apply_delta, apply_patch, build_labels_header
 from tests.faults.checker.evidence import Evidence, Violation
@@ -41,8 +41,7 @@ def check_downloads(evidence: Evidence):
             expected_digest = hashlib.sha256(expected_bytes).hexdigest()
         if operation.response != expected_digest:
             yield Violation("P3", "wrong_download", f"{operation}; expected {expected_digest}")
-    yield from _check_chain(evidence, "delta_sha256", apply_delta)
-    yield from _check_chain(evidence, "patch_sha256", _apply_patch_to_copy)
+    yield from _check_difference_chain(evidence)
 
 
 def _get_file_digest(manifest, operation) -> str | None:
@@ -52,36 +51,32 @@ def _get_file_digest(manifest, operation) -> str | None:
     )
 
 
-def _apply_patch_to_copy(parent_codes, patch: bytes):
-    codes = parent_codes.copy()
-    apply_patch(codes, patch)
-    return codes
-
-
-def _check_chain(evidence: Evidence, digest_field: str, apply_difference):
-    """Each version follows from its parent and the file that `digest_field` names."""
+def _check_difference_chain(evidence: Evidence):
+    """A version's delta and patch both lead from its parent's codes to its codes and labels."""
     files, shape = evidence.history.files, evidence.deployment.shape
     codes = None
     for version in itertools.takewhile(evidence.manifests.__contains__, itertools.count(1)):
         manifest = evidence.manifests[version]
-        digest = getattr(manifest, digest_field)
-        if codes is not None and digest in files:
-            try:
-                codes = apply_difference(codes, files[digest])
-            except VerificationError as error:
-                yield Violation("P3", "inconsistent_files", f"version {version}: {error}")
+        results = []
+        if manifest.codes_sha256 in files:
+            results.append(np.frombuffer(files[manifest.codes_sha256], np.uint8).reshape(shape))
+        try:
+            if codes is not None and manifest.delta_sha256 in files:
+                results.append(apply_delta(codes, files[manifest.delta_sha256]))
+            if codes is not None and manifest.patch_sha256 in files:
+                results.append(codes.copy())
+                apply_patch(results[-1], files[manifest.patch_sha256])
+        except VerificationError as error:
+            yield Violation("P3", "inconsistent_files", f"version {version}: {error}")
+            return
+        if not results:
+            return
+        for codes in results:
+            labels = build_labels_header(*shape) + decode_codes(codes).tobytes()
+            digests = [hashlib.sha256(content).hexdigest() for content in (codes.tobytes(), labels)]
+            if digests != [manifest.codes_sha256, manifest.sha256]:
+                yield Violation("P3", "inconsistent_files", f"version {version}: {manifest}")
                 return
-        elif manifest.codes_sha256 in files:
-            codes = np.frombuffer(files[manifest.codes_sha256], np.uint8).reshape(shape)
-        elif (labels := evidence.get_labels(version)) is not None:
-            codes = np.ascontiguousarray(encode_by_finding(labels).T)
-        else:
-            return
-        labels = build_labels_header(*shape) + decode_codes(codes).tobytes()
-        digests = [hashlib.sha256(content).hexdigest() for content in (codes.tobytes(), labels)]
-        if digests != [manifest.codes_sha256, manifest.sha256]:
-            yield Violation("P3", "inconsistent_files", f"version {version}: {manifest}")
-            return
 
 
 def check_read_order(evidence: Evidence):

@@ -83,11 +83,12 @@ class Sender:
                 delay = min(2 * delay, MAX_HEDGE_DELAY_SECONDS)
         raise AssertionError("node_indices is empty")
 
-    async def send_upload(self, round_number: int, upload: Upload):
+    async def send_upload(self, round_number: int, upload: Upload, delay=1):
         """Retry `upload` until it gets a receipt or a final refusal."""
         return await self.send_hedged(
             lambda node_index: self.recorder.put_upload(node_index, round_number, upload),
             is_upload_final,
+            delay,
         )
 
     async def send_resumable_upload(self, round_number: int, upload: Upload):
@@ -108,7 +109,7 @@ class Sender:
                     break
             return operation
 
-        return await self.send_hedged(send_parts, is_upload_final, delay=2)
+        return await self.send_hedged(send_parts, is_upload_final)
 
 
 def is_upload_final(operation) -> bool:

@@ -2,12 +2,14 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
 from petrel.metadata.schedule import ARRIVAL_GRACE
 from tests.faults.clients.hostile_traffic import HOSTILE_BEHAVIOURS
 from tests.faults.clients.sender import Sender
 
 LATE_UPLOAD_PROBABILITY = 0.02
+HEDGE_DELAY_SECONDS = 0.5
 
 
 class Workload:
@@ -55,7 +57,8 @@ class Workload:
         site_count = len(sender.deployment.site_names)
         if self._random.random() < len(self._hostile_behaviours) / site_count / 2:
             await self._random.choice(self._hostile_behaviours)(sender, round_number, upload)
-        send = self._random.choice([sender.send_upload] * 3 + [sender.send_resumable_upload])
+        send_whole_body = partial(sender.send_upload, delay=HEDGE_DELAY_SECONDS)
+        send = self._random.choice([send_whole_body] * 3 + [sender.send_resumable_upload])
         operation = await send(round_number, upload)
         if operation.error_code == "round_closed":
             # A job that reads the round number again and retries with the same key.
