@@ -5,6 +5,7 @@ PYTEST := $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfil
 # Excluded from `make test`, which must take under 10 minutes on 2 cores.
 SLOW_TESTS := \
 	tests/admin/test_openapi.py \
+	tests/client/test_site_installation.py \
 	tests/metadata/test_start_rules_model.py \
 	tests/server/test_combining_rule.py \
 	tests/server/test_public_port.py \

@@ -1,14 +1,16 @@
 """Time every command and SDK call on a local three-node cluster, at a small and at the full size.
 
     python benchmarks/interfaces.py [--repeats 3] [--size small --size full] [--files-only]
+        [--site-python PATH]
 
-Prints a Markdown table of median and slowest seconds. All sites are enrolled, but only two upload:
-benchmarks/round.py measures loaded rounds.
+Prints a Markdown table of median and slowest seconds, and the CPU seconds of each command. All
+sites are enrolled, but only two upload: benchmarks/round.py measures loaded rounds.
 """
 
 import gzip
 import itertools
 import os
+import resource
 import statistics
 import subprocess
 import sys
@@ -69,11 +71,15 @@ SIZES = {"small": Size(10, 1000, 4), "full": Size(600, 1_000_000, 20)}
 class Session:
     """The measurements of one size."""
 
-    def __init__(self, directory: Path, size: Size, cluster: LocalCluster) -> None:
+    def __init__(
+        self, directory: Path, size: Size, cluster: LocalCluster, site_python: str
+    ) -> None:
+        self.cpu_seconds: dict[str, list[float]] = defaultdict(list)
         self.seconds: dict[str, list[float]] = defaultdict(list)
         self._directory = directory
         self._size = size
         self._cluster = cluster
+        self._site_python = site_python
         self._counter = itertools.count()
 
     @contextmanager
@@ -96,17 +102,26 @@ class Session:
             ),
             "PETREL_STATE_DIRECTORY": f"state/{site}",
         }
-        with self.time_block(f"`petrel {command}`{label.removeprefix(command)}"):
+        row_label = f"`petrel {command}`{label.removeprefix(command)}"
+        python = self._site_python if site else sys.executable
+        previous_cpu_seconds = get_child_cpu_seconds()
+        with self.time_block(row_label):
             result = subprocess.run(
-                [sys.executable, "-m", "petrel", *command.split(), *arguments.split()],
+                [python, "-m", "petrel", *command.split(), *arguments.split()],
                 cwd=self._directory,
                 env=environment,
                 capture_output=True,
             )
+        self.cpu_seconds[row_label].append(get_child_cpu_seconds() - previous_cpu_seconds)
         if result.returncode:
             raise click.ClickException(
                 f"{label} failed: {(result.stderr + result.stdout).decode()}"
             )
+
+    def format_cell(self, label: str) -> str:
+        seconds, cpu_seconds = self.seconds[label], self.cpu_seconds[label]
+        cpu_text = f", CPU {statistics.median(cpu_seconds):.2f}" if cpu_seconds else ""
+        return f"{statistics.median(seconds):.3f} ({max(seconds):.3f}){cpu_text}"
 
     def create_client(self, site: str) -> Client:
         return Client.from_credentials(
@@ -249,6 +264,12 @@ class Session:
                 cluster.kill_node(2)
 
 
+def get_child_cpu_seconds() -> float:
+    """Only children that have exited count, so the running nodes do not."""
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
 def wait_for_readiness(cluster: LocalCluster, node_index: int, expected_detail: str = "") -> None:
     """Return once `/readyz` succeeds, or fails with `expected_detail`."""
     transport = cluster.operator.transport
@@ -267,14 +288,14 @@ def wait_for_readiness(cluster: LocalCluster, node_index: int, expected_detail: 
         time.sleep(0.05)
 
 
-def measure_size(size: Size, repeat_count: int, files_only: bool) -> dict[str, list[float]]:
+def measure_size(size: Size, repeat_count: int, files_only: bool, site_python: str) -> Session:
     with tempfile.TemporaryDirectory(prefix="petrel-interfaces-") as name:
         directory = Path(name)
         cluster = LocalCluster(
             directory / "cluster", 3, size.image_count, size.finding_count, SETTINGS
         )
         with cluster:
-            session = Session(directory, size, cluster)
+            session = Session(directory, size, cluster, site_python)
             session.prepare_files()
             for repeat_index in range(repeat_count):
                 session.time_file_commands(f"site-{2 + repeat_index}")
@@ -283,19 +304,30 @@ def measure_size(size: Size, repeat_count: int, files_only: bool) -> dict[str, l
                     session.time_operator_commands()
         for _ in range(0 if files_only else repeat_count):
             session.time_cluster_lifecycle()
-        return session.seconds
+        return session
 
 
 @click.command(help=__doc__)
 @click.option("--repeats", "repeat_count", type=click.IntRange(1, 8), default=3)
 @click.option("--size", "size_names", type=click.Choice(SIZES), multiple=True, default=list(SIZES))
 @click.option("--files-only", is_flag=True, help="Only validate, upload and download each type.")
-def main(repeat_count: int, size_names: tuple[str, ...], files_only: bool) -> None:
-    results = [measure_size(SIZES[name], repeat_count, files_only) for name in size_names]
+@click.option(
+    "--site-python",
+    type=click.Path(exists=True, dir_okay=False),
+    default=sys.executable,
+    help="Runs the site's commands, such as from an installation of client/.",
+)
+def main(
+    repeat_count: int, size_names: tuple[str, ...], files_only: bool, site_python: str
+) -> None:
+    site_python = str(Path(site_python).absolute())
+    sessions = [
+        measure_size(SIZES[name], repeat_count, files_only, site_python) for name in size_names
+    ]
     click.echo(f"| Call | {' | '.join(f'{name}: median (slowest), s' for name in size_names)} |")
     click.echo("|---" * (len(size_names) + 1) + "|")
-    for label in results[0]:
-        cells = [f"{statistics.median(r[label]):.3f} ({max(r[label]):.3f})" for r in results]
+    for label in sessions[0].seconds:
+        cells = [session.format_cell(label) for session in sessions]
         click.echo(f"| {label} | {' | '.join(cells)} |")
 
 

@@ -3,7 +3,8 @@
     python create_trial_data.py template.csv SITE...
 
 `features.npy` stands in for the images of the template. `SITE.csv` holds the predictions of a model
-that is the true linear model plus an error of the site's own.
+that is the true linear model plus an error of the site's own. `validation.npz` stands in for a
+site's labelled private images.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import numpy as np
 from scipy.special import expit
 
 FEATURE_COUNT = 16
+VALIDATION_IMAGE_COUNT = 2000
 
 
 def create_trial_data(template_path: Path, site_names: list[str]) -> None:
@@ -31,6 +33,9 @@ def create_trial_data(template_path: Path, site_names: list[str]) -> None:
             writer.writerow(header)
             for row, values in zip(rows, probabilities.tolist(), strict=True):
                 writer.writerow([row[0], *values])
+    features = generator.normal(size=(VALIDATION_IMAGE_COUNT, FEATURE_COUNT))
+    labels = generator.binomial(1, expit(features @ true_weights - 2))
+    np.savez("validation.npz", features=features, labels=labels)
 
 
 if __name__ == "__main__":

@@ -175,6 +175,7 @@ class SdkGroup:
             client.upload_predictions(
                 predictions,
                 round_number=self._plan.round_number,
+                should_validate=False,
                 on_progress=stall_after_first_request,
             )
         except NotSavedError:

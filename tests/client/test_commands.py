@@ -62,6 +62,42 @@ def test_validate_compares_with_the_teacher_also_offline(
     assert "probably swapped" in result.stdout
 
 
+def test_upload_warns_of_shuffled_rows_and_its_receipt_verifies(network, shell, tmp_path):
+    network.publish_round()
+    np.save(tmp_path / "shuffled.npy", np.random.default_rng(0).permutation(PREDICTIONS))
+    upload = shell.run_petrel("upload", "shuffled.npy", "--json")
+    assert (upload.returncode, "probably shuffled" in upload.stderr) == (0, True)
+    (tmp_path / "receipt.json").write_text(upload.stdout)
+    assert "signature is valid" in shell.run_petrel("receipt", "verify", "receipt.json").stdout
+    (tmp_path / "receipt.json").write_text(json.dumps(json.loads(upload.stdout) | {"round": 999}))
+    result = shell.run_petrel("receipt", "verify", "receipt.json", "--json")
+    assert (result.returncode, json.loads(result.stdout)["is_valid"]) == (1, False)
+
+
+def test_download_offers_the_cache_during_an_outage(network, credentials, interceptor, tmp_path):
+    expected = network.publish_round()
+    shell = SiteShell(tmp_path, interceptor.route(credentials))
+    assert shell.run_petrel("download", "--output=first.npy").returncode == 0
+    interceptor.hook = lambda exchange: None
+    refusal = shell.run_petrel("download", "--output=t.npy", "--retry-seconds=0")
+    assert f"--cached writes version {expected.version}" in refusal.stderr
+    assert shell.run_petrel("download", "--output=t.npy", "--cached").returncode == 0
+    assert np.array_equal(np.load(tmp_path / "t.npy"), expected.labels, equal_nan=True)
+
+
+def test_waiting_upload_reports_and_outlasts_an_outage(credentials, interceptor, tmp_path):
+    interceptor.hook = lambda exchange: None
+    np.save(tmp_path / "predictions.npy", PREDICTIONS)
+    shell = SiteShell(tmp_path, interceptor.route(credentials))
+    upload = shell.start_petrel("upload", "predictions.npy", "--wait", "--retry-seconds=0")
+    try:
+        first_line = upload.stderr.readline()
+    finally:
+        interceptor.hook = lambda exchange: exchange.relay()
+        result = wait_for_process(upload)
+    assert (first_line.startswith("Still retrying"), result.returncode) == (True, 0)
+
+
 def test_unknown_outcome_exits_with_75(credentials, interceptor, tmp_path):
     interceptor.hook = lambda exchange: None if exchange.command == "PATCH" else exchange.relay()
     np.save(tmp_path / "predictions.npy", PREDICTIONS)
@@ -150,6 +186,26 @@ def test_example_job_scores_uploads_waits_and_distills(network, credentials, she
     assert losses[-1] < losses[0]
     weights = torch.load(tmp_path / "student.pt")
     assert all(tensor.isfinite().all() for tensor in weights.values())
+
+
+def test_example_job_distills_from_the_latest_teacher_after_a_missed_round(
+    network, credentials, shell, tmp_path, monkeypatch, capsys
+):
+    pytest.importorskip("torch")
+    monkeypatch.syspath_prepend(EXAMPLES)
+    monkeypatch.setenv("PETREL_CREDENTIALS", shell.environment["PETREL_CREDENTIALS"])
+    from hourly_job import run_job
+
+    teacher = network.publish_round()
+    Client(credentials).upload_predictions(PREDICTIONS)  # So the job's upload is refused.
+    features = np.nan_to_num(np.log(PREDICTIONS / (1 - PREDICTIONS)))
+    np.save(tmp_path / "features.npy", features)
+    np.savez(tmp_path / "validation.npz", features=features, labels=features > -2)
+    paths = [tmp_path / name for name in ("features.npy", "student.pt", "validation.npz")]
+    assert run_job(*paths) == 1
+    output = capsys.readouterr().out
+    assert f"teacher version {teacher.version}\n" in output
+    assert float(output.split("a gain of ")[1]) > 0.1
 
 
 @pytest.mark.parametrize("is_published", [[True, False], [False, False]])

@@ -1,10 +1,19 @@
 """The comparison with the teacher finds pipeline bugs, and accepts weak honest models."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
-from scipy.special import expit
+from scipy.special import expit, softmax
 
-from petrel.client.validation import FindingComparison, compare_with_teacher, describe_results
+from petrel.client.predictions import Predictions
+from petrel.client.proxy_set import ProxySet
+from petrel.client.validation import (
+    FindingComparison,
+    build_report,
+    compare_with_teacher,
+    describe_results,
+)
 from petrel.protocol.codes import encode_by_finding
 
 FINDINGS = ["a", "b", "c", "d"]
@@ -56,6 +65,40 @@ def test_inverted_scores_are_found():
 def test_abstention_and_constant_finding_are_not_problems():
     verdicts, problems = compare(lambda logits: logits * [1, 1, np.nan, 0])
     assert (verdicts, problems) == (["agrees", "agrees", "not_compared", "uncorrelated"], [])
+
+
+def report_on(change, has_teacher):
+    random = np.random.default_rng(0)
+    logits = 0.3 * random.normal(size=(3000, 4)) + random.normal(size=(3000, 1)) - 2
+    proxy_set = ProxySet("id", len(logits), FINDINGS, b"")
+    teacher = SimpleNamespace(proxy_set=proxy_set, version=1, codes=encode_logits(logits).T)
+    predictions = Predictions(proxy_set, change(logits).astype(np.float16).T)
+    return build_report(predictions, [], teacher if has_teacher else None)
+
+
+@pytest.mark.parametrize("has_teacher", [False, True])
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        (np.zeros_like, "Every value is 0:"),
+        (lambda logits: expit(expit(logits)), "sigmoid applied twice"),
+        (lambda logits: softmax(logits, axis=1), "softmax"),
+        (lambda logits: expit(logits[[0] * len(logits)]), "Every row is the same"),
+        (lambda logits: expit(logits[::4].repeat(4, axis=0)), "75% of the rows repeat"),
+        (lambda logits: expit(logits * [1, 1, 1, 0]), "'d' is constant"),
+        (lambda logits: logits > -2, "labels, not probabilities"),
+    ],
+)
+def test_bug_in_the_values_is_named_as_the_only_cause(change, cause, has_teacher):
+    report = report_on(change, has_teacher)
+    [message] = report.problems + report.warnings
+    assert cause in message
+
+
+@pytest.mark.parametrize("has_teacher", [False, True])
+def test_honest_values_cause_no_message(has_teacher):
+    report = report_on(expit, has_teacher)
+    assert (report.is_valid, report.warnings) == (True, [])
 
 
 def test_correlation_that_screening_would_drop_is_a_warning():

@@ -34,7 +34,9 @@ def test_metadata_columns_are_refused_and_each_remedy_works(read):
     assert read(METADATA, **options) == (IMAGE_IDS, ["Male", "Edema"])
 
 
-@pytest.mark.parametrize("row", ["Total,1,1", "# end of list", "Exported on 3 March by A. Smith"])
+@pytest.mark.parametrize(
+    "row", ["Total,2,3", "```", "# end of list", "Exported on 3 March by A. Smith"]
+)
 def test_row_that_is_no_image_is_refused(read, row):
     with pytest.raises(TableError, match=r"line 5.*not an image"):
         read(f"image_id,Edema,Mass\n{ROWS}{row}\n")

@@ -37,6 +37,7 @@ def test_site_without_a_list_is_approved_for_all_findings(tmp_path, text):
     [
         ("name,city\nSouth Clinic,Springfield\n", {"South Clinic": None}),
         ("name,city,Mass\nSouth Clinic,Springfield,yes\n", {"South Clinic": ["Mass"]}),
+        ("name\nSouth\xa0Clinic\n", {"South Clinic": None}),
         ("name\nLake Health D/B/A Lake Hospital\n", {"Lake Health D/B/A Lake Hospital": None}),
         ('name,findings\na,"Mass, Edema"\n', {"a": ["Edema", "Mass"]}),
     ],
@@ -71,6 +72,7 @@ def test_column_options_map_ignore_and_select(tmp_path):
         ("findings,name\nMass\n", "line 2, column 'name': the row has values but no ID"),
         ("name,Edema\na,maybe\n", "line 2, column 'Edema': the cell is 'maybe'"),
         ("name\na\n\nA\n", "line 4: the name 'A' repeats line 2"),
+        ("name\na\nTotal\n", "line 3.*not a site"),
         ("name\n../a\n", "line 2: the name '../a' is invalid"),
     ],
 )

@@ -9,10 +9,12 @@ import numpy as np
 
 from petrel.cli.client_support import ProgressPrinter, Seconds, pass_client
 from petrel.cli.options import print_json
+from petrel.client.errors import ProblemError, TransportError
 from petrel.client.output_file import OutputChangedError, observe_file
 from petrel.client.site import Client
-from petrel.client.teacher import Teacher
+from petrel.client.teacher import TABLE_SUFFIXES, Teacher
 from petrel.files.atomic_writes import replace_atomically
+from petrel.tables.files import require_table_support
 
 
 @click.command()
@@ -41,6 +43,12 @@ from petrel.files.atomic_writes import replace_atomically
     type=click.Path(dir_okay=False, path_type=Path),
     help="Also write a boolean .npy file [image, finding] that marks the provisional labels.",
 )
+@click.option(
+    "--cached",
+    "is_cached",
+    is_flag=True,
+    help="Write the last downloaded version without asking the cluster, as during an outage.",
+)
 @pass_client()
 def download(
     client: Client,
@@ -49,6 +57,7 @@ def download(
     timeout: float,
     include_provisional: bool,
     mask_path: Path | None,
+    is_cached: bool,
     as_json: bool,
 ) -> None:
     """Download the latest teacher, verify it, and write it atomically.
@@ -62,9 +71,17 @@ def download(
         raise click.UsageError("--provisional-mask needs --include-provisional")
     if mask_path is not None and mask_path.resolve() == output_path.resolve():
         raise click.UsageError(f"--provisional-mask and --output both name {output_path}")
+    if is_cached and round_number is not None:
+        raise click.UsageError("--cached cannot be combined with --wait-for-round")
+    if output_path.suffix.lower() in TABLE_SUFFIXES:
+        require_table_support()
     while True:
         with suppress(OutputChangedError), observe_file(output_path) as rename_guard:
-            teacher = _obtain_teacher(client, round_number, timeout, include_provisional)
+            teacher = (
+                _read_cached_teacher(client, include_provisional)
+                if is_cached
+                else _obtain_teacher(client, round_number, timeout, include_provisional)
+            )
             guard = _write_mask(teacher, mask_path, rename_guard) if mask_path else rename_guard
             teacher.save(output_path, guard)
             break
@@ -98,6 +115,12 @@ def _write_mask(
         yield
 
 
+def _read_cached_teacher(client: Client, include_provisional: bool) -> Teacher:
+    if (teacher := client.get_cached_teacher(include_provisional=include_provisional)) is None:
+        raise click.ClickException("the state directory has no teacher; download without --cached")
+    return teacher
+
+
 def _obtain_teacher(
     client: Client, round_number: int | None, timeout: float, include_provisional: bool
 ) -> Teacher:
@@ -109,9 +132,16 @@ def _obtain_teacher(
         return client.wait_for_teacher(
             round_number, timeout, include_provisional=include_provisional, on_progress=progress
         )
-    teacher = client.get_latest_teacher(
-        include_provisional=include_provisional, on_progress=progress
-    )
+    try:
+        teacher = client.get_latest_teacher(
+            include_provisional=include_provisional, on_progress=progress
+        )
+    except (ProblemError, TransportError) as error:
+        if (cached := client.get_cached_teacher()) is None:
+            raise
+        raise click.ClickException(
+            f"{error}. --cached writes version {cached.version} from the state directory"
+        ) from error
     if teacher is None:
         raise click.ClickException(
             "no teacher version is published yet; wait for one with --wait-for-round"

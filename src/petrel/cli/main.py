@@ -1,6 +1,7 @@
 """The command group. Each command's module is imported on use, so that `--help` starts quickly."""
 
 import importlib
+from importlib.util import find_spec
 from typing import Any
 
 import click
@@ -9,6 +10,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "upload": ("upload:upload", "Upload a site's predictions and print the receipt."),
     "download": ("download:download", "Download and verify the teacher."),
     "validate": ("validate:validate", "Check a prediction file without uploading it."),
+    "receipt": ("receipt:receipt", "Verify the signature of a saved receipt."),
     "check": ("check:check", "Test a site's DNS, proxy, TLS, credentials and proxy set."),
     "proxy-set": ("proxy_set:proxy_set", "Export the image IDs and findings as a CSV template."),
     "demo": ("demo:demo", "Run a local cluster with simulated sites, and write a report."),
@@ -31,13 +33,23 @@ COMMANDS: dict[str, tuple[str, str]] = {
 """Command name -> (`module:attribute` under `petrel.cli`, summary)."""
 
 
+def is_installed(command_name: str) -> bool:
+    """The site distribution has only the modules of a site's commands."""
+    return find_spec(f"petrel.cli.{COMMANDS[command_name][0].partition(':')[0]}") is not None
+
+
 class LazyGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return sorted(COMMANDS)
+        return sorted(filter(is_installed, COMMANDS))
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in COMMANDS:
             return None
+        if not is_installed(cmd_name):
+            raise click.ClickException(
+                f"`petrel {cmd_name}` needs the distribution petrel-distill; petrel-distill-client "
+                "has only a site's commands"
+            )
         module_name, attribute = COMMANDS[cmd_name][0].split(":")
         module = importlib.import_module(f"petrel.cli.{module_name}")
         command: click.Command = getattr(module, attribute)
@@ -45,7 +57,7 @@ class LazyGroup(click.Group):
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
         with formatter.section("Commands"):
-            formatter.write_dl([(name, COMMANDS[name][1]) for name in sorted(COMMANDS)])
+            formatter.write_dl([(name, COMMANDS[name][1]) for name in self.list_commands(ctx)])
 
     def invoke(self, ctx: click.Context) -> Any:
         from petrel.protocol.errors import PetrelError
@@ -57,6 +69,8 @@ class LazyGroup(click.Group):
 
 
 @click.group(cls=LazyGroup)
-@click.version_option(package_name="petrel-distill")
+@click.version_option(
+    package_name="petrel-distill" if is_installed("node") else "petrel-distill-client"
+)
 def main() -> None:
     """Train shared diagnostic models without moving scans or weights."""

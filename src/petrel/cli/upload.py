@@ -15,6 +15,7 @@ from petrel.cli.client_support import (
     print_or_discard,
 )
 from petrel.cli.options import format_json
+from petrel.cli.receipt import format_receipt
 from petrel.client.errors import OutcomeUnknownError
 from petrel.client.site import Client
 from petrel.protocol.errors import PetrelError
@@ -51,7 +52,8 @@ def report_failure(command: Command) -> Command:
     "--wait",
     "should_wait",
     is_flag=True,
-    help="Wait for the round's window before uploading, so that its teacher follows soon.",
+    help="Wait for the round's window before uploading, so that its teacher follows soon, and "
+    "retry through any outage.",
 )
 @report_failure
 @pass_read_options
@@ -66,6 +68,8 @@ def upload(
 ) -> None:
     """Upload the predictions in FILE (.npy, .npz, CSV or Parquet) and print the receipt.
 
+    What `petrel validate` would report is printed as warnings.
+
     Exit status: 0 saved, 1 not saved, 75 unknown. After 75, run the same command again: it never
     counts the predictions twice.
     """
@@ -76,15 +80,7 @@ def upload(
         wait_seconds=math.inf if should_wait else 0,
         on_progress=ProgressPrinter("Uploaded"),
     )
-    if as_json:
-        print_or_discard(format_json(receipt))
-        return
-    print_or_discard(
-        f"Saved in round {receipt.round} for {receipt.site}.\n"
-        f"  saved at         {receipt.saved_at:%Y-%m-%d %H:%M:%S %Z}\n"
-        f"  sha256           {receipt.sha256}\n"
-        f"  idempotency key  {receipt.idempotency_key}"
-    )
+    print_or_discard(format_json(receipt) if as_json else format_receipt(receipt))
 
 
 def _exit_with_outcome(outcome: str, detail: str, as_json: bool) -> NoReturn:

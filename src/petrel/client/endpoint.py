@@ -9,13 +9,13 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
-from urllib.parse import unquote
-from urllib.request import getproxies, proxy_bypass
 
 import msgspec
 import urllib3
 
+from petrel.client.certificate_errors import describe_certificate_error
 from petrel.client.errors import ProblemError, TransportError
+from petrel.client.proxies import build_proxy_headers, create_proxy_context, get_proxy_url
 from petrel.protocol.credentials import CredentialsError
 from petrel.protocol.errors import ErrorCode, Problem
 
@@ -58,17 +58,6 @@ def create_tls_context(ca_certificate: str, ca_file: Path | None) -> ssl.SSLCont
         except OSError as error:
             raise CredentialsError(f"cannot load the CA file {ca_file}: {error}") from error
     return context
-
-
-def get_proxy_url(url: urllib3.util.Url) -> urllib3.util.Url | None:
-    """Return the proxy that HTTPS_PROXY and NO_PROXY select for `url`."""
-    proxy = getproxies().get("https")
-    if not proxy or proxy_bypass(url.netloc or ""):
-        return None
-    try:
-        return urllib3.util.parse_url(proxy if "://" in proxy else f"http://{proxy}")
-    except urllib3.exceptions.LocationParseError:
-        raise CredentialsError("HTTPS_PROXY is not a valid URL") from None
 
 
 def run_in_background(function: Callable[[], T]) -> Future[T]:
@@ -191,11 +180,12 @@ class Endpoint:
             cause = inner
         route = f"{self.url} via proxy {self.proxy_url.netloc}" if self.proxy_url else self.url
         if isinstance(cause, ssl.SSLCertVerificationError):
-            return TransportError(
-                f"{route}: the TLS certificate is not trusted ({cause.verify_message}); if a proxy "
-                "inspects TLS, pass its CA with --ca-file or PETREL_CA_FILE",
-                is_permanent=True,
-            )
+            proxy = self._pool if isinstance(self._pool, urllib3.ProxyManager) else None
+            owner, address = "the", self.address
+            if self.proxy_url and isinstance(error, urllib3.exceptions.ProxyError):
+                owner, address, proxy = "the proxy's", self.proxy_url, None
+            detail = describe_certificate_error(cause, address, proxy)
+            return TransportError(f"{route}: {owner} TLS certificate {detail}", is_permanent=True)
         return TransportError(
             f"{route}: {cause}", is_permanent="Tunnel connection failed: 40" in str(cause)
         )
@@ -210,14 +200,12 @@ def _create_pool(
 ) -> urllib3.PoolManager:
     if proxy_url is None:
         return urllib3.PoolManager(ssl_context=tls_context, maxsize=4)
-    if proxy_url.scheme not in ("http", "https"):
-        raise CredentialsError(f"HTTPS_PROXY has scheme {proxy_url.scheme}; expected http or https")
-    # urllib3 encodes the text as Latin-1, so this sends the bytes that the URL spells.
-    basic_auth = unquote(proxy_url.auth or "", encoding="latin-1")
     return urllib3.ProxyManager(
         proxy_url._replace(auth=None).url,
-        proxy_headers=urllib3.make_headers(proxy_basic_auth=basic_auth or None),
-        proxy_ssl_context=tls_context,
+        proxy_headers=build_proxy_headers(proxy_url),
+        proxy_ssl_context=create_proxy_context(tls_context)
+        if proxy_url.scheme == "https"
+        else None,
         ssl_context=tls_context,
         maxsize=4,
     )

@@ -5,6 +5,7 @@ rename, it holds a version that was published before that request, and so is not
 """
 
 import os
+import sys
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -22,11 +23,13 @@ def observe_file(path: Path) -> Iterator[AbstractContextManager[None]]:
     """Yield a guard for one rename, which raises OutputChangedError if `path` was replaced."""
     with ExitStack() as stack:
         inode = _get_inode(path)
-        with suppress(OSError):
-            # While the file is open, no replacement can get its inode number.
-            descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-            stack.callback(os.close, descriptor)
-            inode = os.fstat(descriptor).st_ino
+        # While the file is open, no replacement can get its inode number. Windows cannot replace
+        # an open file, but NTFS has a counter in that number.
+        if sys.platform != "win32":
+            with suppress(OSError):
+                descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+                stack.callback(os.close, descriptor)
+                inode = os.fstat(descriptor).st_ino
         yield _lock_unchanged_file(path, inode)
 
 
@@ -51,4 +54,5 @@ def _lock_unchanged_file(path: Path, inode: int | None) -> Iterator[None]:
                 yield
                 return
             finally:
-                lock_path.unlink()
+                if sys.platform != "win32":  # It cannot delete an open file.
+                    lock_path.unlink()

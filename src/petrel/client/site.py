@@ -32,6 +32,7 @@ from petrel.client.teacher_wait import ManifestWaiter, ServedManifest
 from petrel.client.transport import Transport
 from petrel.client.upload import build_body, upload_body
 from petrel.client.validation import ValidationReport, build_report
+from petrel.protocol.codes import Codes
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt, RoundInfo, SiteInfo
@@ -122,6 +123,10 @@ class Client:
         send_get = partial(self.transport.send_request, "GET")
         return look_up_receipt(send_get, round_number, self._public_keys).receipt
 
+    def verify_receipt(self, document: bytes) -> Receipt:
+        """Check the signature of a receipt in JSON, offline. Raises VerificationError."""
+        return decode_signed(document, Receipt, self._public_keys)
+
     def upload_predictions(
         self,
         predictions: Any,
@@ -133,20 +138,26 @@ class Client:
         allow_partial: bool = False,
         round_number: int | None = None,
         wait_seconds: float = 0,
+        should_validate: bool = True,
         on_progress: ProgressCallback = ignore_progress,
     ) -> Receipt:
         """Upload an array, tensor, DataFrame, file or `Predictions`; return the verified receipt.
 
         `columns` to `allow_partial` are those of ReadOptions. The upload goes to `round_number`,
         by default the open round, at once, or when its window begins if that is within
-        `wait_seconds`.
+        `wait_seconds`. It also retries through an outage for that long.
+
+        With `should_validate`, what `validate_predictions` would report is logged as warnings. The
+        comparison uses the cached teacher, and downloads one only if there is none.
 
         Raises NotSavedError (PredictionError for invalid input) or OutcomeUnknownError. After the
         latter, or a crash, the same call returns the original receipt if the upload was saved.
         """
+        retry_seconds = max(self.transport.retry_seconds, wait_seconds)
         try:
-            enrolment = self._refresh_enrolment()
-            proxy_set = self._load_proxy_set(enrolment.proxy_set)
+            with self.transport.override_retry_seconds(retry_seconds):
+                enrolment = self._refresh_enrolment()
+                proxy_set = self._load_proxy_set(enrolment.proxy_set)
         except PetrelError as error:
             raise NotSavedError(str(error)) from error
         if enrolment.site is None:
@@ -156,7 +167,11 @@ class Client:
                 columns or {}, ignored_columns, id_column, input_scale, allow_partial
             )
             predictions = load_predictions(predictions, proxy_set, options)
-        for warning in predictions.list_warnings(enrolment.site.findings):
+        warnings = predictions.list_warnings(enrolment.site.findings)
+        if should_validate:
+            report = build_report(predictions, warnings, self._find_any_teacher())
+            warnings = [*report.problems, *report.warnings]
+        for warning in warnings:
             logger.warning("%s", warning)
         # Evidence of a fork must arrive before the round closes. The upload is saved regardless.
         try:
@@ -164,16 +179,17 @@ class Client:
                 self._history.present_newest(enrolment.site.cluster_id, retry_seconds=0)
         except HistoryForkError as error:
             logger.warning("%s", error)
-        return upload_body(
-            self.transport,
-            self.state,
-            enrolment.site,
-            predictions.proxy_set.id,
-            build_body(self.state, enrolment.site, predictions),
-            round_number=round_number,
-            wait_seconds=wait_seconds,
-            on_progress=on_progress,
-        )
+        with self.transport.override_retry_seconds(retry_seconds):
+            return upload_body(
+                self.transport,
+                self.state,
+                enrolment.site,
+                predictions.proxy_set.id,
+                build_body(self.state, enrolment.site, predictions),
+                round_number=round_number,
+                wait_seconds=wait_seconds,
+                on_progress=on_progress,
+            )
 
     def validate_predictions(self, predictions: Any, **options: Any) -> ValidationReport:
         """Check predictions locally, with the reader options of `upload_predictions`.
@@ -194,10 +210,30 @@ class Client:
             teacher = None
         except (ProblemError, TransportError) as error:
             warnings.append(f"Cannot get the latest teacher: {error}")
-            newest = self._read_newest_manifest(enrolment)
-            codes = self._teachers.read_cached_codes(newest) if newest else None
-            teacher = Teacher(newest, proxy_set, codes) if newest and codes is not None else None
+            teacher = self.get_cached_teacher()
+        if teacher is None:
+            warnings.append("There is no teacher to compare with.")
         return build_report(loaded, warnings, teacher)
+
+    def _find_any_teacher(self) -> Teacher | None:
+        """Ask each endpoint at most once: no failure here may prevent an upload."""
+        with suppress(PetrelError), self.transport.override_retry_seconds(0):
+            return self.get_cached_teacher() or self.get_latest_teacher()
+        return None
+
+    def get_cached_teacher(self, *, include_provisional: bool = False) -> Teacher | None:
+        """Return the newest version that this site has seen, if it is in the state directory.
+
+        It needs no connection, unless provisional labels are requested and were not cached.
+        """
+        enrolment = self.state.read_record(self._enrolment_path, Enrolment)
+        newest = self._read_newest_manifest(enrolment) if enrolment else None
+        if enrolment is None or newest is None or newest.proxy_set != enrolment.proxy_set.id:
+            return None
+        if (codes := self._teachers.read_cached_codes(newest)) is None:
+            return None
+        self._load_proxy_set(enrolment.proxy_set)
+        return self._build_teacher(newest, codes, include_provisional, ignore_progress)
 
     def get_latest_teacher(
         self, *, include_provisional: bool = False, on_progress: ProgressCallback = ignore_progress
@@ -285,6 +321,15 @@ class Client:
         patch: StartedDownload | None = None,
     ) -> Teacher:
         codes = self._teachers.fetch_codes(manifest, on_progress, patch)
+        return self._build_teacher(manifest, codes, include_provisional, on_progress)
+
+    def _build_teacher(
+        self,
+        manifest: Manifest,
+        codes: Codes,
+        include_provisional: bool,
+        on_progress: ProgressCallback,
+    ) -> Teacher:
         proxy_set = self._proxy_set
         if proxy_set is None or proxy_set.id != manifest.proxy_set:
             proxy_set = self.get_proxy_set()

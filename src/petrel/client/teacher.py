@@ -18,8 +18,10 @@ from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.teacher_files import apply_patch, build_labels_header
+from petrel.tables.files import require_table_support
 
 BLOCK_CELL_COUNT = 2**18
+TABLE_SUFFIXES = (".csv", ".parquet")
 
 
 def verify_codes(manifest: Manifest, content: bytes | Codes) -> Codes:
@@ -107,7 +109,8 @@ class Teacher:
         path = Path(path)
         try:
             with replace_atomically(path, rename_guard=rename_guard) as file:
-                if path.suffix.lower() in (".csv", ".parquet"):
+                if path.suffix.lower() in TABLE_SUFFIXES:
+                    require_table_support()
                     from petrel.client.teacher_table import write_teacher_table
 
                     write_teacher_table(self, file, is_csv=path.suffix.lower() == ".csv")

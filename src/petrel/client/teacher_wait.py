@@ -21,6 +21,7 @@ from petrel.client.errors import (
     TeacherTimeoutError,
     TransportError,
 )
+from petrel.client.outages import OutageReporter
 from petrel.client.receipts import look_up_receipt
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
@@ -77,6 +78,7 @@ class ManifestWaiter:
         self._started_at: dict[Endpoint, float] = {}
         self._failure_counts: Counter[Endpoint] = Counter()
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
+        self._reporter = OutageReporter()
 
     def wait_for_manifest(self, timeout_seconds: float) -> ServedManifest:
         """Return the manifest, and make the transport prefer a node that reported it.
@@ -163,6 +165,7 @@ class ManifestWaiter:
             self._record_failure(endpoint, error)
             return None
         self._errors.pop(endpoint, None)
+        self._reporter = OutageReporter()
         endpoint.failure_count = self._failure_counts[endpoint] = 0
         self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)
         return served if is_usable else None
@@ -184,11 +187,10 @@ class ManifestWaiter:
         if isinstance(error, ProblemError) and not error.is_retryable:
             raise error
         self._errors[endpoint] = error
-        if len(self._errors) == len(self._transport.endpoints) and all(
-            isinstance(error, TransportError) and error.is_permanent
-            for error in self._errors.values()
-        ):
-            raise error
+        if len(self._errors) == len(self._transport.endpoints):
+            if all(isinstance(e, TransportError) and e.is_permanent for e in self._errors.values()):
+                raise error
+            self._reporter.report_failure(error)
         self._failure_counts[endpoint] += 1
         if time.monotonic() - self._started_at[endpoint] > MIN_POLL_SECONDS:
             endpoint.failure_count = 0

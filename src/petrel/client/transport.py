@@ -3,8 +3,9 @@
 import os
 import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -14,6 +15,7 @@ import msgspec
 
 from petrel.client.endpoint import Body, Endpoint, Response, create_tls_context, run_in_background
 from petrel.client.errors import ProblemError, TransportError
+from petrel.client.outages import OutageReporter
 from petrel.protocol.credentials import Credentials, hash_token
 from petrel.protocol.errors import ErrorCode
 
@@ -79,6 +81,14 @@ class Transport:
     def close(self) -> None:
         for endpoint in self.endpoints:
             endpoint.close_connections()
+
+    @contextmanager
+    def override_retry_seconds(self, retry_seconds: float) -> Iterator[None]:
+        previous_seconds, self.retry_seconds = self.retry_seconds, retry_seconds
+        try:
+            yield
+        finally:
+            self.retry_seconds = previous_seconds
 
     def send_request(
         self,
@@ -160,6 +170,7 @@ class Transport:
         deadline = time.monotonic() + retry_seconds
         progress = get_progress()
         errors: dict[Endpoint, ProblemError | TransportError] = {}
+        reporter = OutageReporter()
         while True:
             now = time.monotonic()
             candidates = [
@@ -171,6 +182,8 @@ class Transport:
             if not candidates:
                 raise _summarize_errors(list(errors.values()))
             endpoint = min(candidates, key=lambda candidate: max(now, candidate.retry_at))
+            if len(errors) == len(self.endpoints):
+                reporter.report_failure(_summarize_errors(list(errors.values())))
             time.sleep(max(0, min(endpoint.retry_at, deadline) - now))
             started_at = time.monotonic()
             try:
@@ -182,7 +195,7 @@ class Transport:
                 errors[endpoint] = error
                 if get_progress() > progress:
                     progress, deadline = get_progress(), time.monotonic() + retry_seconds
-                    endpoint.failure_count = 0
+                    endpoint.failure_count, reporter = 0, OutageReporter()
                 elif time.monotonic() - started_at >= self.stall_seconds:
                     self.stall_seconds = min(1.5 * self.stall_seconds, MAX_STALL_SECONDS)
                 self.record_failure(endpoint, error)

@@ -1,4 +1,4 @@
-"""Comparing predictions with a teacher, to find pipeline bugs that no format check can see."""
+"""Checking predictions, alone and against a teacher, for bugs that no format check can see."""
 
 from functools import reduce
 from typing import Literal
@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from petrel.client.predictions import Predictions
 from petrel.client.teacher import Teacher
+from petrel.client.value_checks import SOFTMAX_MESSAGE, diagnose_values
 from petrel.protocol.codes import NAN_CODE, ONE_BITS, Codes
 from petrel.protocol.votes import MAX_POSITION, Probabilities, convert_to_positions
 
@@ -47,26 +48,39 @@ class ValidationReport(msgspec.Struct, frozen=True):
 def build_report(
     predictions: Predictions, warnings: list[str], teacher: Teacher | None
 ) -> ValidationReport:
-    if teacher is None:
-        warnings = [*warnings, "There is no teacher to compare with; only the format is checked."]
-        return ValidationReport(True, [], warnings, None, [])
-    results = compare_with_teacher(predictions.probabilities, teacher.codes, teacher.findings)
-    problems, finding_warnings = describe_results(results)
-    warnings = [*warnings, *finding_warnings]
-    return ValidationReport(not problems, problems, warnings, teacher.version, results)
+    findings = predictions.proxy_set.findings
+    rows = _sample_images(predictions.probabilities)
+    sample = predictions.probabilities.take(rows, axis=1)
+    diagnosis = diagnose_values(sample, findings)
+    if teacher is not None and teacher.proxy_set.id != predictions.proxy_set.id:
+        teacher = None
+    results = compare_with_teacher(sample, teacher.codes[rows], findings) if teacher else []
+    # A cause that is known would otherwise be blamed on the order of the rows or the columns.
+    problems, finding_warnings = describe_results(
+        [result for result in results if result.finding not in diagnosis.constant_findings]
+    )
+    if SOFTMAX_MESSAGE in diagnosis.warnings:
+        problems, finding_warnings = [SOFTMAX_MESSAGE] if problems else [], []
+    problems = [*diagnosis.problems, *problems]
+    warnings = [w for w in [*warnings, *diagnosis.warnings, *finding_warnings] if w not in problems]
+    version = teacher.version if teacher else None
+    return ValidationReport(not problems, problems, warnings, version, results)
+
+
+def _sample_images(probabilities: Probabilities) -> NDArray[np.intp]:
+    """Return ascending indices of images that have a value."""
+    smallest = reduce(np.minimum, (row & 0x7FFF for row in probabilities.view(np.int16)))
+    rows = np.flatnonzero(smallest <= ONE_BITS)
+    if len(rows) > SAMPLE_IMAGE_COUNT:
+        return np.sort(np.random.default_rng(0).choice(rows, SAMPLE_IMAGE_COUNT, replace=False))
+    return rows
 
 
 def compare_with_teacher(
     probabilities: Probabilities, teacher_codes: Codes, findings: list[str]
 ) -> list[FindingComparison]:
     """Compare `probabilities` [finding, image] with `teacher_codes` [image, finding]."""
-    smallest = reduce(np.minimum, (row & 0x7FFF for row in probabilities.view(np.int16)))
-    rows = np.flatnonzero(smallest <= ONE_BITS)
-    if len(rows) > SAMPLE_IMAGE_COUNT:
-        rows = np.sort(np.random.default_rng(0).choice(rows, SAMPLE_IMAGE_COUNT, replace=False))
-    correlations, counts = _correlate(
-        convert_to_positions(probabilities[:, rows]), teacher_codes[rows].T
-    )
+    correlations, counts = _correlate(convert_to_positions(probabilities), teacher_codes.T)
     thresholds = np.maximum(MIN_CORRELATION, STANDARD_ERROR_COUNT / np.sqrt(np.maximum(counts, 1)))
     strengths = np.maximum(0, np.abs(correlations) - thresholds)
     is_compared = counts.diagonal() >= MIN_IMAGE_COUNT

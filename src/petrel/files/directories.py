@@ -1,6 +1,7 @@
 """Making directory entries durable. A synced file can vanish until its directory is synced."""
 
 import os
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -16,6 +17,8 @@ def open_descriptor(path: Path | str, flags: int) -> Iterator[int]:
 
 
 def sync_directory(path: Path) -> None:
+    if sys.platform == "win32":
+        return  # Python cannot open a directory there.
     with open_descriptor(path, os.O_RDONLY) as descriptor:
         os.fsync(descriptor)
 

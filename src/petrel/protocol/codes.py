@@ -10,8 +10,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.protocol._codes import fill_codes, fill_values
 from petrel.protocol.errors import ApiError, ErrorCode
+
+try:
+    from petrel.protocol._codes import fill_codes, fill_values
+except ModuleNotFoundError:
+    from petrel.protocol.code_lookups import fill_codes, fill_values
 
 Codes = NDArray[np.uint8]
 

@@ -148,7 +148,10 @@ class SiteSimulation:
         started_at = time.monotonic()
         try:
             client.upload_predictions(
-                upload, round_number=round_number, wait_seconds=self._timeout_seconds
+                upload,
+                round_number=round_number,
+                wait_seconds=self._timeout_seconds,
+                should_validate=False,
             )
         except NotSavedError:
             if self._operator.get_round(round_number).state == "open":

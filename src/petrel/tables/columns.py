@@ -14,6 +14,8 @@ from petrel.tables.source import SourceTable
 
 PROBABILITY_PREFIX = re.compile(r"^(prob|proba|probability)_")
 MAX_LISTED_NAME_COUNT = 30
+REMARK = re.compile(r"(?i)# .*|\W+|((grand |sub)?totals?|sum|mean|average|count):?")
+"""The ID cell of a comment, a separator line or a summary row."""
 
 IdColumnFinder = Callable[[SourceTable, list[int]], int]
 """Selects one of the candidates if none has a customary name, or raises TableError."""

@@ -10,10 +10,10 @@ import pyarrow.compute as pc
 
 from petrel.protocol.names import has_formula, is_unnamed, normalize_name
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
-from petrel.tables.columns import Selection, format_names, select_columns
+from petrel.tables.columns import REMARK, Selection, format_names, select_columns
 from petrel.tables.files import prefix_errors, read_table
 from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError, TableSchema
-from petrel.tables.source import SourceTable
+from petrel.tables.source import CellError, SourceTable
 
 SCHEMA = TableSchema(IMAGE_ID_NAMES, allows_short_rows=True)
 MAX_FILE_SIZE = 2**31 - 1
@@ -28,7 +28,6 @@ METADATA_NAME = re.compile(
     r"|notes?"
 )
 """Such a column can be empty or hold only 0 and 1, as a finding does."""
-SUMMARY_ID = re.compile(r"# .*|((grand |sub)?totals?|sum|mean|average|count|end):?", re.IGNORECASE)
 NOTE = re.compile(r".*\s(?!.*\.[A-Za-z]{2,5}$).*")
 """Several words that do not end in a file extension."""
 
@@ -40,11 +39,12 @@ def read_proxy_table(
     with prefix_errors(path):
         table = read_table(path, SCHEMA, options, MAX_FILE_SIZE)
         selection = select_columns(table, SCHEMA, options, _find_id_column)
+        image_ids = _read_image_ids(selection.table, selection.id_column)
         if not findings:
             _check_finding_columns(selection)
             findings = list(selection.names.values())
         _check_finding_names(findings)
-        return _read_image_ids(selection.table, selection.id_column), list(findings)
+        return image_ids, list(findings)
 
 
 def _find_id_column(table: SourceTable, candidates: list[int]) -> int:
@@ -65,28 +65,32 @@ def _find_id_column(table: SourceTable, candidates: list[int]) -> int:
 
 
 def _check_finding_columns(selection: Selection) -> None:
-    def holds_labels(column_index: int) -> bool:
-        try:
-            return not (np.abs(selection.table.parse_labels(column_index)) > 1).any()
-        except TableError:
-            return False
-
-    metadata_columns = [
-        index
-        for index, name in selection.names.items()
+    reasons = {
+        index: reason
+        for index in selection.names
         if index not in selection.renamed_columns
-        and (
-            is_unnamed(name)
-            or METADATA_NAME.fullmatch(normalize_name(name))
-            or not holds_labels(index)
-        )
-    ]
-    if metadata_columns:
+        and (reason := _describe_metadata(selection.table, index))
+    }
+    if reasons:
         raise TableError(
-            f"the columns {selection.format_labels(metadata_columns)} do not look like findings, "
-            "which have a name and hold labels, probabilities or nothing; skip each with "
-            "--ignore-column NAME, or list the findings with --finding NAME"
+            f"the columns {selection.format_labels(list(reasons))} do not look like findings "
+            f"({next(iter(reasons.values()))}); skip each with --ignore-column NAME, keep it with "
+            "--column NAME=FINDING, or list the findings with --finding NAME"
         )
+
+
+def _describe_metadata(table: SourceTable, column_index: int) -> str | None:
+    """Return why the column is probably no finding."""
+    name = table.names[column_index]
+    if is_unnamed(name) or METADATA_NAME.fullmatch(normalize_name(name)):
+        return f"{table.get_label(column_index)!r} is no name of one"
+    try:
+        is_invalid = np.abs(table.parse_labels(column_index)) > 1
+    except CellError as error:
+        return f"{error.location} holds text"
+    if not is_invalid.any():
+        return None
+    return f"{table.describe_cell(int(is_invalid.argmax()), column_index)} is outside [-1, 1]"
 
 
 def _check_finding_names(findings: Sequence[str]) -> None:
@@ -132,7 +136,7 @@ def _read_image_ids(table: SourceTable, id_column: int) -> list[str]:
 def _find_remark_row(image_ids: list[str]) -> int | None:
     """Return a row with a total or a comment, or the first of the notes that end the table."""
     for row_index, image_id in enumerate(image_ids):
-        if SUMMARY_ID.fullmatch(image_id):
+        if REMARK.fullmatch(image_id):
             return row_index
     if not NOTE.fullmatch(image_ids[-1]):
         return None

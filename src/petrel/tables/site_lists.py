@@ -11,6 +11,7 @@ from petrel.protocol.admin_messages import Rosters, check_name
 from petrel.protocol.errors import ApiError
 from petrel.protocol.names import find_name, match_findings, normalize_name
 from petrel.tables.columns import (
+    REMARK,
     Selection,
     describe_unmapped_columns,
     format_names,
@@ -39,7 +40,8 @@ def read_site_list(path: Path, findings: Sequence[str], options: ColumnOptions) 
         table = read_table(path, SCHEMA, options, MAX_FILE_SIZE)
         selection = select_columns(table, SCHEMA, options, _refuse_missing_names)
         table = selection.table
-        site_names = table.get_text(selection.id_column).to_pylist()
+        cells = table.get_text(selection.id_column).to_pylist()
+        site_names = [re.sub("[\xa0\t\r\n]+", " ", cell) for cell in cells]
         _check_site_names(table, site_names)
         return dict(zip(site_names, _read_rosters(selection, findings), strict=True))
 
@@ -54,6 +56,11 @@ def _refuse_missing_names(table: SourceTable, candidates: list[int]) -> int:
 def _check_site_names(table: SourceTable, site_names: list[str]) -> None:
     first_rows: dict[str, int] = {}
     for row_index, name in enumerate(site_names):
+        if REMARK.fullmatch(name):
+            raise TableError(
+                f"{table.describe_row(row_index)}: {name[:40]!r} looks like a total or a note, not "
+                "a site; delete the row"
+            )
         try:
             check_name(name)
         except ApiError as error:

@@ -21,6 +21,12 @@ NUMBER = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 MAX_LABEL_LENGTH = 60
 
 
+class CellError(TableError):
+    def __init__(self, location: str, problem: str) -> None:
+        super().__init__(f"{location}: {problem}")
+        self.location = location
+
+
 @dataclass(frozen=True)
 class SourceTable:
     """`row_indices` are those of the source. Only a text file has `find_line_number`."""
@@ -89,9 +95,9 @@ class SourceTable:
         except pa.ArrowInvalid:
             row_index = pc.index(pc.match_substring_regex(text, NUMBER), False).as_py()
         expected = "0 or 1" if words else "a probability such as 0.25"
-        raise TableError(
-            f"{self.describe_cell(row_index, column_index)}: the cell is not a number; write "
-            f"{expected}, or leave it empty or NA for no value"
+        raise CellError(
+            self.describe_cell(row_index, column_index),
+            f"the cell is not a number; write {expected}, or leave it empty or NA for no value",
         )
 
 

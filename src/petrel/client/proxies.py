@@ -1,0 +1,53 @@
+"""The forward proxy that the environment names."""
+
+import ipaddress
+import ssl
+from contextlib import suppress
+from urllib.parse import unquote
+from urllib.request import getproxies, proxy_bypass
+
+import urllib3
+from urllib3.util import Url
+
+from petrel.protocol.credentials import CredentialsError
+
+
+def get_proxy_url(url: Url) -> Url | None:
+    """Return the proxy that HTTPS_PROXY and NO_PROXY select for `url`."""
+    proxies = getproxies()
+    proxy = proxies.get("https")
+    exceptions = proxies.get("no", "").replace(",", " ").split()
+    if not proxy or proxy_bypass(url.netloc or "") or any(_matches(url, e) for e in exceptions):
+        return None
+    try:
+        proxy_url = urllib3.util.parse_url(proxy if "://" in proxy else f"http://{proxy}")
+    except urllib3.exceptions.LocationParseError:
+        raise CredentialsError("HTTPS_PROXY is not a valid URL") from None
+    if proxy_url.scheme not in ("http", "https"):
+        raise CredentialsError(f"HTTPS_PROXY has scheme {proxy_url.scheme}; expected http or https")
+    return proxy_url
+
+
+def _matches(url: Url, exception: str) -> bool:
+    """Match the forms of NO_PROXY that `proxy_bypass` lacks: `*.domain` and address ranges."""
+    host = (url.host or "").strip("[]")
+    if exception.startswith("*"):
+        suffix = exception[1:].lower()
+        return host.endswith(suffix) or f"{host}:{url.port or 443}".endswith(suffix)
+    with suppress(ValueError):
+        return ipaddress.ip_address(host) in ipaddress.ip_network(exception, strict=False)
+    return False
+
+
+def build_proxy_headers(proxy_url: Url) -> dict[str, str]:
+    # urllib3 encodes the text as Latin-1, so this sends the bytes that the URL spells.
+    basic_auth = unquote(proxy_url.auth or "", encoding="latin-1")
+    return urllib3.make_headers(proxy_basic_auth=basic_auth or None)
+
+
+def create_proxy_context(tls_context: ssl.SSLContext) -> ssl.SSLContext:
+    """Trust the system's roots too. They never apply to a node, whose CA the credentials pin."""
+    context = ssl.create_default_context()
+    if certificates := tls_context.get_ca_certs(binary_form=True):
+        context.load_verify_locations(cadata=b"".join(certificates))
+    return context
