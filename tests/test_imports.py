@@ -10,6 +10,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "petrel"
+ZSTD_PACKAGES = {"backports", "compression"}
 # A package imports only from itself and from earlier layers.
 LAYERS = [
     {"files"},
@@ -54,13 +55,17 @@ def test_packages_import_only_from_earlier_layers():
 def test_dependencies_are_exactly_the_imported_distributions():
     requirements = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["dependencies"]
     declared = {re.match(r"[\w-]+", requirement)[0] for requirement in requirements}
-    modules = {name.partition(".")[0] for _, name in list_imports(SOURCE)}
+    # Python 3.14 has compression.zstd, and earlier versions get it from backports-zstd.
+    modules = {name.partition(".")[0] for _, name in list_imports(SOURCE)} - ZSTD_PACKAGES
     distributions = packages_distributions()
     imported = {
         distributions[module][0].lower().replace("_", "-")
         for module in modules - sys.stdlib_module_names - {"petrel"}
     }
-    assert declared == imported | {"tomli-w"}  # msgspec imports it to write TOML.
+    assert declared == imported | {
+        "backports-zstd",
+        "tomli-w",
+    }  # msgspec needs tomli-w to write TOML.
 
 
 def test_only_the_node_and_its_application_see_all_services():

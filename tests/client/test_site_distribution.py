@@ -47,8 +47,9 @@ def test_it_has_the_site_packages_only():
 
 def test_dependencies_are_exactly_its_imports():
     modules = {name.partition(".")[0] for path in PATHS for name in HOOK["list_imports"](path)}
-    declared = {re.match(r"[\w-]+", requirement)[0] for requirement in REQUIREMENTS}
-    assert modules - sys.stdlib_module_names - {"petrel"} == declared
+    declared = {re.match(r"\w+", requirement)[0] for requirement in REQUIREMENTS}
+    imported = modules - sys.stdlib_module_names - {"compression", "petrel"}
+    assert imported == declared
 
 
 def test_version_and_bounds_are_those_of_the_whole_distribution():

@@ -11,25 +11,37 @@ SECTION_HEADER and two byte arrays: one bit per cell, most significant first, th
 cell changes, and the differences of those cells modulo 256.
 """
 
+import io
 import struct
+import sys
 from collections.abc import Iterator
 
 import numpy as np
-import zstandard
 from numpy.lib import format as npy_format
 
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import VerificationError
 
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
+
 SECTION_HEADER = struct.Struct("<III")
 """The number of cells that the section covers, and the lengths of its two arrays."""
 
 # The arrays are mostly noise, where a match costs more bits than Huffman codes do.
-_FAST_PARSER = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
+_FAST_PARSER: dict[int, int] = {
+    zstd.CompressionParameter.compression_level: 1,
+    zstd.CompressionParameter.min_match: 7,
+    zstd.CompressionParameter.hash_log: 6,
+}
 # Only this one prices matches. It takes 15 times as long, so it gets only a patch's differences.
-_OPTIMAL_PARSER = zstandard.ZstdCompressionParameters.from_level(
-    1, strategy=zstandard.STRATEGY_BTOPT, min_match=7, hash_log=6, chain_log=6, target_length=64
-)
+_OPTIMAL_PARSER = _FAST_PARSER | {
+    zstd.CompressionParameter.strategy: zstd.Strategy.btopt,
+    zstd.CompressionParameter.chain_log: 6,
+    zstd.CompressionParameter.target_length: 64,
+}
 
 
 def build_labels_header(image_count: int, finding_count: int) -> bytes:
@@ -44,15 +56,15 @@ def build_labels_header(image_count: int, finding_count: int) -> bytes:
 
 def encode_delta(codes: Codes, parent_codes: Codes) -> bytes:
     """Return one frame. Frames of consecutive image ranges concatenate to a `delta`."""
-    return _compress_frame((codes - parent_codes).tobytes(), _FAST_PARSER)
+    return zstd.compress((codes - parent_codes).tobytes(), options=_FAST_PARSER)
 
 
 def apply_delta(parent_codes: Codes, delta: bytes) -> Codes:
     """Return the child version's codes; raise VerificationError if `delta` is malformed."""
-    reader = zstandard.ZstdDecompressor().stream_reader(delta, read_across_frames=True)
+    reader = zstd.ZstdFile(io.BytesIO(delta))
     try:
         differences = reader.read(parent_codes.size + 1)
-    except zstandard.ZstdError as error:
+    except (zstd.ZstdError, EOFError) as error:
         raise VerificationError(f"the teacher delta is corrupt: {error}") from error
     if len(differences) != parent_codes.size:
         raise VerificationError(f"the teacher delta does not have {parent_codes.size} cells")
@@ -84,19 +96,19 @@ def encode_section(
     cell_count: int,
     first_array: Codes,
     second_array: Codes,
-    second_parser: zstandard.ZstdCompressionParameters = _FAST_PARSER,
+    second_parser: dict[int, int] = _FAST_PARSER,
 ) -> bytes:
     """Each array gets its own frame, and so its own Huffman table."""
     header = SECTION_HEADER.pack(cell_count, first_array.size, second_array.size)
-    first_frame = _compress_frame(header + first_array.tobytes(), _FAST_PARSER)
-    return first_frame + _compress_frame(second_array.tobytes(), second_parser)
+    first_frame = zstd.compress(header + first_array.tobytes(), options=_FAST_PARSER)
+    return first_frame + zstd.compress(second_array.tobytes(), options=second_parser)
 
 
 def read_sections(
     content: bytes | memoryview, cell_count: int
 ) -> Iterator[tuple[slice, Codes, Codes]]:
     """Yield each section's cells and arrays. Raises VerificationError."""
-    reader = zstandard.ZstdDecompressor().stream_reader(content, read_across_frames=True)
+    reader = zstd.ZstdFile(io.BytesIO(content))
     start = 0
     try:
         while header := reader.read(SECTION_HEADER.size):
@@ -109,11 +121,7 @@ def read_sections(
             first, second = (np.frombuffer(reader.read(n), np.uint8, n) for n in lengths)
             yield slice(start, start + section_cell_count), first, second
             start += section_cell_count
-    except (zstandard.ZstdError, struct.error, ValueError) as error:
+    except (zstd.ZstdError, EOFError, struct.error, ValueError) as error:
         raise VerificationError(f"the section at cell {start} is corrupt: {error}") from error
     if start != cell_count:
         raise VerificationError(f"the sections cover {start} cells; expected {cell_count}")
-
-
-def _compress_frame(content: bytes, parser: zstandard.ZstdCompressionParameters) -> bytes:
-    return zstandard.ZstdCompressor(compression_params=parser).compress(content)
