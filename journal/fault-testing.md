@@ -281,7 +281,8 @@ that exited just after a disk fault was not restarted.
 **`test_bad_sites_neither_close_a_round_nor_hold_it_open` failed twice at a load of 130.** Those logs
 are gone. On two cores shared with eight busy loops, two of its three cases failed in the test's own
 precondition: its first 80 uploads, each with a new TLS client, ended 12 s into a window of 8 s. The
-node had done nothing wrong. The window is now 40 s, and the assertions are the same.
+node had done nothing wrong. The window is now 40 s, with the same assertions, and all three cases
+pass under that load.
 
 ## Memory over 500 rounds
 

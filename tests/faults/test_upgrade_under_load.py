@@ -36,9 +36,10 @@ def run_upgrade(upgrade_nodes, tmp_path, settings, startup_code=""):
         last_seen_round = max(run.progress.open_round, *run.progress.saved_sites)
         run.oracle = partial(recompute_upgraded_teachers, release_python, last_seen_round)
         await run.require_recovery()
-        await run.require_publication(run.progress.open_round)
+        # The release may have opened one more round, which takes no 4-bit votes either.
+        await run.require_publication(last_seen_round + 1)
         run.sender.body_formats = BODY_FORMATS
-        await run.require_publication(run.progress.open_round + 1)
+        await run.require_publication(run.progress.open_round + 2)
         manifests = Evidence(run.history, run.deployment).manifests.values()
         assert {manifest.algorithm_version for manifest in manifests} == {2, ALGORITHM_VERSION}
 
