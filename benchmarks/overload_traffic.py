@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import random
 import resource
 import secrets
 import socket
@@ -10,6 +11,7 @@ from collections import Counter
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import cycle
 from multiprocessing.connection import Connection
 
 import uvloop
@@ -19,12 +21,16 @@ from petrel.provisioning.node_addresses import LOOPBACK_HOST
 
 CHUNKED_CONNECTION_COUNT = 48
 HEADER_CONNECTION_COUNT = 500
+SILENT_TLS_CONNECTION_COUNT = 100
 UNREAD_DOWNLOADS_PER_SITE = 16
 RECONNECT_DELAY_SECONDS = 0.01
 ONE_BYTE_CHUNKS = b"1\r\n\0\r\n" * 40_000
 UNFINISHED_HEAD = b"GET /healthz HTTP/1.1\r\n" + b"".join(
     b"X-%d: %s\r\n" % (index, b"x" * 8000) for index in range(125)
 )
+NPY_HEADER = b"{'descr': (), 'fortran_order': False, 'shape': (1, 1)}".ljust(117) + b"\n"
+INVALID_NPY_BODY = b"\x93NUMPY\1\0" + len(NPY_HEADER).to_bytes(2, "little") + NPY_HEADER
+LABELS_PATH = "/v1/teachers/1/labels.npy"
 WRONG_DIGEST = f"sha-256=:{base64.b64encode(bytes(32)).decode()}:"
 
 
@@ -50,14 +56,34 @@ class Traffic:
         self._upload_line = f"PUT /v1/rounds/{plan.round_number}/upload"
         flags = b"\1".ljust(plan.finding_count, b"\0")
         self._one_finding_body = CODES_MAGIC + flags + bytes(plan.image_count)
+        noise = random.Random(0).randbytes(plan.image_count * plan.finding_count)
+        self._noise_body = CODES_MAGIC + b"\1" * plan.finding_count + noise
 
     def list_behaviours(self):
         behaviours = [partial(self.send_one_byte_chunks, None)] * CHUNKED_CONNECTION_COUNT
-        for token in self._plan.tokens:
+        # A receipt ends a site's uploads, so each site has one of these.
+        upload_behaviours = cycle(
+            [
+                self.send_wrong_digests,
+                self.send_abstentions,
+                self.send_wrong_digests,
+                self.send_noise,
+            ]
+        )
+        for token, upload_behaviour in zip(self._plan.tokens, upload_behaviours, strict=False):
             behaviours += [partial(self.request_unread_download, token)] * UNREAD_DOWNLOADS_PER_SITE
-            for behaviour in (self.send_wrong_digests, self.poll_receipt):
-                behaviours.append(partial(behaviour, token))
-            behaviours.append(partial(self.send_one_byte_chunks, token))
+            behaviours += [
+                partial(behaviour, token)
+                for behaviour in (
+                    upload_behaviour,
+                    self.poll_receipt,
+                    self.send_one_byte_chunks,
+                    self.send_invalid_requests,
+                    self.stall_upload,
+                )
+            ]
+        behaviours += [self.expect_continue_with_unknown_token] * CHUNKED_CONNECTION_COUNT
+        behaviours += [self.hold_silent_tls_connection] * SILENT_TLS_CONNECTION_COUNT
         behaviours += [self.send_unfinished_head] * HEADER_CONNECTION_COUNT
         return behaviours + [self.hold_idle_connection] * self._plan.idle_connection_count
 
@@ -84,27 +110,64 @@ class Traffic:
             await loop.sock_connect(connection, (LOOPBACK_HOST, self._plan.port))
             await loop.sock_recv(connection, 1)
 
+    async def hold_silent_tls_connection(self):
+        async with self._connect() as (reader, _):
+            await reader.read()
+
+    async def expect_continue_with_unknown_token(self):
+        headers = {"Content-Length": len(self._noise_body), "Expect": "100-continue"}
+        async with self._connect() as (reader, writer):
+            writer.write(encode_head(self._upload_line, "unknown", headers))
+            self.status_counts[f"expect {await read_status(reader)}"] += 1
+            await reader.read()
+
+    async def stall_upload(self, token):
+        body = self._noise_body
+        async with self._connect() as (reader, writer):
+            writer.write(self._encode_upload(token, body)[: len(body) // 2])
+            await reader.read()
+
     async def request_unread_download(self, token):
         async with self._connect() as (_, writer):
             writer.transport.set_read_buffer_limits(high=1)
             writer.transport.pause_reading()
-            writer.write(encode_head("GET /v1/teachers/1/labels.npy", token, {}) * 4)
+            writer.write(encode_head(f"GET {LABELS_PATH}", token, {}) * 4)
             await asyncio.Future()
 
     async def send_wrong_digests(self, token):
-        body = self._one_finding_body
-        async with self._connect() as (reader, writer):
-            while True:
-                headers = {"Content-Length": len(body), "Content-Digest": WRONG_DIGEST}
-                headers |= self._get_upload_headers()
-                writer.write(encode_head(self._upload_line, token, headers) + body)
-                self.status_counts[f"upload {await read_status(reader)}"] += 1
+        headers = {"Content-Digest": WRONG_DIGEST}
+        await self._repeat_requests(
+            upload=lambda: self._encode_upload(token, self._one_finding_body, headers)
+        )
+
+    async def send_abstentions(self, token):
+        body = CODES_MAGIC + bytes(self._plan.finding_count)
+        await self._repeat_requests(abstentions=lambda: self._encode_upload(token, body))
+
+    async def send_noise(self, token):
+        await self._repeat_requests(noise=lambda: self._encode_upload(token, self._noise_body))
+
+    async def send_invalid_requests(self, token):
+        npy_headers = {"Content-Type": "application/octet-stream"}
+        await self._repeat_requests(
+            npy=lambda: self._encode_upload(token, INVALID_NPY_BODY, npy_headers),
+            head=lambda: encode_head(f"HEAD {LABELS_PATH}", token, {"Range": "bytes=0-9"}),
+            range=lambda: encode_head(f"GET {LABELS_PATH}", token, {"Range": "bytes=-0"}),
+        )
 
     async def poll_receipt(self, token):
+        await self._repeat_requests(poll=lambda: encode_head("GET /v1/rounds/1/receipt", token, {}))
+
+    async def _repeat_requests(self, **encoders):
         async with self._connect() as (reader, writer):
-            while True:
-                writer.write(encode_head("GET /v1/rounds/1/receipt", token, {}))
-                self.status_counts[f"poll {await read_status(reader)}"] += 1
+            for name, encode_request in cycle(encoders.items()):
+                writer.write(request := encode_request())
+                status = await read_status(reader, has_body=not request.startswith(b"HEAD"))
+                self.status_counts[f"{name} {status}"] += 1
+
+    def _encode_upload(self, token, body, headers=None):
+        headers = {**self._get_upload_headers(), "Content-Length": len(body), **(headers or {})}
+        return encode_head(self._upload_line, token, headers) + body
 
     def _get_upload_headers(self):
         return {
@@ -131,9 +194,10 @@ def encode_head(request_line, token, headers):
     return f"{request_line} HTTP/1.1\r\nHost: node\r\n{lines}\r\n".encode()
 
 
-async def read_status(reader):
+async def read_status(reader, has_body=True):
     head = (await reader.readuntil(b"\r\n\r\n")).lower()
-    await reader.readexactly(int(head.partition(b"content-length:")[2].split()[0]))
+    if has_body:
+        await reader.readexactly(int(head.partition(b"content-length:")[2].split()[0]))
     return int(head.split()[1])
 
 

@@ -116,7 +116,7 @@ async def test_waiting_handshakes_of_a_suspect_address_go_last():
     registry, started_addresses = ConnectionRegistry(CpuScheduler(0), lambda: 0), asyncio.Queue()
     registry.mark_suspect("127.0.0.2")
 
-    def start_connection(accepted, address):
+    def start_connection(accepted, address, queue_seconds):
         accepted.close()
         started_addresses.put_nowait(address)
 
@@ -124,7 +124,8 @@ async def test_waiting_handshakes_of_a_suspect_address_go_last():
         for source in ["127.0.0.2", "127.0.0.2", "127.0.0.1"]:
             client = socket.create_connection(listening_socket.getsockname(), 10, (source, 0))
             stack.enter_context(client).sendall(b"\x16")
-        task = asyncio.create_task(Acceptor(listening_socket, registry, start_connection).run())
+        acceptor = Acceptor(listening_socket, registry, start_connection, Mock())
+        task = asyncio.create_task(acceptor.run())
         addresses = [await started_addresses.get() for _ in range(3)]
         task.cancel()
         await asyncio.wait([task])

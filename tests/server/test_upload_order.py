@@ -31,11 +31,13 @@ ROUND = Round(1, None, Settings(), 2, 3, None, membership=create_first_membershi
 
 
 class RecordingPeers:
-    def __init__(self):
+    def __init__(self, yield_count=1):
+        self._yield_count = yield_count
         self.files = defaultdict(dict)
 
     async def call(self, node_index, method, request, payload=()):
-        await asyncio.sleep(0)
+        for _ in range(self._yield_count):
+            await asyncio.sleep(0)
         if method is methods.WRITE_FRAGMENTS:
             for (name, extent), fragment in zip(request, payload, strict=True):
                 self.files[name][node_index, extent] = fragment
@@ -140,4 +142,31 @@ async def test_request_that_has_waited_too_long_goes_first():
     grants = await list_grants(
         semaphore, PRIORITIES, lambda: times.append(priority.MAX_WAIT_SECONDS)
     )
-    assert grants == ["long", "short", "slow"]
+    assert grants == ["long", "slow", "short"]
+
+
+async def test_overdue_requests_get_a_bounded_share_and_the_oldest_goes_first():
+    times = [0]
+    semaphore = PrioritySemaphore(1, lambda: times[-1])
+    priorities = {index: get_priority(1, 1, 1000 - index) for index in range(80)}
+    grants = await list_grants(
+        semaphore, priorities | {"cancelled": (True, 0)}, lambda: times.append(10**6)
+    )
+    assert grants[::8] == list(range(10))
+    assert [index for index in grants if index >= 10] == list(range(79, 9, -1))
+
+
+async def test_slow_holders_stop_the_input_and_admit_uploads_in_turn(tmp_path, body, send_body):
+    peers = RecordingPeers(yield_count=200)
+    resources = PipelineResources(peers, ResourceBudget(2, 0, 0), tmp_path)
+    resources.transfer_slots = PrioritySemaphore(1)
+    started, open_counts = set(), []
+
+    async def upload(name):
+        await create_pipeline(resources, name, None).wait_for_admission()
+        started.add(name)
+        await send_body(resources, name, lambda: open_counts.append(len(started)))
+        started.remove(name)
+
+    await asyncio.gather(*(upload(str(index)) for index in range(48)))
+    assert max(open_counts) <= 48 / 2

@@ -28,6 +28,10 @@ UPLOAD_PROBE_FACTOR = 3
 """Lengthens the probe timeout during an upload, where a burst makes every node slow to answer."""
 RESPONSE_TIMEOUT_SECONDS = 120.0
 """The longest silence on a request to a node that answers its liveness probes."""
+QUEUED_RESPONSE_TIMEOUT_SECONDS = 600.0
+"""The same for a request whose probes check its progress. It may wait behind a whole burst."""
+PROBE_BACKOFF_FRACTION = 1 / 8
+"""Of a request's age. The probes of a long queue would otherwise take much of its node's time."""
 MAX_BACKOFF_SECONDS = 5.0
 SILENT_PROBE_COUNT = 2
 """A connection is presumed dead once its node has answered this many probes, but not its request.
@@ -130,19 +134,28 @@ class Transport:
         more on a new one, and the first answer counts. `check_progress` replaces the probe: it
         takes a timeout, and raises TransportError to give the request up.
         """
+        timeout_seconds = (
+            QUEUED_RESPONSE_TIMEOUT_SECONDS if check_progress else RESPONSE_TIMEOUT_SECONDS
+        )
+        started_at = time.monotonic()
+
+        def get_probe_interval() -> float:
+            backoff_seconds = PROBE_BACKOFF_FRACTION * (time.monotonic() - started_at)
+            return max(self.stall_seconds, min(backoff_seconds, MAX_STALL_SECONDS))
+
         send = partial(
             endpoint.fetch_response,
             method,
             path,
             headers=headers,
             body=body,
-            connect_timeout_seconds=RESPONSE_TIMEOUT_SECONDS,
-            read_timeout_seconds=RESPONSE_TIMEOUT_SECONDS,
+            connect_timeout_seconds=timeout_seconds,
+            read_timeout_seconds=timeout_seconds,
         )
         send_probe = check_progress or partial(_probe_liveness, endpoint)
         pending: list[Future[Any]] = [run_in_background(send)]
         probe_count = 0
-        while not (finished := wait(pending, self.stall_seconds, FIRST_COMPLETED).done):
+        while not (finished := wait(pending, get_probe_interval(), FIRST_COMPLETED).done):
             if probe_count == SILENT_PROBE_COUNT and (may_duplicate or method == "GET"):
                 endpoint.close_connections()
                 pending.append(run_in_background(send))

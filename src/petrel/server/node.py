@@ -69,7 +69,9 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
     address = config.nodes[config.node_index]
     services = Services(directory, data_directory)
     register_peer_methods(services)
-    listener = PublicListener(directory, create_application(services))
+    listener = PublicListener(
+        directory, create_application(services), services.schedule_monitor.record_queue_delay
+    )
     is_stopping = asyncio.Event()
     gc.freeze()  # Later collections then skip the objects of the imported modules.
 

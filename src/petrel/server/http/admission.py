@@ -14,6 +14,7 @@ from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.connection import PublicConnection
 from petrel.server.listener.cpu_accounts import REQUEST_SECONDS, CpuScheduler
 from petrel.server.listener.registry import ANONYMOUS
+from petrel.server.listener.tls import TlsTransport
 
 STORE = web.AppKey("store", MetadataStore)
 SCHEDULER = web.AppKey("scheduler", CpuScheduler)
@@ -28,9 +29,8 @@ def get_connection(request: web.Request) -> PublicConnection:
     transport = request.transport
     if transport is None or transport.is_closing():
         raise asyncio.CancelledError
-    connection = transport.get_protocol()
-    assert isinstance(connection, PublicConnection)
-    return connection
+    assert isinstance(transport, TlsTransport) and isinstance(transport.owner, PublicConnection)
+    return transport.owner
 
 
 def accept_body(request: web.Request, is_stored: bool = False) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 import msgspec
@@ -22,7 +22,6 @@ from petrel.server.http.admission import EXPECTS_CONTINUE, SCHEDULER, STORE
 from petrel.server.http.responses import create_problem_response
 from petrel.server.listener.acceptor import Acceptor
 from petrel.server.listener.connection import MAX_HEAD_BYTES, MAX_HEAD_READ_COUNT, PublicConnection
-from petrel.server.listener.handshakes import TimedSslObject
 from petrel.server.listener.registry import ConnectionRegistry
 
 LISTEN_BACKLOG = 4096
@@ -33,10 +32,17 @@ MAX_UNSENT_BYTES = 2**18
 
 
 class PublicListener:
-    def __init__(self, directory: NodeDirectory, application: web.Application) -> None:
+    """`record_queue_delay` takes the seconds for which a socket has waited for its handshake."""
+
+    def __init__(
+        self,
+        directory: NodeDirectory,
+        application: web.Application,
+        record_queue_delay: Callable[[float], None],
+    ) -> None:
+        self._record_queue_delay = record_queue_delay
         self._directory = directory
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        self._tls_context.sslobject_class = TimedSslObject
         # The SDK resumes no session, and the tickets would lengthen every handshake.
         self._tls_context.num_tickets = 0
         store, node_count = application[STORE], len(directory.config.nodes)
@@ -64,14 +70,18 @@ class PublicListener:
         address = (config.bind_host, config.nodes[config.node_index].public_port)
         listening_socket = socket.create_server(address, backlog=LISTEN_BACKLOG)
         listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
-        acceptor = Acceptor(listening_socket, self._registry, self._start_connection)
+        acceptor = Acceptor(
+            listening_socket, self._registry, self._start_connection, self._record_queue_delay
+        )
         return acceptor.run()
 
     async def stop(self) -> None:
         """Give active requests half a second, and close every connection."""
         await self._runner.cleanup()
 
-    def _start_connection(self, accepted: socket.socket, address: str) -> None:
+    def _start_connection(
+        self, accepted: socket.socket, address: str, queue_seconds: float
+    ) -> None:
         assert self._runner.server is not None
         http_protocol = _HttpProtocol(
             self._runner.server,
@@ -81,8 +91,14 @@ class PublicListener:
             read_bufsize=READ_BUFFER_BYTES,
         )
         PublicConnection(
-            self._registry, accepted, address, http_protocol, OVERSIZED_HEAD_RESPONSE
-        ).start_handshake(self._tls_context)
+            self._registry,
+            accepted,
+            address,
+            queue_seconds,
+            self._tls_context,
+            http_protocol,
+            OVERSIZED_HEAD_RESPONSE,
+        ).start_handshake()
 
 
 class _HttpProtocol(web.RequestHandler):

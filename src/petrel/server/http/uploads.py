@@ -5,7 +5,7 @@ import hashlib
 import secrets
 from collections.abc import Coroutine
 from dataclasses import dataclass, field
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -23,7 +23,7 @@ from petrel.rpc.tasks import spawn_task
 from petrel.server.blobs.receipts import Receipts, compute_key_digest
 from petrel.server.http import digests
 from petrel.server.http.access import SITES, Caller, RateLimiter
-from petrel.server.http.admission import accept_body
+from petrel.server.http.admission import accept_body, get_connection
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
 from petrel.server.http.responses import create_json_response
 from petrel.server.http.routes import Header, route
@@ -34,6 +34,8 @@ from petrel.server.upload.resumption import ResumeRouter
 from petrel.server.upload.session import BodyDescription, UploadSession
 from petrel.server.upload.states import VerifyingRetry
 from petrel.storage.encryption import Keyring
+
+Result = TypeVar("Result")
 
 RoundNumber = Annotated[int, Meta(ge=1), "The round number, from 1."]
 UploadId = Annotated[str, "`upload_id` of the resumable upload."]
@@ -107,6 +109,7 @@ class UploadHandlers:
             request, caller, round, key, proxy_set_id, request.content_length
         )
         try:
+            await self.gateway.admit_body(session.attempt_id)
             accept_body(request, is_stored=session.is_storing)
             while chunk := await self._read_chunk(request):
                 await self.gateway.append_chunk(session, session.offset, chunk, is_last=False)
@@ -189,6 +192,7 @@ class UploadHandlers:
             )
         if offset + (request.content_length or 0) > length:
             raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body goes past Upload-Length = {length}")
+        await _shield_from_disconnect(self.gateway.admit_body(upload_id))
         accept_body(request, is_stored=True)
         content_id = None if declared_sha256 is None else secrets.token_hex(8)
         content_hash, is_complete = hashlib.sha256(), False
@@ -238,7 +242,9 @@ class UploadHandlers:
         is_compact = body.media_type in MAGIC_BY_MEDIA_TYPE
         body_length = length or (0 if is_compact else self.gateway.max_body_size)
         self.attempt_budget.check_attempt(caller.name, body_length, None)
+        queue_seconds = get_connection(request).queue_seconds
         session = await self.gateway.start_upload(upload, body, previous_id)
+        session.add_wait_seconds(queue_seconds)
         try:
             if session.is_storing:
                 self.attempt_budget.check_attempt(caller.name, body_length, session.attempt_id)
@@ -278,7 +284,7 @@ def check_idempotency_key(name: str, key: str) -> None:
         )
 
 
-async def _shield_from_disconnect(step: Coroutine[Any, Any, UploadOutcome]) -> UploadOutcome:
+async def _shield_from_disconnect(step: Coroutine[Any, Any, Result]) -> Result:
     """Cancellation would end the session, which a client that reconnects wants to continue."""
     return await asyncio.shield(spawn_task(step))
 

@@ -12,6 +12,7 @@ import socket
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 import structlog
 
@@ -41,25 +42,36 @@ def get_socket_limit() -> int:
     return min(MAX_SOCKET_COUNT, descriptor_limit - reserved_count)
 
 
+class _QueuedSocket(NamedTuple):
+    descriptor: int
+    address: str
+    queued_at: float
+
+
 class Acceptor:
-    """`start_connection` takes over a socket that has sent data, with its source address."""
+    """`start_connection` takes over a socket that has sent data, its address and its wait.
+
+    `record_queue_delay` takes the wait of the oldest socket, for as long as any waits.
+    """
 
     def __init__(
         self,
         listening_socket: socket.socket,
         registry: ConnectionRegistry,
-        start_connection: Callable[[socket.socket, str], None],
+        start_connection: Callable[[socket.socket, str, float], None],
+        record_queue_delay: Callable[[float], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._listening_socket = listening_socket
         self._registry = registry
         self._start_connection = start_connection
+        self._record_queue_delay = record_queue_delay
         self._silent_since = OrderedDict[int, float]()
         self._silent_addresses: dict[int, str] = {}
         # The event loop's own poller costs six more system calls for each socket.
         self._silence_poller = select.epoll()
-        self._queue: deque[tuple[int, str]] = deque()
-        self._suspect_queue: deque[tuple[int, str]] = deque()
+        self._queue = deque[_QueuedSocket]()
+        self._suspect_queue = deque[_QueuedSocket]()
         self._is_queued = asyncio.Event()
         self._turn_count = 0
         self._warned_at = float("-inf")
@@ -78,8 +90,8 @@ class Acceptor:
             self._loop.remove_reader(self._silence_poller)
             self._silence_poller.close()
             self._close_old_sockets(0, 0)
-            for descriptor, _ in self._queue + self._suspect_queue:
-                os.close(descriptor)
+            for queued in self._queue + self._suspect_queue:
+                os.close(queued.descriptor)
 
     async def _accept_sockets(self) -> None:
         is_readable = asyncio.Event()
@@ -126,7 +138,7 @@ class Acceptor:
         if self._close_oldest_socket(self._registry.parked_since, 0):
             return True
         if len(self._suspect_queue) > len(self._registry.connections):
-            os.close(self._suspect_queue.popleft()[0])
+            os.close(self._suspect_queue.popleft().descriptor)
             return True
         return self._registry.evict_unused_connection()
 
@@ -157,13 +169,15 @@ class Acceptor:
             if _is_abandoned(descriptor):
                 os.close(descriptor)
                 continue
-            is_suspect = self._registry.is_suspect(address)
-            (self._suspect_queue if is_suspect else self._queue).append((descriptor, address))
+            queue = self._suspect_queue if self._registry.is_suspect(address) else self._queue
+            queue.append(_QueuedSocket(descriptor, address, time.monotonic()))
             self._is_queued.set()
 
     async def _start_handshakes(self) -> None:
         while True:
             await self._is_queued.wait()
+            for queue in filter(None, (self._queue, self._suspect_queue)):
+                self._record_queue_delay(time.monotonic() - queue[0].queued_at)
             for _ in range(MAX_HANDSHAKE_BATCH_SIZE):
                 if not (self._queue or self._suspect_queue):
                     self._is_queued.clear()
@@ -181,13 +195,13 @@ class Acceptor:
         queue = self._suspect_queue if is_suspect_turn or not self._queue else self._queue
         # A liveness probe cannot wait for a long queue, so every second turn goes to the newest.
         is_newest_first = len(queue) > MAX_HANDSHAKE_BATCH_SIZE and self._turn_count % 2 == 1
-        descriptor, address = queue.pop() if is_newest_first else queue.popleft()
+        descriptor, address, queued_at = queue.pop() if is_newest_first else queue.popleft()
         if _is_abandoned(descriptor):
             os.close(descriptor)
         else:
             accepted = socket.socket(fileno=descriptor)
             accepted.setblocking(False)
-            self._start_connection(accepted, address)
+            self._start_connection(accepted, address, time.monotonic() - queued_at)
 
     async def _expire_connections(self) -> None:
         while True:

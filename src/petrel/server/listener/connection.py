@@ -1,4 +1,4 @@
-"""One TLS connection, between its transport and the HTTP parser.
+"""One connection, between its socket and the HTTP parser.
 
 Invariant: the parser gets one request head at a time, and a body only after `accept_body` or
 `end_request`. So an unauthenticated or pipelined request costs a bounded amount of work.
@@ -21,8 +21,9 @@ from petrel.server.listener.cpu_accounts import (
     SMALL_WRITE_SECONDS,
     CpuAccount,
 )
-from petrel.server.listener.handshakes import CURRENT_HANDSHAKE, HandshakeCost
+from petrel.server.listener.handshakes import HandshakeCost
 from petrel.server.listener.registry import ANONYMOUS, ConnectionRegistry
+from petrel.server.listener.tls import TLS_RECORD_BYTES, TlsTransport
 
 MAX_HEAD_BYTES = 2**15
 MAX_HEAD_READ_COUNT = 128
@@ -32,9 +33,7 @@ KEEPALIVE_TIMEOUT_SECONDS = 75.0
 # A client that sends its whole body before it reads would lose the response to an earlier reset.
 LINGER_TIMEOUT_SECONDS = 10.0
 
-TLS_RECORD_BYTES = 2**14
-# Above one read of the TLS transport.
-BULK_READ_BYTES = 2**19
+BULK_READ_BYTES = 2**18
 # For a head and whatever follows it, and for a chunked body until its chunks prove large.
 SMALL_READ_BYTES = 2**12
 CHUNKED_READ_BYTES = 2**16
@@ -46,7 +45,6 @@ STORED_BYTE_CREDIT_SECONDS = 1e-8
 
 # `get_buffer` and `buffer_updated` of one connection run back to back, so all share this buffer.
 _read_buffer = memoryview(bytearray(BULK_READ_BYTES))
-_NO_TRANSPORT = asyncio.Transport()
 
 
 class State(Enum):
@@ -67,14 +65,19 @@ class PublicConnection(asyncio.BufferedProtocol):
         registry: ConnectionRegistry,
         accepted: socket.socket,
         address: str,
+        queue_seconds: float,
+        tls_context: ssl.SSLContext,
         http_protocol: asyncio.Protocol,
         oversized_head_response: bytes,
     ) -> None:
         self.address = address
         self.expires_at = time.monotonic() + FIRST_REQUEST_TIMEOUT_SECONDS
         self.request_count = 0
+        self.queue_seconds = queue_seconds
+        """For how long the socket waited for its handshake."""
         self._registry = registry
         self._socket = accepted
+        self._tls_context = tls_context
         self._http_protocol = http_protocol
         self._oversized_head_response = oversized_head_response
         self._client = ANONYMOUS
@@ -86,12 +89,11 @@ class PublicConnection(asyncio.BufferedProtocol):
         """Infinite for a chunked body, whose end only the parser knows."""
         self._byte_credit_seconds = 0.0
         self._handshake = HandshakeCost(registry.handshake_time)
-        self._read_started_at = 0.0
         self._chunked_read_size = SMALL_READ_BYTES
-        self._input_size = 0
-        """The bytes that the transport had buffered at the last read."""
         self._repayment: asyncio.Task[None] | None = None
-        self._transport = _NO_TRANSPORT
+        self._is_parser_paused = False
+        self._transport: asyncio.Transport | None = None
+        self._tls: TlsTransport | None = None
 
     @property
     def is_idle(self) -> bool:
@@ -100,9 +102,9 @@ class PublicConnection(asyncio.BufferedProtocol):
     def get_account(self) -> CpuAccount:
         return self._registry.scheduler.get_account(self._client)
 
-    def start_handshake(self, tls_context: ssl.SSLContext) -> None:
+    def start_handshake(self) -> None:
         self._registry.add_connection(self)
-        spawn_task(self._complete_handshake(tls_context))
+        spawn_task(self._create_transport())
 
     def abort(self) -> None:
         self._unregister()
@@ -110,7 +112,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         if is_in_use and (now := time.monotonic()) < self.expires_at:
             with suppress(OSError):
                 self._registry.parked_since[os.dup(self._socket.fileno())] = now
-        if self._transport is not _NO_TRANSPORT:
+        if self._transport is not None:
             self._transport.abort()
         else:
             with suppress(OSError):
@@ -122,7 +124,6 @@ class PublicConnection(asyncio.BufferedProtocol):
         self.expires_at = math.inf
         self._remaining_body_bytes = math.inf if body_length is None else body_length
         self.assign_client(client)
-        self._check_input_size()
 
     def assign_client(self, client: str) -> None:
         self._client = client
@@ -157,17 +158,25 @@ class PublicConnection(asyncio.BufferedProtocol):
         self.get_account().charge(SMALL_WRITE_SECONDS)
         return TLS_RECORD_BYTES
 
+    def set_parser_paused(self, is_paused: bool) -> None:
+        self._is_parser_paused = is_paused
+        self._update_reading()
+
+    def discard_input(self) -> None:
+        self.expires_at = min(self.expires_at, time.monotonic() + LINGER_TIMEOUT_SECONDS)
+        self._head = b""
+        self._resume_input(State.DISCARD)
+
     def connection_made(self, transport: Any) -> None:
-        self._transport = transport
-        transport.set_read_buffer_limits(high=4 * TLS_RECORD_BYTES, low=2 * TLS_RECORD_BYTES)
         transport.set_write_buffer_limits(high=2 * TLS_RECORD_BYTES)
-        self._http_protocol.connection_made(transport)
+        self._transport, self._tls = transport, TlsTransport(transport, self._tls_context, self)
+        self._http_protocol.connection_made(self._tls)
 
     def connection_lost(self, error: Exception | None) -> None:
         self._unregister()
         self._http_protocol.connection_lost(error)
-        # The reference cycle would keep the TLS buffers until the next full collection.
-        self._transport, self._held_input = _NO_TRANSPORT, b""
+        # The reference cycle would keep the TLS state until the next full collection.
+        self._transport, self._tls, self._held_input = None, None, b""
 
     def pause_writing(self) -> None:
         self._http_protocol.pause_writing()
@@ -176,39 +185,33 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._http_protocol.resume_writing()
 
     def get_buffer(self, size_hint: int) -> memoryview:
-        """The transport decrypts after this call, so `buffer_updated` can time that too."""
-        if self._repayment is not None or self._held_input:
-            # aiohttp resumes reading whenever its own buffer is drained. uvloop skips this read.
-            self._transport.pause_reading()
-            return _read_buffer[:0]
-        self._read_started_at = time.thread_time()
-        self._input_size = size_hint
         if self._state in (State.HEAD, State.HOLD):
             return _read_buffer[:SMALL_READ_BYTES]
         return _read_buffer[: self._chunked_read_size] if self._is_reading_chunks else _read_buffer
 
     def buffer_updated(self, byte_count: int) -> None:
-        is_head, is_held = self._state is State.HEAD, self._state is State.HOLD
-        self._process_input(bytes(_read_buffer[:byte_count]))
-        if is_head and self.request_count == 0 and self._state is not State.DISCARD:
-            self._handshake.add_cpu_time(time.thread_time() - self._read_started_at)
-            return
-        if is_held or (is_head and self._state is State.HOLD):
-            return  # The client may not be known yet. `_resume_input` charges the held bytes.
-        self._check_input_size()
-        account = self._charge_read(byte_count, 0 if is_head else READ_SECONDS)
-        if not is_head and account.is_in_debt and self._repayment is None:
-            self._repayment = spawn_task(self._repay_debt(account))
-        if self._repayment is not None:
-            self._transport.pause_reading()
+        started_at, state = time.thread_time(), self._state
+        if self._tls is not None and state is not State.DISCARD:
+            self._process_input(self._tls.decrypt_input(_read_buffer[:byte_count]))
+        if self.request_count == 0 and state is not State.DISCARD:
+            self._handshake.add_cpu_time(time.thread_time() - started_at)
+        elif self._state is not State.HOLD or state is State.BODY:
+            # Otherwise the client may not be known yet. `_resume_input` charges the held bytes.
+            is_head = state is State.HEAD
+            account = self._charge_read(byte_count, started_at, 0 if is_head else READ_SECONDS)
+            if not is_head and account.is_in_debt and self._repayment is None:
+                self._repayment = spawn_task(self._repay_debt(account))
+            if state is State.BODY and byte_count > MAX_HEAD_BYTES:
+                self._registry.require_bulk_slot(self, self._client)
+        self._update_reading()
 
     @property
     def _is_reading_chunks(self) -> bool:
         return self._state is State.BODY and self._remaining_body_bytes == math.inf
 
-    def _charge_read(self, byte_count: int, fixed_seconds: float) -> CpuAccount:
+    def _charge_read(self, byte_count: int, started_at: float, fixed_seconds: float) -> CpuAccount:
         # The cap keeps a garbage collection during this read from indebting the client.
-        cpu_seconds = min(time.thread_time() - self._read_started_at, ALLOWANCE_SECONDS / 2)
+        cpu_seconds = min(time.thread_time() - started_at, ALLOWANCE_SECONDS / 2)
         credit_seconds = byte_count * self._byte_credit_seconds
         if self._is_reading_chunks:
             has_large_chunks = cpu_seconds < credit_seconds + READ_SECONDS
@@ -218,11 +221,9 @@ class PublicConnection(asyncio.BufferedProtocol):
         account.charge(cpu_seconds + fixed_seconds - credit_seconds)
         return account
 
-    async def _complete_handshake(self, tls_context: ssl.SSLContext) -> None:
-        loop = asyncio.get_running_loop()
-        CURRENT_HANDSHAKE.set(self._handshake)
+    async def _create_transport(self) -> None:
         try:
-            await loop.connect_accepted_socket(lambda: self, self._socket, ssl=tls_context)
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: self, self._socket)
         except OSError:
             self._unregister()
 
@@ -233,27 +234,29 @@ class PublicConnection(asyncio.BufferedProtocol):
         if self._repayment is not None:
             self._repayment.cancel()
 
-    def _check_input_size(self) -> None:
-        if self._input_size > MAX_HEAD_BYTES:
-            self._registry.require_bulk_slot(self, self._client)
-
     async def _repay_debt(self, account: CpuAccount) -> None:
         await account.acquire(READ_SECONDS)
         self._repayment = None
-        if not self._held_input:
+        self._update_reading()
+
+    def _update_reading(self) -> None:
+        if self._transport is None or self._transport.is_closing():
+            return
+        is_parser_paused = self._is_parser_paused and self._state is not State.DISCARD
+        if is_parser_paused or self._held_input or self._repayment is not None:
+            self._transport.pause_reading()
+        else:
             self._transport.resume_reading()
 
     def _resume_input(self, state: State) -> None:
-        self._state = state
+        if self._state is not State.DISCARD:
+            self._state = state
         data, self._held_input = self._held_input, b""
-        if self._transport is _NO_TRANSPORT or self._transport.is_closing():
-            return
-        if self._repayment is None:
-            self._transport.resume_reading()
-        if data:
-            self._read_started_at = time.thread_time()
+        if data and self._transport is not None and not self._transport.is_closing():
+            started_at = time.thread_time()
             self._process_input(data)
-            self._charge_read(len(data), 0)
+            self._charge_read(len(data), started_at, 0)
+        self._update_reading()
 
     def _process_input(self, data: bytes) -> None:
         while data and self._state is not State.DISCARD:
@@ -263,7 +266,6 @@ class PublicConnection(asyncio.BufferedProtocol):
                 data = self._process_body(data)
             else:
                 self._held_input += data
-                self._transport.pause_reading()
                 return
 
     def _process_head(self, data: bytes) -> bytes:
@@ -272,9 +274,9 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._head_read_count += 1
         head, terminator, remainder = self._head.partition(HEAD_TERMINATOR)
         if len(head) > MAX_HEAD_BYTES or self._head_read_count > MAX_HEAD_READ_COUNT:
-            self._transport.write(self._oversized_head_response)
-            self._head, self._state = b"", State.DISCARD
-            self.expires_at = time.monotonic() + LINGER_TIMEOUT_SECONDS
+            assert self._tls is not None
+            self._tls.write(self._oversized_head_response)
+            self._tls.close()
             return b""
         if terminator:
             self._head, self._head_read_count, self._state = b"", 0, State.HOLD

@@ -16,6 +16,7 @@ from petrel.server.scheduling.reports import (
     MIN_OUTAGE_SECONDS,
     UNKNOWN_SECONDS,
     ReceivedReport,
+    RecentMaximum,
     ScheduleReport,
     ServiceHistory,
     merge_reports,
@@ -48,6 +49,7 @@ class ScheduleMonitor:
         self._is_serving = is_serving
         self._history = ServiceHistory()
         self._overloaded_until = 0.0
+        self._queue_delay = RecentMaximum(MAX_SENDER_PAUSE_SECONDS)
         self._reports: dict[int, ReceivedReport] = {}
         self._polled_at = -UNKNOWN_SECONDS
         self._polled_state: object = None
@@ -93,6 +95,10 @@ class ScheduleMonitor:
         return merge_reports(
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )
+
+    def record_queue_delay(self, delay_seconds: float) -> None:
+        """Count a socket's wait for its handshake until its upload, if it has one, has begun."""
+        self._queue_delay.add_value(delay_seconds, time.monotonic())
 
     def poll_frequently(self) -> None:
         self._is_frequent_until = time.monotonic() + FREQUENT_POLL_DURATION_SECONDS
@@ -143,7 +149,8 @@ class ScheduleMonitor:
             if not session.has_ended
             and (session.is_busy or now - session.active_at < MAX_SENDER_PAUSE_SECONDS)
         ]
-        delay_seconds = max((session.get_wait_seconds(now) for session in sessions), default=0.0)
+        delays = [session.get_wait_seconds(now) for session in sessions]
+        delay_seconds = max([self._queue_delay.get_value(now), *delays])
         body_ages = [now - session.received_at for session in sessions if session.received_at]
         return ScheduleReport(
             time.time(),

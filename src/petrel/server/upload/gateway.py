@@ -43,6 +43,9 @@ from petrel.storage.encryption import Keyring
 
 Outcome = TypeVar("Outcome")
 
+# So many uploads begin at once, which lets slow senders start early. Each holds up to 1 MiB.
+MAX_UNQUEUED_SESSION_COUNT = 96
+
 logger = structlog.get_logger()
 
 
@@ -99,6 +102,12 @@ class Gateway:
             else:
                 self._start_storing(session, attempt, previous_id, *admission)
         return session
+
+    async def admit_body(self, attempt_id: str) -> None:
+        """Precedes the first read of a body, which waits in its socket under overload."""
+        session = self.sessions.get(attempt_id)
+        if session and session.offset == 0 and len(self.sessions) > MAX_UNQUEUED_SESSION_COUNT:
+            await session.wait_for_admission()
 
     async def append_chunk(
         self,

@@ -18,7 +18,7 @@ from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.outbox import Outboxes
-from petrel.server.upload.priority import Priority, PrioritySemaphore
+from petrel.server.upload.priority import ADMISSION_PRIORITY, Priority, PrioritySemaphore
 from petrel.server.upload.stripe_encoder import StripeEncoder
 from petrel.server.upload.stripe_writer import StripeWriter
 
@@ -27,6 +27,8 @@ Result = TypeVar("Result")
 # Per iteration of the event loop, which would otherwise serve every connection equally.
 # Less orders the uploads more strictly, but costs CPU time (journal/upload-path.md).
 INPUT_BYTES_PER_ITERATION = 2**20
+# What an upload's first read counts as, before its size is known.
+ADMISSION_BYTES = 2**18
 # Batches of one upload in transfer. With one, each batch would cost a round trip to the holders.
 MAX_TRANSFER_COUNT = 3
 # Encoding shards one at a time, between other work, finds the CPU caches cold.
@@ -37,7 +39,8 @@ class PipelineResources:
     """What the pipelines of one node share.
 
     An upload holds `input_slots` and `transfer_slots` only for bytes that have arrived, so a
-    stalled sender holds neither.
+    stalled sender holds neither. It keeps its input slots while it waits for transfer slots, so
+    slow holders stop the input, instead of leaving a batch of every upload waiting.
     """
 
     def __init__(self, peers: Peers, budget: ResourceBudget, temporary_directory: Path) -> None:
@@ -73,12 +76,19 @@ class Pipeline:
         self._transfers: deque[asyncio.Task[None]] = deque()
         self._charged_bytes = 0
 
+    async def wait_for_admission(self) -> None:
+        slots = self._resources.input_slots
+        await slots.acquire(self, ADMISSION_BYTES, ADMISSION_PRIORITY)
+        asyncio.get_running_loop().call_soon(slots.release, ADMISSION_BYTES)
+
     async def add_chunk(self, chunk: bytes, priority: Priority) -> None:
         slots = self._resources.input_slots
         await slots.acquire(self, len(chunk), priority)
-        asyncio.get_running_loop().call_soon(slots.release, len(chunk))
-        self.reader.add_chunk(chunk)
-        await self._process_buffered_shards(priority)
+        try:
+            self.reader.add_chunk(chunk)
+            await self._process_buffered_shards(priority)
+        finally:
+            asyncio.get_running_loop().call_soon(slots.release, len(chunk))
 
     async def finish_body(self, priority: Priority) -> tuple[str, Acknowledgements]:
         """Return the digest of the votes once the upload is durable."""

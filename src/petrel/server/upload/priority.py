@@ -3,18 +3,23 @@
 import asyncio
 import heapq
 import itertools
+import sys
 import time
 from collections import deque
 from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
-# A sender that is faster than the node fills each read of 256 KiB.
-MIN_BACKLOGGED_CHUNK_BYTES = 3 * 2**16
+# A sender that is faster than the node fills the HTTP parser's buffer.
+MIN_BACKLOGGED_CHUNK_BYTES = 2**17
 # Proxies drop a connection that carries nothing for a minute.
-MAX_WAIT_SECONDS = 10.0
+MAX_WAIT_SECONDS = 30.0
+# With no bound, a long queue is all overdue, and no upload would end before the others.
+MAX_OVERDUE_FRACTION = 1 / 8
 
 Priority = tuple[bool, int]
 """The lowest is served first."""
+ADMISSION_PRIORITY: Priority = (True, sys.maxsize)
+"""After every upload that has begun, in the order of arrival."""
 
 
 def get_priority(received_size: int, backlogged_size: int, remaining_size: int) -> Priority:
@@ -37,7 +42,8 @@ class _Waiter(NamedTuple):
 class PrioritySemaphore:
     """Grants bytes while fewer than `capacity` are in use, so no size is too large.
 
-    A request that has waited MAX_WAIT_SECONDS precedes all others.
+    A request that has waited MAX_WAIT_SECONDS precedes all others, but such requests get at most
+    MAX_OVERDUE_FRACTION of the grants out of their order.
     """
 
     def __init__(self, capacity: int, get_time: Callable[[], float] = time.monotonic) -> None:
@@ -46,6 +52,7 @@ class PrioritySemaphore:
         self._sequence_numbers = itertools.count()
         self._by_priority: list[_Waiter] = []
         self._by_age: deque[_Waiter] = deque()
+        self._overdue_credit = 1.0
         self._grants: dict[Hashable, asyncio.Future[None]] = {}
 
     @property
@@ -92,4 +99,8 @@ class PrioritySemaphore:
         if not self._by_age:
             return None
         oldest = self._by_age[0]
-        return oldest if oldest.expires_at <= self._get_time() else self._by_priority[0]
+        self._overdue_credit = min(1.0, self._overdue_credit + MAX_OVERDUE_FRACTION)
+        if self._overdue_credit < 1 or oldest.expires_at > self._get_time():
+            return self._by_priority[0]
+        self._overdue_credit = 0.0
+        return oldest

@@ -39,6 +39,7 @@ class UploadSession:
         self._max_length = max_length if body.length is None else body.length
         self._state: UploadState = Registering()
         self._wait_seconds = 0.0
+        self._is_admitted = False
         self._backlogged_size = 0
         self._unverified_content_id: str | None = None
         self._sha256 = hashlib.sha256()
@@ -72,6 +73,16 @@ class UploadSession:
     def get_wait_seconds(self, now: float) -> float:
         """Return for how long the cluster, and not the sender, has delayed this upload."""
         return self._wait_seconds + (now - self.active_at if self.is_busy else 0)
+
+    def add_wait_seconds(self, wait_seconds: float) -> None:
+        self._wait_seconds += wait_seconds
+
+    async def wait_for_admission(self) -> None:
+        """Wait, once, until no upload that has begun needs the node. Raises ApiError."""
+        async with self.continue_at(self.offset):
+            if isinstance(self._state, Storing) and not self._is_admitted:
+                await self._state.pipeline.wait_for_admission()
+            self._is_admitted = True
 
     def track_content(self, content_id: str | None, is_complete: bool) -> None:
         """Call it before each chunk of a resumable upload. Raises UPLOAD_NOT_FOUND.
