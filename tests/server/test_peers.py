@@ -20,9 +20,10 @@ from petrel.protocol.errors import (
 )
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc import failure_detector
+from petrel.rpc.acceptor import MAX_HANDSHAKE_COUNT
 from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, Empty, Method, NodeStatus
 from petrel.rpc.peers import Peers
-from petrel.rpc.transport import PeerTimeoutError
+from petrel.rpc.transport import PeerTimeoutError, call_once
 from petrel.simulation.local_cluster import reserve_ports
 from tests.metadata.member_cluster import create_peer_certificates
 
@@ -64,6 +65,24 @@ async def run_two_nodes(certificates, interval_seconds=0.2, statuses=None):
             yield nodes
             for task in tasks:
                 task.cancel()
+
+
+async def test_connections_without_a_certificate_are_bounded_and_displace_no_peer(
+    certificates, monkeypatch
+):
+    monkeypatch.setattr("petrel.rpc.acceptor.HANDSHAKE_TIMEOUT_SECONDS", 2 * TIMEOUT_SECONDS)
+    async with run_two_nodes(certificates) as nodes:
+        address, source = nodes[0].addresses[0], ("127.0.0.2", 0)
+        streams = [
+            await asyncio.open_connection("127.0.0.1", address.peer_port, local_addr=source)
+            for _ in range(3 * MAX_HANDSHAKE_COUNT)
+        ]
+        assert await call_once(address, certificates, PROBE_BULK_CONNECTION, Empty()) == Empty()
+        await wait_until(
+            lambda: sum(not reader.at_eof() for reader, _ in streams) <= MAX_HANDSHAKE_COUNT
+        )
+        for _, writer in streams:
+            writer.close()
 
 
 def drop_incoming_packets(connection):

@@ -62,7 +62,7 @@ class Peers(PeerTransport):
         self.register_call(EXCHANGE_STATUS, answer_status)
         self.register_call(PROBE_BULK_CONNECTION, lambda request: asyncio.sleep(0, request))
         self._record_status(get_status())
-        server = await self.start_server(bind_host)
+        server = self.start_server(bind_host)
         try:
             monitors = map(self._monitor_node, self._exchange_requests)
             await asyncio.gather(self._sample_status(get_status, get_interval_seconds), *monitors)

@@ -10,6 +10,7 @@ import msgspec
 
 from petrel.protocol.errors import IncompatibleError, UnavailableError
 from petrel.rpc import handshake
+from petrel.rpc.acceptor import PeerAcceptor
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.connection import Connection, Dispatcher, Payload
 from petrel.rpc.methods import Method, Reply, Request
@@ -86,12 +87,11 @@ class PeerTransport:
                 f"node {node_index} did not answer method {method.id} in {method.timeout_seconds} s"
             ) from None
 
-    async def start_server(self, bind_host: str) -> asyncio.Server:
-        return await asyncio.get_running_loop().create_server(
+    def start_server(self, bind_host: str) -> PeerAcceptor:
+        return PeerAcceptor(
+            (bind_host, self.addresses[self.node_index].peer_port),
+            self._server_context,
             lambda: Connection(self._dispatch_request),
-            bind_host,
-            self.addresses[self.node_index].peer_port,
-            ssl=self._server_context,
         )
 
     async def connect_node(

@@ -1,0 +1,44 @@
+"""A socket's wait for its TLS handshake counts as a delay that the cluster caused."""
+
+import asyncio
+import socket
+from unittest.mock import Mock
+
+from petrel.server.listener.acceptor import Acceptor
+from petrel.server.scheduling.monitor import ScheduleMonitor
+from petrel.server.scheduling.reports import RecentMaximum
+
+
+def test_maximum_forgets_old_values_but_not_the_smaller_ones_after_them():
+    maximum = RecentMaximum(5)
+    for now, value in [(100.0, 9), (100.5, 1), (104.0, 3)]:
+        maximum.add_value(value, now)
+    assert [maximum.get_value(now) for now in (105.5, 106.0, 110.0)] == [9, 3, 0]
+
+
+async def test_waiting_socket_is_reported_before_it_has_a_session():
+    monitor = ScheduleMonitor(Mock(), {}, lambda: True, Mock())
+    registry = Mock(bulk_count=0, connections=(), parked_since={})
+    registry.can_start_handshake.return_value = False
+    waits = asyncio.Queue()
+
+    def start_connection(accepted, address, queue_seconds):
+        accepted.close()
+        waits.put_nowait(queue_seconds)
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listening_socket,
+        socket.create_connection(listening_socket.getsockname(), 10) as client,
+    ):
+        client.sendall(b"\x16")
+        acceptor = Acceptor(
+            listening_socket, registry, start_connection, monitor.record_queue_delay
+        )
+        task = asyncio.create_task(acceptor.run())
+        async with asyncio.timeout(60):
+            while (await monitor.create_report(None)).upload_delay_seconds < 0.1:
+                await asyncio.sleep(0.01)
+            registry.can_start_handshake.return_value = True
+            assert await waits.get() >= 0.1
+        task.cancel()
+        await asyncio.wait([task])
