@@ -276,7 +276,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         if len(head) > MAX_HEAD_BYTES or self._head_read_count > MAX_HEAD_READ_COUNT:
             assert self._tls is not None
             self._tls.write(self._oversized_head_response)
-            self._tls.close()
+            self.discard_input()
             return b""
         if terminator:
             self._head, self._head_read_count, self._state = b"", 0, State.HOLD
