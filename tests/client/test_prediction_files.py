@@ -285,6 +285,14 @@ def test_ids_that_could_be_other_images_are_refused(load, image_ids, message):
         load("image_id,Edema\n" + "".join(f"{name},0.5\n" for name in image_ids), proxy_set)
 
 
+def test_rows_inside_a_quoted_cell_are_no_rows_at_any_block_boundary(load):
+    proxy_set = create_proxy_set([f"image-{index:06d}" for index in range(3000)], ["A"])
+    note = "\nimage-000000,0.9,x" * 50
+    rows = "".join(f'{name},0.5,"{note}"\n' for name in proxy_set.image_ids)
+    predictions = load("image_id,A,note\n" + rows, proxy_set, ignored_columns=["note"])
+    assert (predictions.probabilities == 0.5).all()
+
+
 def test_two_line_cells_in_a_large_file_are_read_and_keep_line_numbers(load):
     proxy_set = create_proxy_set([f"image-{index:06d}" for index in range(60_000)], ["A"])
     rows = "".join(f'{name},"é first\nsecond, é",0.5\n' for name in proxy_set.image_ids)

@@ -1,4 +1,4 @@
-"""Reading delimited text as spreadsheets and scripts save it. Every cell is kept as text.
+"""Reading delimited text as spreadsheets and scripts save it.
 
 Arrow parses the body. The `csv` module, which is slower but knows line numbers, finds the header,
 evens out irregular rows and locates errors.
@@ -8,7 +8,7 @@ import codecs
 import csv
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -17,10 +17,11 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 
 from petrel.protocol.names import normalize_name
-from petrel.tables.columns import strip_probability_prefix
+from petrel.tables.columns import find_value_name, strip_probability_prefix
 from petrel.tables.options import ColumnOptions, TableError, TableSchema
 from petrel.tables.source import SourceTable
 
@@ -53,14 +54,18 @@ def read_csv(content: bytes, schema: TableSchema, options: ColumnOptions) -> Sou
         )
     if header.next_offset == len(content):
         raise TableError("the file is empty below its header; expected one row per ID")
-    table = _parse_body(pa.py_buffer(content)[header.next_offset :], header)
+    names = [" ".join(cell.strip().strip('"').splitlines()) for cell in header.cells]
+    body = pa.py_buffer(content)[header.next_offset :]
+    table = _parse_plain_body(body, header, names, schema)
+    if table is None:
+        table = _parse_body(body, header)
     # Arrow reads an unclosed quote as one cell that holds the rest of the file.
-    if table is None or re.search("[\r\n]", table.columns[-1][-1].as_py()):
+    if table is None or _has_line_break(table.columns[-1][-1:]):
         table = _parse_body(pa.py_buffer(_even_out_rows(content, header, schema)), header)
     if table is None:
         raise TableError("a row is longer than 1 MiB; keep only the IDs and the findings")
     return SourceTable(
-        [" ".join(cell.strip().strip('"').splitlines()) for cell in header.cells],
+        names,
         table.columns,
         np.arange(table.num_rows),
         partial(_find_line_number, content, header),
@@ -68,17 +73,47 @@ def read_csv(content: bytes, schema: TableSchema, options: ColumnOptions) -> Sou
     )
 
 
-def _parse_body(body: Any, header: Record) -> Any:
-    """Return None if a row is irregular or not UTF-8."""
-    keys = [str(index) for index in range(len(header.cells))]
+def _parse_plain_body(body: Any, header: Record, names: list[str], schema: TableSchema) -> Any:
+    """Return None unless the values are plain numbers, and no cell spans lines.
+
+    Then Arrow needs no serial scan for quotes, and never stores the values as text.
+    """
+    numeric_columns = [
+        index
+        for index, name in enumerate(names)
+        if schema.has_numeric_values and find_value_name(name, schema.value_names) is not None
+    ]
+    table = _parse_body(body, header, numeric_columns, has_multiline_cells=False)
+    return None if table is None or any(map(_has_line_break, table.columns)) else table
+
+
+def _has_line_break(column: Any) -> bool:
+    is_text = column.type == pa.string()
+    return is_text and bool(pc.any(pc.match_substring_regex(column, "[\r\n]")).as_py())
+
+
+def _parse_body(
+    body: Any,
+    header: Record,
+    numeric_columns: Collection[int] = (),
+    *,
+    has_multiline_cells: bool = True,
+) -> Any:
+    """Return None if a row is irregular or not UTF-8, or a numeric column has other text."""
+    types = {
+        str(index): pa.float32() if index in numeric_columns else pa.string()
+        for index in range(len(header.cells))
+    }
     with suppress(pa.ArrowInvalid):
         return pyarrow.csv.read_csv(
             pa.BufferReader(body),
-            pyarrow.csv.ReadOptions(column_names=keys),
+            pyarrow.csv.ReadOptions(column_names=list(types)),
             pyarrow.csv.ParseOptions(
-                delimiter=header.delimiter, ignore_empty_lines=False, newlines_in_values=True
+                delimiter=header.delimiter,
+                ignore_empty_lines=False,
+                newlines_in_values=has_multiline_cells,
             ),
-            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(keys, pa.string())),
+            pyarrow.csv.ConvertOptions(column_types=types, null_values=["", "NA"]),
         )
     return None
 

@@ -32,5 +32,7 @@ class TableSchema:
     """The ID column's customary names, normalized, in order of preference."""
     value_names: Sequence[str] = ()
     """The other columns that are known in advance."""
+    has_numeric_values: bool = False
+    """Whether to try to parse those columns as numbers at once, which is faster."""
     allows_short_rows: bool = False
     """Whether a row may omit its last cells. In a table of numbers, that indicates damage."""

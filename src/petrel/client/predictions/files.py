@@ -21,7 +21,7 @@ FORMATS = "save the predictions as .npy, .npz, CSV or Parquet"
 
 
 def build_schema(proxy_set: ProxySet) -> TableSchema:
-    return TableSchema(IMAGE_ID_NAMES, proxy_set.findings)
+    return TableSchema(IMAGE_ID_NAMES, proxy_set.findings, has_numeric_values=True)
 
 
 def get_max_file_size(proxy_set: ProxySet) -> int:
