@@ -69,40 +69,42 @@ def relay(network):
 def client(credentials, relay, monkeypatch):
     """A read that waits for its timeout then exhausts the retries, and fails the test."""
     monkeypatch.setattr(transport, "MIN_STALL_SECONDS", 0.5)
-    monkeypatch.setattr(transport, "RESPONSE_TIMEOUT_SECONDS", 25)
+    # Probes are frequent, but a busy node has 10 s to answer one.
+    monkeypatch.setattr(upload_transfer, "UPLOAD_PROBE_FACTOR", 20)
     endpoints = [f"https://127.0.0.1:{relay.server_address[1]}"]
     with Client(
-        msgspec.structs.replace(credentials, endpoints=endpoints), retry_seconds=20
+        msgspec.structs.replace(credentials, endpoints=endpoints),
+        retry_seconds=0.8 * transport.RESPONSE_TIMEOUT_SECONDS,
     ) as client:
         yield client
 
 
-def record_requests(monkeypatch, on_request=lambda method: None):
-    """Return the list that gets the method and the offset of every request but GET."""
-    requests, fetch_response = [], Endpoint.fetch_response
+def record_chunk_offsets(monkeypatch, on_request=lambda method: None):
+    """Return the list that gets the offset of every PATCH. A slow POST is rightly sent twice."""
+    offsets, fetch_response = [], Endpoint.fetch_response
 
     def record_request(endpoint, method, path, **options):
-        if method != "GET":
-            requests.append((method, int(options["headers"].get("Upload-Offset", 0))))
+        if method == "PATCH":
+            offsets.append(int(options["headers"]["Upload-Offset"]))
         on_request(method)
         return fetch_response(endpoint, method, path, **options)
 
     monkeypatch.setattr(Endpoint, "fetch_response", record_request)
-    return requests
+    return offsets
 
 
 def test_upload_resumes_from_its_offset(client, relay, monkeypatch):
     monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 2000)
 
     def silence_second_chunk(method):
-        if method == "PATCH" and requests[1:] == [("PATCH", 0), ("PATCH", 2000)]:
+        if method == "PATCH" and offsets == [0, 2000]:
             relay.silence_connections(after_byte_count=500)
 
-    requests = record_requests(monkeypatch, silence_second_chunk)
+    offsets = record_chunk_offsets(monkeypatch, silence_second_chunk)
     started_at = time.monotonic()
     client.upload_predictions(PREDICTIONS)
     assert time.monotonic() - started_at < transport.RESPONSE_TIMEOUT_SECONDS
-    assert requests == [("POST", 0), ("PATCH", 0), ("PATCH", 2000), ("PATCH", 2000)]
+    assert offsets == [0, 2000, 2000]
 
 
 @pytest.mark.parametrize(
@@ -120,7 +122,7 @@ def test_upload_is_saved_whichever_request_goes_silent(
 
     client.get_current_round()
     silenced_methods = []
-    record_requests(monkeypatch, silence_once)
+    record_chunk_offsets(monkeypatch, silence_once)
     started_at = time.monotonic()
     assert client.upload_predictions(PREDICTIONS).round == network.get_round_number()
     assert time.monotonic() - started_at < transport.RESPONSE_TIMEOUT_SECONDS
@@ -131,6 +133,6 @@ def test_chunk_on_a_slow_link_is_sent_once(client, relay, monkeypatch):
     """The chunk takes longer than a silent one is given, in TLS records that the node can read."""
     monkeypatch.setattr("petrel.client.chunk_sender.BLOCK_BYTES", 400)
     relay.on_client_bytes = lambda byte_count: time.sleep(byte_count / 2000)
-    requests = record_requests(monkeypatch)
+    offsets = record_chunk_offsets(monkeypatch)
     client.upload_predictions(PREDICTIONS)
-    assert requests == [("POST", 0), ("PATCH", 0)]
+    assert offsets == [0]
