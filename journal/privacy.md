@@ -185,3 +185,56 @@ there, with a goal of 0.015.
   sites included. It does nothing for a join, a new model or the span reader. Not built.
 - **Version 2 leaked little at 200 sites** (0.01 to 0.07 in 8 versions). The likely cause is its filter,
   which removed a different part of the honest sites with every sample: an accidental, costly muting.
+
+## Long windows
+
+The goal is an R² of at most 0.1 for any window; 256 versions gave 0.46 at 40 sites. No design that keeps the accuracy reached it.
+
+**Why.** Weights can move the teacher only within the span of the present sites' deviations. If they vary, a reader learns that span from about as many versions as there are sites, and projects it away. The departed site's share outside that span remains. In `cohorts` it is 0.51 at 40 sites, 0.21 at 200 and 0.10 at 600, and the span reader's 0.46 is already near the first. If the weights do not vary, nothing masks the step. The noise does not help: at 40 sites and 1,000,000 images it is about 1/200 of one site's deviation in each direction.
+
+`experiments/departure_masks.py` runs the benchmark's readers on a linear model of the rule: 40 sites, 256 versions on each side, 16 departures, ± 0.03 to 0.07. It reproduces the product's figure, in its first row.
+
+| Weights | Best reader's R² | Why it lost |
+|---|---|---|
+| **The product's** | 0.50 | |
+| Equal | 0.79 | |
+| Four values in place of two | 0.54 | The span reader does not need two values |
+| Redrawn only when the uploads change | 0.12 | Only while nothing else changes |
+| The same, if one site changes a bit per round | 0.70 | The reader can be that site |
+| The product's, and each set of sites has 10 *decoys* that never count | 0.02 | Only while no other site is ever absent; it does not notice a new model |
+| The same, with one random absence per round | 0.47 | Each absence redraws the decoys, so only the departed site never returns |
+| Three quarters of the sites never count | 0.11 | See below |
+
+The last design lowers only the mean; the sites that count leak as much as before. With those sites at the lowest weight, version 1 of 40 sites was 0.089, 0.016, 0.037 and 0.004 AUROC below the plain mean on `skill`, `pretrained`, `backbones` and `digits`. With the product's weights it was 0.014, -0.003, 0.008 and 0.003, and the goal is 0.015. Both runs had a variant of the vote ranges.
+
+Rejected by reasoning alone:
+
+- **Decoys that belong to the absent site** survive other absences. But each departure then costs about four more sites for ever, and colluders can mute honest sites by staying away.
+- **An offset that cancels the departure's step** hides it for any window. It keeps the departed site's votes in every later teacher, a poisoner's too.
+- **A gate that holds a finding until its consensus has moved by ten sites' worth** batches the events, and is the only untried design that the argument above does not cover. It also holds a change on few images and an attack's shift, and the fault budget's 6 sites can open it.
+
+A run of the real rule at 100,000 images, with the noise scaled to match, gave the span reader only 0.17 ± 0.06. The deadband's rounding does not scale with the noise, and is the likely cause. So the figures for 200 and 600 sites over 256 versions, which were measured that way, may be too low.
+
+## A second review
+
+A model that wrote neither the rule nor the first check compared the derivation with the code, step by step. It found no error in a published epsilon.
+
+| Claim | What was checked |
+|---|---|
+| One vote moves a sum by at most M | Weights are normalized to 32 before the muting. An excluded site acts only through the 1-Lipschitz fold, and whether it applies depends on vote counts. The guard is a median of three values that each move by at most M; if its limits cross, it returns one of them. No 32-bit sum overflows at 10,000 sites |
+| The released integer moves by at most s | Rounding two values at most s apart, for an integer s, keeps them at most s apart |
+| The noise is a discrete Gaussian | The table is symmetric up to its rounding, and each pass and cell has its own 64 bits. The key covers the votes, the statistics, the parent state and the quorums; the support test's limits follow from those and the settings |
+| A first release costs ten passes | Six strides and four refinements, or five strides, four refinements and the test. The update's pass is computed for such a cell, but reaches neither its center nor its tier. A retest replaces the move |
+| A cell has at most two | The state is nonzero after the first, and the trusted flag is never cleared. A cell that a retest promotes has only one |
+| The ledger adds up | The analysis and the manifest both take the precision from the parent's version plus one, also after a fork. The surcharge is the largest of any version's settings. Version 2's surcharge has another name, so an upgrade pays for both first releases again, and its loss has no discount |
+| The deadband, tiers, coverage and patch sizes | They read only released integers and vote counts |
+| Statistics, categories and `round.min_uploads` | They read the pool, the reference images, the ranges and the exclusions |
+| Exclusions | They read every image without noise, and operators see them directly. This remains the proof's one condition |
+
+It corrected three statements:
+
+- **The table's rounding.** "About 1e-15 per sample" is a total variation distance. The usual conversion multiplies it by the passes and by 1 + e^epsilon, which gives 1e-6 for a year at an epsilon of 11.6: as much as delta, not negligible. The claim holds by another argument. A year's samples all lie within 7 deviations except with a probability of 2.3e-8, and there each integer's probability is exact to 4e-5 or better, and to about 1e-15 for a typical sample.
+- **Reference labels.** An image stays unprotected after its label is cleared, since the earlier teachers depend on it.
+- **Range images.** The proof needs equal ranges, not an image outside the list, so it covers most of their scores ([vote encoding](vote-encoding.md#a-bound-for-the-range-images)).
+
+One estimate is not a bound: versions that a fork lost and no site reported are charged like the last reported one, which is too little if the lost history lowered the noise after it.

@@ -38,6 +38,30 @@ Rejected without a measurement:
 - **An unresolved upload of the 8-bit SDK** is recorded under the digest of its body. The new SDK would have taken a new idempotency key for the same predictions, so it sends the 8-bit body while such a record matches.
 - **A wrong guess: scanning calibrated codes.** A colluder could hide from the collusion scan in a range narrower than one code, which calibration then magnifies. Giving the scan every site's calibrated codes closed that, but excluded 17 honest sites of `skill` and 13 of `digits` with no attack; on `digits` it did so with 8-bit votes too. Saturation is the likely cause. Now only sites with a gain above 3 are rescaled, to half of their calibrated scale, and those populations lose no site. `lesions` loses 23, and 24 with 8-bit votes.
 
+## A bound for the range images
+
+The range images had no privacy bound, and the 8-bit votes had no such list. The attempt to remove it failed.
+
+**No encoder without a secret can.** Any two uploads are joined by a path that changes one score at a time. If no step changes another image's decoded vote, each vote depends on its own score alone. That is a fixed grid of 15 levels, which lost above. A differentially private quantile needs random bits that the reader lacks, and a hash of the scores has none for a reader who knows all but one. The bits could come from a key of the site. Bodies would then depend on that key, `Aggregator` would need it, and every new model would spend more epsilon; this was not built.
+
+**A coarser range makes such steps rarer.** `experiments/stable_ranges.py` rounds the distance between the outer octiles to two bits, and their midpoint to that unit. Seed 0 of `skill`, `pretrained`, `backbones` and `digits`:
+
+| | Order statistics | Coarse range |
+|---|---|---|
+| Range images' scores for which some other value moves the range | 62% to 86% | 6% to 10% |
+| The same, for another score of the same site | 4% to 7% | 2% to 3% |
+| Rounding error of normal scores, in deviations: median, 99th percentile | 0.14, 0.20 | 0.16, 0.24 |
+| No attack: AUROC below the better baseline, in thousandths | 1.5, 5.9, 4.2, 2.4 | 0.6, 4.8, 4.3, 5.4 |
+| `quiet/half-push`: average precision below the oracle, in thousandths | 56, 60, 18, 18 | 62, 58, 18, 18 |
+| The scan misses colluders whose deviations share their size; its later revision excludes honest readers who answer yes or no | Neither | **Both** |
+
+It lost on the last row, and still gave no bound. The likely cause of the exclusions is that stable quantiles are central ones, so a confident site with under an eighth of positives gets the range of its negatives, and its "yes" is decoded as -3 logits in some blocks and 6 in others. A higher quantile gives back the gain: with the top 1/32, 8% to 15% of the scores could move the range, against 4% to 5% for the same rounding of octiles on a coarser grid. Two more variants failed before this one:
+
+- **One grid for all sites.** Sites with equal levels have correlated rounding errors. The scan then missed an attack on 8 images with up to 10 of 10 secrets, against none. A finer unit and an offset from the block's first score mended that, and leaves that score unprotected.
+- **A fixed grid for all but narrow sites,** rejected without a run. The median site deviates by 1 to 2.6 logits, and a quarter of them by under 0.6 to 1.2, so many would be near the switch.
+
+**What the order statistics do bound.** A score from the fourth-lowest to the second-highest of the other 127 leaves the range as it is, so the proof covers it. A random score of the site is outside with a probability of 6/128, and one of two with at most 12/128. That adds at most half as much, 4.7 points, to a reader's accuracy; the measured 4% to 7% add 2 to 3.4.
+
 ## Accuracy
 
 `python benchmarks/accuracy.py goals --quick`, seed 0; 8-bit votes, then 4-bit votes. Lower is better.

@@ -130,6 +130,18 @@ def test_score_outside_the_range_images_changes_no_other_vote():
             assert np.array_equal(actual, expected, equal_nan=True)
 
 
+@pytest.mark.parametrize("deviation", [0.01, 0.15, 2])
+def test_range_image_score_between_the_others_outliers_changes_no_other_vote(deviation):
+    scores = expit(np.random.default_rng(0).normal(-2, deviation, 1024)).astype(np.float16)
+    range_indices = votes.list_range_indices(1024)
+    for index in range_indices:
+        others = np.sort(scores[range_indices[range_indices != index]])
+        changed = np.tile(scores, (3, 1))
+        changed[:, index] = others[[3, 64, -2]]
+        logits = np.delete(decode_block(votes.encode_block(changed), 1024), index, axis=1)
+        assert (logits == logits[0]).all()
+
+
 @pytest.mark.parametrize("shard_image_count", [2, 64, 256])
 def test_every_body_type_gives_the_same_slices(shard_image_count):
     probabilities, geometry = generate_probabilities(), Geometry(*SHAPE, shard_image_count, 16)
