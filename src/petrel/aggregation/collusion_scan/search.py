@@ -24,6 +24,7 @@ DISTANCE_MARGIN = 0.3
 MAX_EXCESS_DISTANCE = 4
 CHANCE_SEPARATION = 4
 MAX_EXCESS_SEPARATION = 7
+MIN_DECOY_SEPARATION = 7
 MIN_FAMILY_DEVIATION = 0.5
 MAX_FAMILY_DISTANCE = 2.6
 MIN_MEMBER_LOADING = 3.5
@@ -62,18 +63,22 @@ class GroupSearch:
         for _ in range(MAX_GROUP_COUNT):
             directions = self._refine_directions(evidence_count, chance_distance)
             distances, separations, loadings = self._evaluate_directions(directions, evidence_count)
+            is_member = self._mark_members(loadings, MIN_MEMBER_LOADING)
+            extremes, deviations = self._measure_means(is_member, evidence_count)
+            is_distinct = separations > MIN_DECOY_SEPARATION
+            distances = np.maximum(distances, is_distinct * extremes / deviations)
             strengths = (distances - chance_distance).clip(0, MAX_EXCESS_DISTANCE)
             strengths *= (separations - CHANCE_SEPARATION).clip(0, MAX_EXCESS_SEPARATION)
             best = strengths.argmax()
             if strengths[best] < threshold:
                 return
-            is_explained = np.abs(directions[:, best] @ self._whitened) > chance_distance
+            sizes = np.abs(directions[:, best] @ self._whitened)
+            is_explained = sizes >= min(chance_distance, np.sort(sizes)[-evidence_count])
             self._whitened[:, is_explained] = 0
             self._scores = self._scores * ~is_explained
-            member_count = self._mark_members(loadings[best, None], MIN_MEMBER_LOADING).sum()
-            members = np.argsort(-loadings[best])[:member_count]
-            if member_count and not self._is_family(members, evidence_count):
-                yield members
+            # Whitening can hide that a family is often nearly as far out as on the evidence.
+            if deviations[best] < max(MIN_FAMILY_DEVIATION, extremes[best] / MAX_FAMILY_DISTANCE):
+                yield np.argsort(-loadings[best])[: is_member[best].sum()]
 
     def _refine_directions(self, evidence_count: int, chance_distance: float) -> Floats:
         """Start from the sample's groups and the highest-scoring images; return the best groups."""
@@ -106,14 +111,17 @@ class GroupSearch:
         loadings /= np.sort(loadings, axis=1)[:, :-group_size].std(axis=1, keepdims=True) + EPSILON
         return distances, self._compute_cores(loadings), loadings
 
-    def _is_family(self, members: NDArray[np.intp], evidence_count: int) -> bool:
-        """Return whether the members' mean is often nearly as far out as on the evidence.
+    def _measure_means(self, is_member: Mask, evidence_count: int) -> tuple[Floats, Floats]:
+        """Return what each group's mean reaches on the evidence, and its ordinary deviation.
 
-        Whitening can hide that. An exclusion would cost such a group many ordinary cells.
+        Neither is whitened, and the deviation is from the median, so decoy images change neither.
         """
-        [deviation] = _estimate_deviations(self._ordinary_patterns[members].mean(axis=0)[None])
-        extreme = np.sort(np.abs(self._deviations[:, members].mean(axis=1)))[-evidence_count]
-        return bool(deviation > max(MIN_FAMILY_DEVIATION, extreme / MAX_FAMILY_DISTANCE))
+        shares = (is_member / is_member.sum(axis=1, keepdims=True).clip(min=1)).astype(np.float32)
+        extremes = np.sort(np.abs(shares @ self._deviations.T), axis=1)[:, -evidence_count]
+        ordinary = np.abs(shares @ self._ordinary_patterns)
+        # A group's mean is 0 on the images on which all its members abstain.
+        medians = np.ma.median(np.ma.masked_equal(ordinary, 0), axis=1).filled(np.inf)
+        return extremes, medians / NormalDist().inv_cdf(0.75)
 
     def _compute_cores(self, loadings: Floats) -> Floats:
         """Return the mean of each row's largest loadings, for half of the largest group."""
