@@ -102,7 +102,7 @@ class Aggregator:
         inputs = self._build_inputs(site_indices, round_number, exclusions)
         shape = self._state.shape
         uploads = (_convert_predictions(i, predictions[i], shape).T[None] for i in site_indices)
-        self._run_round(inputs, uploads)
+        self._run_round(inputs, uploads, exclusions is not None)
         return self.get_labels(include_provisional)
 
     def combine_codes(
@@ -123,7 +123,8 @@ class Aggregator:
             )
         inputs = self._build_inputs(site_indices, round_number, exclusions)
         starts = range(0, len(votes), SITES_PER_BATCH)
-        self._run_round(inputs, (votes[start : start + SITES_PER_BATCH] for start in starts))
+        batches = (votes[start : start + SITES_PER_BATCH] for start in starts)
+        self._run_round(inputs, batches, exclusions is not None)
         return self.get_labels(include_provisional)
 
     def get_labels(self, include_provisional: bool = False) -> NDArray[np.float16]:
@@ -146,22 +147,26 @@ class Aggregator:
         step = vote_format.get_shard_image_count(*self._state.shape, self.settings)
         return [images[start : start + step] for start in images[::step]]
 
-    def _run_round(self, inputs: RoundInputs, batches: Iterable[Probabilities | Codes]) -> None:
+    def _run_round(self, inputs: RoundInputs, batches: Iterable[Probabilities | Codes], is_replay: bool) -> None:
         """`batches` hold the uploads [site, finding, image] of consecutive sites."""
         slices = [
             np.concatenate(parts) for parts in zip(*map(self._encode_slices, batches), strict=True)
         ]
         # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
         with threadpool_limits(1, user_api="blas"):
-            self._combine_slices(inputs, slices)
+            self._combine_slices(inputs, slices, is_replay)
 
-    def _combine_slices(self, inputs: RoundInputs, slices: list[Rows]) -> None:
+    def _combine_slices(self, inputs: RoundInputs, slices: list[Rows], is_replay: bool) -> None:
         vote_format, shards = VOTE_FORMATS[self.code_table_version], self._list_shards()
         sample_indices = keys.select_sample_indices(
             self._secret, inputs.round_number, len(self._state), self.settings
         )
         sample = vote_format.sample_slices(slices, len(shards[0]), sample_indices)
         statistics = self._analyze_sample(inputs, slices, sample, sample_indices)
+        pairs = None
+        if self.version == 0 and not is_replay:
+            pairs = self._scan_slices(inputs, statistics, slices, sample)
+            statistics = statistics.exclude_sites(inputs.site_indices, pairs)
         parent_sha256 = hashlib.sha256(self._state.astype("<u2").data).hexdigest()
         noise_key = keys.derive_noise_key(
             self._secret,
@@ -176,17 +181,24 @@ class Aggregator:
             state[shard] = combine_shard(
                 inputs, statistics, noise_key, images.start, votes, self._state[shard], levels
             )
-        if self.settings.enable_audit:
-            sample_votes = vote_format.expand_sample(sample, statistics)
-            scan = RoundScan(self._secret, inputs, statistics.is_eligible, sample_votes)
-            pairs = scan.find_exclusions(
-                vote_format.expand_tile(rows, len(images), statistics)
-                for images, rows in zip(shards, slices, strict=True)
-            )
-            last_round = inputs.round_number + self.settings.exclusion_round_count
-            self.excluded_until |= dict.fromkeys(pairs, last_round)
+        if pairs is None:
+            pairs = self._scan_slices(inputs, statistics, slices, sample)
+        last_round = inputs.round_number + self.settings.exclusion_round_count
+        self.excluded_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
         self.version += 1
+
+    def _scan_slices(
+        self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows], sample: Rows
+    ) -> list[tuple[int, int]]:
+        if not self.settings.enable_audit:
+            return []
+        vote_format = VOTE_FORMATS[self.code_table_version]
+        sample_votes = vote_format.expand_sample(sample, statistics)
+        return RoundScan(self._secret, inputs, statistics.is_eligible, sample_votes).find_exclusions(
+            vote_format.expand_tile(rows, len(images), statistics)
+            for images, rows in zip(self._list_shards(), slices, strict=True)
+        )
 
     def _analyze_sample(
         self, inputs: RoundInputs, slices: list[Rows], sample: Rows, sample_indices: Indices

@@ -180,8 +180,7 @@ def combine_shard(
         found, has_passed = _search_centers(tile, replace(mechanism, images=images), is_tested)
         tiers[:, images] += has_passed
         centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
-    is_exact = is_first_release | ~np.array([[finding.has_deadband] for finding in findings])
-    return np.ascontiguousarray(update_state(parent, centers, tiers, is_exact).T)
+    return np.ascontiguousarray(update_state(parent, centers, tiers, is_first_release).T)
 
 
 @dataclass(frozen=True)

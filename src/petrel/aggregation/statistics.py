@@ -1,6 +1,7 @@
 """What the secret sample determines: each site's calibration and weight, each finding's window."""
 
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from functools import cached_property
 from typing import Any, NamedTuple, Self
@@ -54,7 +55,6 @@ class FindingParameters(msgspec.Struct, frozen=True):
     step: int = 0
     precision: int = 1
     """The factor by which this round's updates have less noise."""
-    has_deadband: bool = True
 
 
 class FindingVoters(NamedTuple):
@@ -121,6 +121,13 @@ class SiteStatistics:
             for finding_levels, sites in zip(by_finding, self.sites.T, strict=True)
         ]
         return np.stack(tables).swapaxes(0, 1)
+
+    def exclude_sites(self, site_indices: list[int], pairs: Iterable[tuple[int, int]]) -> Self:
+        """`site_indices` name the rows; `pairs` are (site index, finding index) of counted sites."""
+        sites = self.sites.copy()
+        for site_index, finding_index in pairs:
+            sites["category"][site_indices.index(site_index), finding_index] = Category.EXCLUDED
+        return replace(self, sites=sites)
 
     def get_categories(self) -> list[list[str]]:
         """Return the lower-case category names, [site][finding]."""

@@ -30,6 +30,8 @@ MIN_STEP = UNIT_STEP // 8
 MAX_RESTING_STEP = UNIT_STEP * 9 // 16
 """Keeps an attack on such images below half of its effect on a median, in the one round before the
 collusion scan stops it. The limit rises only with a move that faulty sites cannot cause."""
+MAX_FAULTY_DISTANCE = 0.7
+"""How far faulty sites can move the consensus, mainly through its calibration, in deviations."""
 MAX_STEP = UNIT_STEP * 3 // 2
 
 
@@ -65,8 +67,6 @@ def choose_parameters(
     sensitivities = get_sensitivities(inputs.settings, precision).take(counts, mode="clip")
     noise_power = np.square(SIGMA / sensitivities[is_updated]).mean()
     step = round(FULL_STEP * signal_power / (signal_power + noise_power))
-    if precision > 1 and inputs.is_excluded.any():
-        # An attack has its full effect on a first release, so the early versions must undo it.
-        return FindingParameters(window, min(2 * step, MAX_STEP), precision, has_deadband=False)
-    max_step = round(MAX_RESTING_STEP * (1 + 2 * squared_distance / (deviation**2 + 1)))
+    excess = max(squared_distance / (deviation**2 + 1) - MAX_FAULTY_DISTANCE**2, 0)
+    max_step = round(MAX_RESTING_STEP * (1 + 3 * excess))
     return FindingParameters(window, min(max(step, MIN_STEP), max_step, MAX_STEP), precision)

@@ -94,6 +94,12 @@ class ScanRequest(Struct, frozen=True):
 
     round_number: int
     owner_index: int
+    statistics_sha256: str | None = None
+    """For the scan that precedes version 1: the round's statistics, which are not recorded yet."""
+
+    @property
+    def precedes_publication(self) -> bool:
+        return self.statistics_sha256 is not None
 
 
 FragmentList = list[tuple[FileName, Extent]]

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from math import ceil
+from threading import Lock
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.collusion_scan.model import ScanModel, fit_model
 from petrel.aggregation.collusion_scan.search import GroupSearch
-from petrel.aggregation.collusion_scan.selection import Selection, add_shard, create_selection
+from petrel.aggregation.collusion_scan.selection import Selection, create_selection, score_shard
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.levels import Mask
@@ -60,7 +61,7 @@ class RoundScan:
         ]
 
     def fit_panel_model(self, finding_index: int) -> ScanModel:
-        """Return the model that `add_shard` needs."""
+        """Return the model that `score_shard` needs."""
         return self._fit_model(finding_index, PANEL_SITE_COUNT, SIZE_BOUND)
 
     def select_exclusions(self, finding_index: int, selection: Selection) -> list[int]:
@@ -131,10 +132,11 @@ class ImageSelector:
     def __init__(self, scan: RoundScan) -> None:
         self._models = {index: scan.fit_panel_model(index) for index in scan.list_findings()}
         self.selections = dict.fromkeys(self._models, create_selection(len(scan.sample)))
+        self._lock = Lock()
 
     def add_tile(self, tile: Codes) -> None:
-        """`tile` holds 8-bit logit codes [site, finding, image]."""
-        self.selections = {
-            index: add_shard(self.selections[index], model, tile[:, index])
-            for index, model in self._models.items()
-        }
+        """`tile` holds 8-bit logit codes [site, finding, image]. Safe to call from threads."""
+        for index, model in self._models.items():
+            scored = score_shard(model, tile[:, index])
+            with self._lock:
+                self.selections[index] = self.selections[index].merge(scored)

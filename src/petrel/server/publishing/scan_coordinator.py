@@ -1,10 +1,11 @@
-"""The collusion scan of published rounds, which precedes the deletion of their uploads."""
+"""The collusion scan of a round: before its uploads are deleted, and also before version 1."""
 
 import asyncio
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 
 import structlog
+from msgspec.structs import replace
 from prometheus_client import Counter, disable_created_metrics
 
 from petrel.aggregation.collusion_scan import Selection
@@ -17,6 +18,7 @@ from petrel.protocol.errors import ApiError, PostponedError
 from petrel.rpc.peers import Peers
 from petrel.server import methods
 from petrel.server.concurrency import run_on_cpu
+from petrel.server.methods import ScanRequest
 from petrel.server.publishing.closed_round import get_statistics_purpose
 from petrel.server.publishing.exclusions import Exclusion, add_exclusions
 from petrel.server.publishing.scan_worker import ScanWorker
@@ -28,6 +30,8 @@ TIMEOUT_SECONDS = 300
 RETRY_DELAY_SECONDS = 1
 MAX_FAILURE_COUNT = 3
 MAX_LAG_ROUND_COUNT = 8
+FIRST_SCAN_SEARCH_COUNT = 4
+"""Findings that are searched at once while sites wait for version 1. Each needs about 100 MB."""
 # The scan starts once the downloads of the new teacher have had time to finish.
 DOWNLOADED_CELLS_PER_SECOND = 1e9
 
@@ -53,7 +57,8 @@ def list_skipped_rounds(pending_numbers: list[int]) -> list[int]:
 
 @dataclass
 class _Progress:
-    round_number: int
+    request: ScanRequest
+    """Its `owner_index` is replaced for each owner."""
     failure_count: int = 0
     selections: dict[int, Selection] | None = None
     """By finding index, until the finding has been searched."""
@@ -94,27 +99,30 @@ class ScanCoordinator:
             if list_backlog(self._store.snapshot) or not await self._attempt_scan(round_):
                 return
 
+    async def scan_first_round(self, number: int, statistics_sha256: str) -> list[tuple[int, int]]:
+        """Return the (site index, finding index) pairs to exclude from version 1.
+
+        A first release has no step that limits an attack. If the scan keeps failing, the version
+        is published without it. The scan after the publication records the exclusions.
+        """
+        progress = _Progress(ScanRequest(number, 0, statistics_sha256))
+        while progress.failure_count < MAX_FAILURE_COUNT:
+            if await self._run_scan(progress):
+                break
+        return [(entry.site_index, entry.finding_index) for entry in progress.exclusions]
+
     async def _attempt_scan(self, round_: Round) -> bool:
         """Return whether the scan has completed."""
-        if self._progress is None or self._progress.round_number != round_.number:
-            self._progress = _Progress(round_.number)
+        request = ScanRequest(round_.number, 0)
+        if self._progress is None or self._progress.request != request:
+            self._progress = _Progress(request)
             await self._wait_for_downloads(round_)
-        progress = self._progress
-        try:
-            async with asyncio.timeout(TIMEOUT_SECONDS):
-                await self._find_exclusions(progress)
-        except TimeoutError:
-            await self._handle_failure(progress, "timed_out", f"no result in {TIMEOUT_SECONDS} s")
-            return False
-        except ApiError as error:
-            if isinstance(error, PostponedError):
-                SCANS.labels("postponed").inc()
-            else:
-                await self._handle_failure(progress, "failed", error.detail)
-            return False
-        await self._finish_scan(round_.number, progress.exclusions)
-        SCANS.labels("completed").inc()
-        return True
+        if has_completed := await self._run_scan(self._progress):
+            await self._finish_scan(round_.number, self._progress.exclusions)
+            SCANS.labels("completed").inc()
+        elif self._progress.failure_count >= MAX_FAILURE_COUNT:
+            await self._skip_round(round_.number, f"{MAX_FAILURE_COUNT} attempts failed")
+        return has_completed
 
     async def _wait_for_downloads(self, round_: Round) -> None:
         geometry = self._planner.get_plan(round_).geometry
@@ -128,34 +136,48 @@ class ScanCoordinator:
             / DOWNLOADED_CELLS_PER_SECOND,
         )
 
+    async def _run_scan(self, progress: _Progress) -> bool:
+        """Return whether the scan has completed. Count and log the outcome if it has not."""
+        try:
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                await self._find_exclusions(progress)
+            return True
+        except PostponedError:
+            SCANS.labels("postponed").inc()
+            return False
+        except TimeoutError:
+            outcome, reason = "timed_out", f"no result in {TIMEOUT_SECONDS} s"
+        except ApiError as error:
+            outcome, reason = "failed", error.detail
+        SCANS.labels(outcome).inc()
+        logger.warning("collusion scan failed", round=progress.request.round_number, reason=reason)
+        progress.failure_count += 1
+        if progress.failure_count < MAX_FAILURE_COUNT:
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+        return False
+
     async def _find_exclusions(self, progress: _Progress) -> None:
-        self._worker.yield_to_round()
-        number = progress.round_number
-        scan, workspace = await self._worker.load_scan(number)
+        request = progress.request
+        self._worker.yield_to_round(request)
+        scan, workspace = await self._worker.load_scan(request)
         plan = workspace.plan
         if not (findings := scan.list_findings()):
             return
         if progress.selections is None:
             owner_count = min(plan.placement.membership.node_count, plan.geometry.shard_count)
-            selections = await collect_selections(
-                self._peers, self._keyring, number, plan.placement, owner_count
+            merged = await collect_selections(
+                self._peers, self._keyring, request, plan.placement, owner_count
             )
-            progress.selections = dict(zip(findings, selections, strict=True))
-        last_round = number + scan.inputs.settings.exclusion_round_count
-        for finding in list(progress.selections):
-            self._worker.yield_to_round()
-            sites = await run_on_cpu(scan.select_exclusions, finding, progress.selections[finding])
-            progress.exclusions += [Exclusion(site, finding, last_round) for site in sites]
-            del progress.selections[finding]
-
-    async def _handle_failure(self, progress: _Progress, outcome: str, reason: str) -> None:
-        SCANS.labels(outcome).inc()
-        logger.warning("collusion scan failed", round=progress.round_number, reason=reason)
-        progress.failure_count += 1
-        if progress.failure_count >= MAX_FAILURE_COUNT:
-            await self._skip_round(progress.round_number, reason)
-        else:
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
+            progress.selections = dict(zip(findings, merged, strict=True))
+        selections = progress.selections
+        last_round = request.round_number + scan.inputs.settings.exclusion_round_count
+        batch_size = FIRST_SCAN_SEARCH_COUNT if request.precedes_publication else 1
+        while batch := list(selections)[:batch_size]:
+            self._worker.yield_to_round(request)
+            searches = (run_on_cpu(scan.select_exclusions, i, selections[i]) for i in batch)
+            for finding, sites in zip(batch, await asyncio.gather(*searches), strict=True):
+                progress.exclusions += [Exclusion(site, finding, last_round) for site in sites]
+                del selections[finding]
 
     async def _skip_round(self, number: int, reason: str) -> None:
         await self._finish_scan(number, None)
@@ -170,7 +192,7 @@ class ScanCoordinator:
 
 
 async def collect_selections(
-    peers: Peers, keyring: Keyring, round_number: int, placement: Placement, owner_count: int
+    peers: Peers, keyring: Keyring, request: ScanRequest, placement: Placement, owner_count: int
 ) -> list[Selection]:
     """Return the merged selection of each scanned finding. Raises ApiError.
 
@@ -182,12 +204,12 @@ async def collect_selections(
 
     def merge_payload(sizes: list[int], payload: memoryview) -> None:
         for index, (start, stop) in enumerate(pairwise([0, *accumulate(sizes)])):
-            data = keyring.unseal(get_statistics_purpose(round_number), payload[start:stop])
+            data = keyring.unseal(get_statistics_purpose(request.round_number), payload[start:stop])
             part = Selection.from_bytes(data)
             merged[index] = merged[index].merge(part) if index in merged else part
 
     async def select_and_merge(node_index: int, owner_index: int) -> None:
-        task = methods.ScanRequest(round_number, owner_index)
+        task = replace(request, owner_index=owner_index)
         await peers.call(node_index, methods.SELECT_IMAGES, task)
         async with merge_lock:
             if owner_index not in merged_owners:  # A takeover runs a task twice.

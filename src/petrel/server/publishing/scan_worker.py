@@ -1,5 +1,6 @@
 """A node's part of a collusion scan: selecting images from one owner's shards, and serving them."""
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 
@@ -8,12 +9,13 @@ from petrel.aggregation.collusion_scan import ImageSelector, RoundScan
 from petrel.etcd.store import MetadataStore
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.errors import NotFoundError, PostponedError
+from petrel.protocol.messages import RoundState
 from petrel.rpc.connection import Payload
 from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.methods import ScanRequest
-from petrel.server.publishing.closed_round import get_statistics_purpose, read_statistics
+from petrel.server.publishing.closed_round import get_statistics_purpose, read_statistics, read_statistics_blob
 from petrel.server.publishing.workspace import RoundWorkspace, ScanProgress, Workspaces
 from petrel.storage.encryption import Keyring
 
@@ -39,17 +41,19 @@ class ScanWorker:
         self._keyring = keyring
         self._runs = SingleFlight[ScanRequest, methods.Empty]()
 
-    def yield_to_round(self) -> None:
+    def yield_to_round(self, request: ScanRequest) -> None:
         """Raises PostponedError while a closed round awaits publication, or uploads wait."""
+        if request.precedes_publication:
+            return
         if list_backlog(self._store.snapshot):
             raise PostponedError("a publication takes precedence over the collusion scan")
         if self._has_upload_backlog():
             raise PostponedError("waiting uploads take precedence over the collusion scan")
 
-    async def load_scan(self, number: int) -> tuple[RoundScan, RoundWorkspace]:
+    async def load_scan(self, request: ScanRequest) -> tuple[RoundScan, RoundWorkspace]:
         """Raises ApiError."""
-        workspace = await self._workspaces.open_workspace(number, "published")
-        statistics = await self._read_statistics(number)
+        workspace = await self._open_workspace(request)
+        statistics = await self._read_statistics(request)
         expand_sample = workspace.plan.geometry.vote_format.expand_sample
         rows, _ = await workspace.job.get_sample()
         sample = await run_on_cpu(expand_sample, rows, statistics)
@@ -59,35 +63,55 @@ class ScanWorker:
     async def select_images(self, request: ScanRequest) -> methods.Empty:
         return await self._runs.run(request, partial(self._scan_shards, request))
 
-    async def _read_statistics(self, number: int) -> SiteStatistics:
-        return await read_statistics(self._store.snapshot, number, self._blobs, self._keyring)
+    async def _open_workspace(self, request: ScanRequest) -> RoundWorkspace:
+        state: RoundState = "closed" if request.precedes_publication else "published"
+        return await self._workspaces.open_workspace(request.round_number, state)
+
+    async def _read_statistics(self, request: ScanRequest) -> SiteStatistics:
+        number, sha256 = request.round_number, request.statistics_sha256
+        if sha256 is None:
+            return await read_statistics(self._store.snapshot, number, self._blobs, self._keyring)
+        return await read_statistics_blob(number, sha256, self._blobs, self._keyring)
 
     async def _scan_shards(self, request: ScanRequest) -> methods.Empty:
-        """Scan the owner's shards that earlier calls have left."""
-        self.yield_to_round()
-        scan, workspace = await self.load_scan(request.round_number)
+        """Scan the owner's shards that earlier calls have left; on one core, unless sites wait."""
+        self.yield_to_round(request)
+        scan, workspace = await self.load_scan(request)
         placement, geometry = workspace.plan.placement, workspace.plan.geometry
-        statistics = await self._read_statistics(request.round_number)
-        if (progress := workspace.scans.get(request.owner_index)) is None:
+        statistics = await self._read_statistics(request)
+        if request.owner_index not in workspace.scans:
             owner = placement.get_owner(request.owner_index)
             shards = placement.list_shards(owner, geometry.shard_count)
-            progress = ScanProgress(await run_on_cpu(ImageSelector, scan), shards)
-            workspace.scans[request.owner_index] = progress
-        while progress.remaining_shards and not workspace.is_evicted:
-            self.yield_to_round()
-            image_count = len(geometry.get_image_range(progress.remaining_shards[0]))
-            async with workspace.job.read_tile(progress.remaining_shards[0]) as rows:
-                expand_tile = geometry.vote_format.expand_tile
-                tile = await run_on_cpu(expand_tile, rows, image_count, statistics)
-                await run_on_cpu(progress.selector.add_tile, tile)
-                del tile
-            del progress.remaining_shards[0]
+            selector = await run_on_cpu(ImageSelector, scan)
+            workspace.scans[request.owner_index] = ScanProgress(selector, shards)
+        progress = workspace.scans[request.owner_index]
+        pending_shards = iter(list(progress.remaining_shards))
+
+        async def scan_pending_shards() -> None:
+            for shard_index in pending_shards:
+                if workspace.is_evicted:
+                    return
+                self.yield_to_round(request)
+                image_count = len(geometry.get_image_range(shard_index))
+                async with workspace.job.read_tile(shard_index) as rows:
+                    expand_tile = geometry.vote_format.expand_tile
+                    tile = await run_on_cpu(expand_tile, rows, image_count, statistics)
+                    await run_on_cpu(progress.selector.add_tile, tile)
+                    del tile
+                progress.remaining_shards.remove(shard_index)
+
+        # An expanded tile takes twice the memory of a stored one, in addition to it.
+        count = max(workspace.job.tile_count // 3, 1) if request.precedes_publication else 1
+        tasks = (scan_pending_shards() for _ in range(count))
+        for error in await asyncio.gather(*tasks, return_exceptions=True):
+            if error is not None:
+                raise error
         return methods.Empty()
 
     async def read_selections(
         self, request: ScanRequest, _: memoryview
     ) -> tuple[list[int], Payload]:
-        workspace = await self._workspaces.open_workspace(request.round_number, "published")
+        workspace = await self._open_workspace(request)
         progress = workspace.scans.get(request.owner_index)
         if progress is None or progress.remaining_shards:
             raise NotFoundError(f"no finished scan of round {request.round_number}")
