@@ -40,7 +40,6 @@ class ReferenceFinding:
     window: tuple[int, int]
     step: int
     precision: int
-    has_deadband: bool
     sample_noise: Callable[[int], Integers]
     """Takes the index of a pass, and returns one sample per image."""
 
@@ -68,7 +67,7 @@ class ReferenceFinding:
             is_trusted |= is_unverified & is_first & (released >= 2432)
 
         is_in_deadband = (centers - 8 * codes >= -16) & (centers - 8 * codes < 16) & ~is_first
-        codes = np.where(is_in_deadband & self.has_deadband, codes, _divide_rounding(centers, 8))
+        codes = np.where(is_in_deadband, codes, _divide_rounding(centers, 8))
         tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
         state = (
             256 * codes + 8 * (centers - 8 * codes + 16) + 4 * (was_trusted | is_trusted) + tiers

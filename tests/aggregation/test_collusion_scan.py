@@ -70,6 +70,15 @@ def test_scan_excludes_colluders_whose_deviations_share_their_size_on_every_imag
     assert find_exclusions(logits) == COLLUDERS
 
 
+@pytest.mark.parametrize("decoy_period", [25, 10])
+def test_scan_excludes_colluders_that_also_push_many_decoy_images(decoy_period):
+    logits = attack_images(TARGETS, shift=1)
+    decoys = logits[:BAD_COUNT, 1::decoy_period]
+    decoys += np.random.default_rng(1).choice([-1, 1], decoys.shape[1])
+
+    assert find_exclusions(logits) == COLLUDERS
+
+
 def test_scan_excludes_teams_that_attack_different_images():
     logits = attack_images(TARGETS, bad_count=15, shift=3)
     logits[15:BAD_COUNT, 100::200] -= 3
@@ -152,11 +161,11 @@ def test_scan_excludes_no_reader_who_answers_yes_or_no(level):
 def test_exclusions_apply_from_the_next_round_and_expire():
     aggregator, excluded_counts = create_aggregator(), []
 
-    for image_indices in (TARGETS, slice(0), slice(0), slice(0)):
+    for image_indices in (slice(0), TARGETS, slice(0), slice(0), slice(0)):
         combine_logits(aggregator, attack_images(image_indices))
         excluded_counts.append(aggregator.statistics.get_categories().count(["excluded"]))
 
-    assert excluded_counts == [0, BAD_COUNT, BAD_COUNT, 0]
+    assert excluded_counts == [0, 0, BAD_COUNT, BAD_COUNT, 0]
 
 
 def test_scan_leaves_three_times_the_fault_budget():
@@ -182,6 +191,17 @@ def test_attack_shifts_labels_by_less_than_half_of_the_shift_of_the_median():
 
     assert max(ratios) < 1
     assert max(ratios[6:]) < 0.5
+
+
+@pytest.mark.parametrize("shift", [-4, 1, 4])
+def test_attack_on_the_first_release_has_less_than_half_of_its_effect_on_the_median(shift):
+    targets = slice(0, None, 20 * 2)
+    clean, attacked = attack_images(slice(0)), attack_images(targets, shift=shift)
+    median_shift = (np.median(attacked, axis=0) - np.median(clean, axis=0))[targets].mean()
+
+    first, second = (combine_logits(create_aggregator(), logits) for logits in (attacked, clean))
+
+    assert ((first - second)[targets].mean() - (first - second).mean()) / median_shift < 0.5
 
 
 def select_images(votes, shards):

@@ -68,7 +68,6 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
             window_width=width,
             step=step,
             precision=precision,
-            has_deadband=precision == 1,
             priors=np.minimum(3 * weights, MAX_WEIGHT),
         )
         rows = FOUR_BIT_FORMAT.encode_block(generate_votes(rng, shape).reshape(-1, 40))

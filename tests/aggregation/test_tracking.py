@@ -37,14 +37,15 @@ def test_teacher_rests_while_the_votes_do_and_follows_a_new_consensus_in_a_few_r
 @pytest.mark.parametrize("first_round", [1, 2, 3, 4])
 @pytest.mark.parametrize("push", [-6, 6])
 def test_attack_on_few_images_has_half_the_medians_effect_two_rounds_later(first_round, push):
-    """The colluders are excluded from the round after their first, as the scan does."""
+    """The colluders are excluded as the scan does: in version 1, or after their first round."""
     aggregator, (_, clean) = create_aggregator(), generate_logits(SITE_COUNT, IMAGE_COUNT)
     attacked, targets = clean.copy(), slice(0, None, 100)
     attacked[:COLLUDER_COUNT, targets] += push
     expected = combine_logits(create_aggregator(), clean)
 
     for number in range(1, first_round + 3):
-        exclusions = [(index, 0) for index in range(COLLUDER_COUNT) if number > first_round]
+        is_excluded = number > first_round or first_round == 1
+        exclusions = [(index, 0) for index in range(COLLUDER_COUNT) if is_excluded]
         teacher = combine_logits(
             aggregator, attacked if number >= first_round else clean, exclusions
         )

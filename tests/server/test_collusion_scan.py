@@ -14,6 +14,7 @@ from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
+from petrel.server.methods import ScanRequest
 from petrel.server.publishing import exclusions
 from petrel.server.publishing.closed_round import get_statistics_purpose
 from petrel.server.publishing.exclusions import (
@@ -69,7 +70,7 @@ class SelectingPeers:
 async def test_each_selection_is_merged_once_and_transferred_alone():
     peers = SelectingPeers()
     first, second = await collect_selections(
-        peers, KEYRING, 5, Placement(create_first_membership(27)), 27
+        peers, KEYRING, ScanRequest(5, 0), Placement(create_first_membership(27)), 27
     )
     assert sorted(first.votes[:, 0]) == sorted(second.votes[:, 0]) == list(range(27))
     assert (first.image_count, second.image_count) == (27, 54)

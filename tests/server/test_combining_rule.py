@@ -38,7 +38,7 @@ def test_cluster_and_aggregator_exclude_the_same_sites_and_publish_the_same_byte
         aggregator = Aggregator(SITE_COUNT, IMAGE_COUNT, 1, settings=SETTINGS, secret=secret)
         sites = cluster.add_sites([f"site-{index}" for index in uploads])
         fragment_directories = [cluster.get_data_directory(i) / "fragments/1" for i in range(3)]
-        category_counts = []
+        category_counts, exclusions = [], []
 
         for round_number in (1, 2):
             for index, credentials in enumerate(sites):
@@ -47,14 +47,13 @@ def test_cluster_and_aggregator_exclude_the_same_sites_and_publish_the_same_byte
             with Client(sites[0], state_directory=tmp_path / "0") as client:
                 teacher = client.wait_for_teacher(round_number, timeout=300)
             assert teacher.labels.tobytes() == aggregator.combine_round(uploads).tobytes()
+            exclusions.append(cluster.operator.get_round(round_number).inputs.exclusions)
             category_counts.append(
                 Counter(name for [name] in aggregator.statistics.get_categories())
             )
             # Nodes delete a round's fragments once its scan has finished.
             wait_until(lambda: not any(path.exists() for path in fragment_directories))
 
-        exclusions = cluster.operator.get_round(2).inputs.exclusions
-
-    assert sorted(exclusions) == [(index, 0) for index in range(COLLUDER_COUNT)]
+    assert exclusions == [[(index, 0) for index in range(COLLUDER_COUNT)]] * 2
     assert category_counts[0]["uncorrelated"] == 1
     assert category_counts[0]["correlated_group"] >= 10

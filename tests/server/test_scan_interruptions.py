@@ -70,6 +70,39 @@ def upload_round(sites, shift):
         upload_predictions(credentials, predictions)
 
 
+def block_scan_after_version_1(gate_directory, sites):
+    scan_gate, publication_gate = gate_directory / "scan", gate_directory / "publication"
+    publication_gate.touch()
+    upload_round(sites, shift=6)
+    wait_until(publication_gate.with_suffix(".reached").exists)
+    scan_gate.touch()
+    publication_gate.unlink()
+    wait_until(scan_gate.with_suffix(".reached").exists)
+
+
+def block_scan_before_version_1(gate_directory, sites):
+    (gate_directory / "scan").touch()
+    upload_round(sites, shift=6)
+    wait_until((gate_directory / "scan.reached").exists)
+
+
+def test_version_1_is_published_although_its_scan_keeps_failing(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(GATES)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with LocalCluster(
+        tmp_path / "cluster", image_count=IMAGE_COUNT, finding_count=1, settings=SETTINGS
+    ) as cluster:
+        sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
+        (tmp_path / "scan.fails").touch()
+        block_scan_before_version_1(tmp_path, sites)
+
+        with Client(sites[0], state_directory=tmp_path / "state") as client:
+            client.wait_for_teacher(1, timeout=120)
+
+        assert count_outcomes(cluster)["failed"] >= MAX_FAILURE_COUNT
+        assert cluster.operator.get_round(1).inputs.exclusions == []
+
+
 def test_scan_resumes_after_a_publication_and_counts_its_failures(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(GATES)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
@@ -78,9 +111,8 @@ def test_scan_resumes_after_a_publication_and_counts_its_failures(tmp_path, monk
         tmp_path / "cluster", image_count=IMAGE_COUNT, finding_count=1, settings=SETTINGS
     ) as cluster:
         sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
-        scan_gate.touch()
-        upload_round(sites, shift=6)
-        wait_until(scan_gate.with_suffix(".reached").exists)
+        block_scan_after_version_1(tmp_path, sites)
+        publication_gate.with_suffix(".reached").unlink()
         publication_gate.touch()
         upload_round(sites, shift=0)
         wait_until(publication_gate.with_suffix(".reached").exists)
@@ -101,9 +133,10 @@ def test_scan_resumes_after_a_publication_and_counts_its_failures(tmp_path, monk
     assert sorted(exclusions) == [(index, 0) for index in range(COLLUDER_COUNT)]
 
 
+@pytest.mark.parametrize("block_scan", [block_scan_before_version_1, block_scan_after_version_1])
 @pytest.mark.parametrize("victim_index", [0, 2], ids=["coordinator", "worker"])
 def test_scan_finds_the_colluders_although_a_node_dies_during_it(
-    tmp_path, monkeypatch, victim_index
+    tmp_path, monkeypatch, victim_index, block_scan
 ):
     """The survivors decode the dead node's shards, and the next teacher equals Aggregator's."""
     (tmp_path / "sitecustomize.py").write_text(GATES)
@@ -114,9 +147,7 @@ def test_scan_finds_the_colluders_although_a_node_dies_during_it(
     ) as cluster:
         secret = bytes.fromhex(NodeDirectory(cluster.get_node_directory(0)).secrets.cluster_secret)
         sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
-        scan_gate.touch()
-        upload_round(sites, shift=6)
-        wait_until(scan_gate.with_suffix(".reached").exists)
+        block_scan(tmp_path, sites)
 
         cluster.kill_node(victim_index)
         scan_gate.unlink()

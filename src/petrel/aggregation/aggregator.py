@@ -147,7 +147,9 @@ class Aggregator:
         step = vote_format.get_shard_image_count(*self._state.shape, self.settings)
         return [images[start : start + step] for start in images[::step]]
 
-    def _run_round(self, inputs: RoundInputs, batches: Iterable[Probabilities | Codes], is_replay: bool) -> None:
+    def _run_round(
+        self, inputs: RoundInputs, batches: Iterable[Probabilities | Codes], is_replay: bool
+    ) -> None:
         """`batches` hold the uploads [site, finding, image] of consecutive sites."""
         slices = [
             np.concatenate(parts) for parts in zip(*map(self._encode_slices, batches), strict=True)
@@ -195,7 +197,9 @@ class Aggregator:
             return []
         vote_format = VOTE_FORMATS[self.code_table_version]
         sample_votes = vote_format.expand_sample(sample, statistics)
-        return RoundScan(self._secret, inputs, statistics.is_eligible, sample_votes).find_exclusions(
+        return RoundScan(
+            self._secret, inputs, statistics.is_eligible, sample_votes
+        ).find_exclusions(
             vote_format.expand_tile(rows, len(images), statistics)
             for images, rows in zip(self._list_shards(), slices, strict=True)
         )

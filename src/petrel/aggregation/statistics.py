@@ -123,7 +123,7 @@ class SiteStatistics:
         return np.stack(tables).swapaxes(0, 1)
 
     def exclude_sites(self, site_indices: list[int], pairs: Iterable[tuple[int, int]]) -> Self:
-        """`site_indices` name the rows; `pairs` are (site index, finding index) of counted sites."""
+        """`site_indices` name the rows; `pairs` are counted (site index, finding index)."""
         sites = self.sites.copy()
         for site_index, finding_index in pairs:
             sites["category"][site_indices.index(site_index), finding_index] = Category.EXCLUDED

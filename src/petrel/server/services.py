@@ -142,8 +142,10 @@ class Services:
         self.scan_worker = ScanWorker(
             store, workspaces, blobs, keyring, lambda: has_upload_backlog(peers)
         )
-        publisher = Publisher(config, peers, store, workspaces, blobs, keyring, signing_key)
         scanner = ScanCoordinator(peers, store, planner, self.scan_worker, keyring)
+        publisher = Publisher(
+            config, peers, store, workspaces, blobs, keyring, signing_key, scanner
+        )
         self.health: NodeHealth = NodeHealth(
             peers,
             store,

@@ -25,8 +25,8 @@ MAX_EXCESS_DISTANCE = 4
 CHANCE_SEPARATION = 4
 MAX_EXCESS_SEPARATION = 7
 MIN_DECOY_SEPARATION = 7
-MIN_FAMILY_DEVIATION = 0.5
-MAX_FAMILY_DISTANCE = 2.6
+"""Honest groups also reach a large contrast on unusual images, but not this separation."""
+MIN_CONTRAST = 3
 MIN_MEMBER_LOADING = 3.5
 MAX_RANKED_EXCESS_DISTANCE = 1.5
 """Beyond it only the separation ranks a candidate, or honest outliers would displace groups."""
@@ -39,10 +39,15 @@ class GroupSearch:
     of ordinary images. An honest family's is small, since it moves together everywhere. Its
     *separation* is its deviation on those images, in standard deviations of the other sites. On
     unusual images it is small, since the honest sites' errors form a continuum.
+
+    Its *contrast* is like its distance, but without whitening, and relative to the median image.
+    Decoy images hide a distance by passing as ordinary ones; they leave the contrast. Whitening
+    can also inflate the distance of an honest family, whose contrast is small.
     """
 
     def __init__(self, model: ScanModel, selection: Selection) -> None:
         self._model, self._scores = model, selection.scores
+        self._is_found = np.zeros(len(model.rows), np.bool_)
         self._image_count = selection.image_count
         self._ordinary_patterns, ordinary = model.whiten_votes(model.sample)
         typical_norm = float(np.median(np.sqrt(sum_squares(ordinary)))) + EPSILON
@@ -63,22 +68,24 @@ class GroupSearch:
         for _ in range(MAX_GROUP_COUNT):
             directions = self._refine_directions(evidence_count, chance_distance)
             distances, separations, loadings = self._evaluate_directions(directions, evidence_count)
-            is_member = self._mark_members(loadings, MIN_MEMBER_LOADING)
-            extremes, deviations = self._measure_means(is_member, evidence_count)
-            is_distinct = separations > MIN_DECOY_SEPARATION
-            distances = np.maximum(distances, is_distinct * extremes / deviations)
+            is_member = self._mark_final_members(loadings)
+            contrasts = self._compute_contrasts(is_member, evidence_count)
+            distances = np.maximum(distances, contrasts * (separations > MIN_DECOY_SEPARATION))
             strengths = (distances - chance_distance).clip(0, MAX_EXCESS_DISTANCE)
             strengths *= (separations - CHANCE_SEPARATION).clip(0, MAX_EXCESS_SEPARATION)
             best = strengths.argmax()
             if strengths[best] < threshold:
                 return
             sizes = np.abs(directions[:, best] @ self._whitened)
-            is_explained = sizes >= min(chance_distance, np.sort(sizes)[-evidence_count])
+            is_explained = sizes > min(chance_distance, np.sort(sizes)[-evidence_count] / 2)
             self._whitened[:, is_explained] = 0
             self._scores = self._scores * ~is_explained
-            # Whitening can hide that a family is often nearly as far out as on the evidence.
-            if deviations[best] < max(MIN_FAMILY_DEVIATION, extremes[best] / MAX_FAMILY_DISTANCE):
-                yield np.argsort(-loadings[best])[: is_member[best].sum()]
+            members = np.argsort(-loadings[best])[: is_member[best].sum()]
+            # A second search for one group has only its weaker images, and adds honest sites.
+            is_new = 2 * self._is_found[members].sum() < len(members)
+            if is_new and contrasts[best] > MIN_CONTRAST:
+                self._is_found[members] = True
+                yield members
 
     def _refine_directions(self, evidence_count: int, chance_distance: float) -> Floats:
         """Start from the sample's groups and the highest-scoring images; return the best groups."""
@@ -89,7 +96,7 @@ class GroupSearch:
             distances, separations, loadings = self._evaluate_directions(directions, evidence_count)
             distances = distances.clip(max=chance_distance + MAX_RANKED_EXCESS_DISTANCE)
             best = np.argsort(-distances * separations)[:candidate_count]
-            is_member = self._mark_members(loadings[best], 0)
+            is_member = self._mark_members(loadings[best])
             directions = self._model.whitening.compute_directions(is_member.T)
         return directions
 
@@ -111,27 +118,30 @@ class GroupSearch:
         loadings /= np.sort(loadings, axis=1)[:, :-group_size].std(axis=1, keepdims=True) + EPSILON
         return distances, self._compute_cores(loadings), loadings
 
-    def _measure_means(self, is_member: Mask, evidence_count: int) -> tuple[Floats, Floats]:
-        """Return what each group's mean reaches on the evidence, and its ordinary deviation.
-
-        Neither is whitened, and the deviation is from the median, so decoy images change neither.
-        """
-        shares = (is_member / is_member.sum(axis=1, keepdims=True).clip(min=1)).astype(np.float32)
-        extremes = np.sort(np.abs(shares @ self._deviations.T), axis=1)[:, -evidence_count]
-        ordinary = np.abs(shares @ self._ordinary_patterns)
-        # A group's mean is 0 on the images on which all its members abstain.
-        medians = np.ma.median(np.ma.masked_equal(ordinary, 0), axis=1).filled(np.inf)
-        return extremes, medians / NormalDist().inv_cdf(0.75)
+    def _compute_contrasts(self, is_member: Mask, evidence_count: int) -> Floats:
+        """Return the contrast of each group of `is_member` [group, site]."""
+        members = is_member.astype(np.float32)
+        extremes = np.sort(np.abs(members @ self._deviations.T), axis=1)[:, -evidence_count]
+        # A sum is 0 on the images on which all members abstain.
+        ordinary = np.ma.masked_equal(np.abs(members @ self._ordinary_patterns), 0)
+        medians = np.ma.median(ordinary, axis=1).filled(np.inf)
+        return np.asarray(extremes / medians * NormalDist().inv_cdf(0.75))
 
     def _compute_cores(self, loadings: Floats) -> Floats:
         """Return the mean of each row's largest loadings, for half of the largest group."""
         count = self._model.group_size // 2
         return np.asarray(np.sort(loadings, axis=1)[:, -count:].mean(axis=1))
 
-    def _mark_members(self, loadings: Floats, min_loading: float) -> Mask:
+    def _mark_members(self, loadings: Floats) -> Mask:
         largest_others = np.sort(loadings, axis=1)[:, -self._model.group_size - 1]
         thresholds = np.maximum(self._compute_cores(loadings) / 3, largest_others)
-        return np.asarray(loadings > thresholds.clip(min=min_loading)[:, None])
+        return np.asarray(loadings > thresholds.clip(min=0)[:, None])
+
+    def _mark_final_members(self, loadings: Floats) -> Mask:
+        """Keep the members that are closer to their mean than to the other sites."""
+        is_member = self._mark_members(loadings) & (loadings > MIN_MEMBER_LOADING)
+        means = (loadings * is_member).sum(axis=1) / is_member.sum(axis=1).clip(min=1)
+        return np.asarray(is_member & (loadings > means[:, None] / 2))
 
 
 def _estimate_deviations(values: Floats) -> Floats:

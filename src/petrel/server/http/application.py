@@ -62,9 +62,7 @@ def _create_handlers(services: Services) -> list[object]:
         ),
         SeenVersionHandlers(store, archive, services.signing_key.public_key(), get_time),
         TeacherHandlers(store, archive, services.blobs),
-        StatusHandlers(
-            config, store, archive, keyring, rule, reporter, publications, actions, get_time
-        ),
+        StatusHandlers(config, store, archive, rule, reporter, publications, actions, get_time),
         AdministrationHandlers(store, findings, actions),
         FindingHandlers(config.proxy_set, store, keyring, rule, actions),
         HistoryHandlers(store, archive, actions),

@@ -8,6 +8,7 @@ import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel import aggregation
+from petrel.aggregation import RoundInputs, SiteStatistics
 from petrel.aggregation.inputs import ALGORITHM_VERSION
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
@@ -25,6 +26,7 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.config import NodeConfig
 from petrel.server.methods import BuildKey, SyncOutcome, TeacherDigests
 from petrel.server.publishing.closed_round import ClosedRound, get_statistics_purpose
+from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.publishing.task_scheduler import dispatch_tasks
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.storage.encryption import Keyring
@@ -61,6 +63,7 @@ class Publisher:
         blobs: ReplicatedBlobs,
         keyring: Keyring,
         signing_key: Ed25519PrivateKey,
+        scanner: ScanCoordinator,
     ) -> None:
         self._config = config
         self._peers = peers
@@ -69,6 +72,7 @@ class Publisher:
         self._blobs = blobs
         self._keyring = keyring
         self._signing_key = signing_key
+        self._scanner = scanner
 
     async def publish_round(self, snapshot: Snapshot, number: int) -> None:
         """Publish the oldest closed round of `snapshot`. After an ApiError it can be repeated."""
@@ -81,8 +85,12 @@ class Publisher:
         workspace = await self._workspaces.open_workspace(number)
         if statistics_sha256 is None:
             analyses = await self._collect_analyses(workspace, parent_version)
+            statistics = aggregation.merge_analyses(workspace.closed.inputs, analyses)
             timer.end_stage("statistics")
-            statistics_sha256 = await self._record_statistics(workspace.closed, analyses)
+            if parent is None and workspace.closed.inputs.settings.enable_audit:
+                statistics = await self._exclude_colluders(workspace.closed.inputs, statistics)
+                timer.end_stage("scan")
+            statistics_sha256 = await self._record_statistics(number, statistics)
             timer.end_stage("statistics_commit")
         key = BuildKey(number, parent_version, statistics_sha256)
         digests, acknowledgements = await self._build_teacher(workspace, key, timer)
@@ -120,15 +128,26 @@ class Publisher:
         purpose = get_statistics_purpose(number)
         return [self._keyring.unseal(purpose, encrypted[index]) for index in findings]
 
-    async def _record_statistics(self, closed: ClosedRound, analyses: list[bytes]) -> str:
+    async def _exclude_colluders(
+        self, inputs: RoundInputs, statistics: SiteStatistics
+    ) -> SiteStatistics:
+        sha256, _ = await self._replicate_statistics(inputs.round_number, statistics)
+        pairs = await self._scanner.scan_first_round(inputs.round_number, sha256)
+        return statistics.exclude_sites(inputs.site_indices, pairs)
+
+    async def _record_statistics(self, number: int, statistics: SiteStatistics) -> str:
         """Fix the only floating-point results of the round before any shard uses them."""
-        number = closed.round.number
-        statistics = aggregation.merge_analyses(closed.inputs, analyses)
+        sha256, acknowledgements = await self._replicate_statistics(number, statistics)
+        return await self._store.run_transaction(
+            publication.record_statistics, number, sha256, acknowledgements
+        )
+
+    async def _replicate_statistics(
+        self, number: int, statistics: SiteStatistics
+    ) -> tuple[str, Acknowledgements]:
         content = self._keyring.seal(get_statistics_purpose(number), statistics.to_bytes())
         name, acknowledgements = await self._blobs.replicate_blob("statistics", number, content)
-        return await self._store.run_transaction(
-            publication.record_statistics, number, name.sha256, acknowledgements
-        )
+        return name.sha256, acknowledgements
 
     async def _build_teacher(
         self, workspace: RoundWorkspace, key: BuildKey, timer: StageTimer

@@ -15,7 +15,11 @@ from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.methods import ScanRequest
-from petrel.server.publishing.closed_round import get_statistics_purpose, read_statistics, read_statistics_blob
+from petrel.server.publishing.closed_round import (
+    get_statistics_purpose,
+    read_statistics,
+    read_statistics_blob,
+)
 from petrel.server.publishing.workspace import RoundWorkspace, ScanProgress, Workspaces
 from petrel.storage.encryption import Keyring
 

@@ -2,14 +2,20 @@
 
 from dataclasses import dataclass
 
+import numpy as np
+
+from petrel.aggregation.statistics import Category
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.records import Closure
 from petrel.protocol.admin_messages import FindingReport
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.operator import reports
 from petrel.server.publishing.closed_round import read_statistics
+from petrel.server.publishing.exclusions import unseal_exclusions
 from petrel.storage.encryption import Keyring
 
 
@@ -28,6 +34,21 @@ class PublicationReader:
         self._blobs = blobs
         self._keyring = keyring
         self._cached: Publication | None = None
+
+    async def list_exclusions(
+        self, snapshot: Snapshot, number: int, closure: Closure
+    ) -> list[tuple[int, int]]:
+        """Return the round's excluded (site index, finding index) pairs. Raises ApiError."""
+        exclusions = unseal_exclusions(self._keyring, closure.sealed_exclusions, number)
+        pairs = {(exclusion.site_index, exclusion.finding_index) for exclusion in exclusions}
+        first_version = snapshot.get(records.VERSIONS, 1)
+        if first_version and first_version.manifest.round == number:
+            # Only the statistics record the scan that precedes version 1.
+            statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
+            site_indices = reports.list_uploader_indices(snapshot, number)
+            cells = np.argwhere(statistics.categories == Category.EXCLUDED).tolist()
+            pairs |= {(site_indices[row], finding_index) for row, finding_index in cells}
+        return sorted(pairs)
 
     async def read_latest(self) -> Publication | None:
         """Describe the latest version in the store's snapshot. Raises ApiError."""

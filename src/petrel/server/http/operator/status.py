@@ -20,8 +20,6 @@ from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.node_reports import NodeReporter
-from petrel.server.publishing.exclusions import unseal_exclusions
-from petrel.storage.encryption import Keyring
 
 
 @dataclass(frozen=True)
@@ -29,7 +27,6 @@ class StatusHandlers:
     config: NodeConfig
     store: MetadataStore
     archive: Archive
-    keyring: Keyring
     rule: RoundRule
     node_reporter: NodeReporter
     publications: PublicationReader
@@ -77,12 +74,11 @@ class StatusHandlers:
         report = reports.describe_round(snapshot, round_, self.rule)
         if (closure := snapshot.get(records.CLOSURES, round)) is None:
             return report
-        exclusions = unseal_exclusions(self.keyring, closure.sealed_exclusions, round)
         inputs = messages.RoundInputsReport(
             round_.settings.aggregation,
             reports.list_uploader_indices(snapshot, round),
             closure.fault_budgets,
-            [(exclusion.site_index, exclusion.finding_index) for exclusion in exclusions],
+            await self.publications.list_exclusions(snapshot, round, closure),
             round_.parent_state_sha256,
         )
         return replace(report, inputs=inputs)
