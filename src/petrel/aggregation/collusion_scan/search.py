@@ -122,10 +122,11 @@ class GroupSearch:
         """Return the contrast of each group of `is_member` [group, site]."""
         members = is_member.astype(np.float32)
         extremes = np.sort(np.abs(members @ self._deviations.T), axis=1)[:, -evidence_count]
-        # A sum is 0 on the images on which all members abstain.
-        ordinary = np.ma.masked_equal(np.abs(members @ self._ordinary_patterns), 0)
-        medians = np.ma.median(ordinary, axis=1).filled(np.inf)
-        return np.asarray(extremes / medians * NormalDist().inv_cdf(0.75))
+        ordinary = np.sort(np.abs(members @ self._ordinary_patterns), axis=1)
+        # A sum is 0 on the images on which all members abstain; they do not count.
+        middles = (ordinary.shape[1] - 1 + (ordinary == 0).sum(axis=1)) // 2
+        deviations = ordinary[np.arange(len(ordinary)), middles] / NormalDist().inv_cdf(0.75)
+        return np.asarray(extremes / np.where(deviations > 0, deviations, np.inf))
 
     def _compute_cores(self, loadings: Floats) -> Floats:
         """Return the mean of each row's largest loadings, for half of the largest group."""
