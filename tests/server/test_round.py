@@ -205,16 +205,18 @@ def test_successors_rebuild_the_shards_of_a_dead_owner_while_the_round_is_open(n
         return sum(event["count"] for event in events if event["round"] == round_number)
 
     cluster.kill_node(1)
+    cluster.kill_node(3)
     try:
-        # Node 1 owns shards 1 and 6, whose successors are nodes 0 and 2. A loaded machine can
-        # leave node 1 out of an upload, and a successor may then hold that slice already.
+        # Shards 3 and 6 go to nodes 2 and 4, which are not their standbys. A loaded machine can
+        # leave an owner out of an upload, and a successor may then hold that slice already.
         deadline = time.monotonic() + RETRY_SECONDS
-        while min(map(count_prefetched_slices, (0, 2))) == 0:
+        while min(map(count_prefetched_slices, (2, 4))) == 0:
             assert time.monotonic() < deadline
             time.sleep(0.1)
         assert network.operator.get_round(round_number).state == "open"
         network.publish_round(round_number, predictions)
     finally:
+        cluster.start_node(3)
         network.restart_node(1)
 
 

@@ -126,12 +126,12 @@ class Scenario:
         return labels
 
 
-def run_scenario(seed, path):
+def run_scenario(seed, path, scenario_class=Scenario):
     generator, start_time = random.Random(seed), time.time()
     random.seed(seed)
 
     async def create_scenario():
-        return Scenario(path, generator)
+        return scenario_class(path, generator)
 
     with (
         pytest.MonkeyPatch.context() as monkeypatch,

@@ -19,12 +19,13 @@ def create_placement(node_count):
     return Placement(create_first_membership(node_count))
 
 
-def simulate_tasks(task_count, node_count, task_seconds, failure_times=None):
+def simulate_tasks(task_count, node_count, task_seconds, failure_times=None, **options):
     """Return the (node, task) pairs in starting order, and the time at which all are finished.
 
     `task_seconds` has the duration of one task on each live node.
     """
-    scheduler = TaskScheduler(range(task_count), task_seconds, create_placement(node_count), now=0)
+    placement = create_placement(node_count)
+    scheduler = TaskScheduler(range(task_count), task_seconds, placement, now=0, **options)
     starts, running, finished = [], {}, set()
     for now in (step * STEP_SECONDS for step in range(2000)):
         for node in sorted(scheduler.nodes):
@@ -88,8 +89,28 @@ def test_stalled_owner_loses_its_waiting_tasks_and_then_its_running_one():
     assert seconds == 2 * 3 + 2
 
 
+def is_standby(node, task):
+    return create_placement(3).get_assignee(task, {0, 1, 2} - {task % 3}) == node
+
+
+@pytest.mark.parametrize("owner_seconds", [0.5, 2.5, math.inf])
+def test_standbys_relieve_a_slow_or_stalled_owner_without_delay(owner_seconds):
+    task_seconds = {0: 0.25, 1: 0.25, 2: owner_seconds}
+    starts, seconds = simulate_tasks(60, 3, task_seconds, has_inputs=is_standby)
+    assert all(task % 3 == node or is_standby(node, task) for node, task in starts)
+    assert seconds <= 60 / sum(1 / duration for duration in task_seconds.values()) + 0.25
+
+
+def test_idle_nodes_repeat_a_running_task_once_and_the_newest_first():
+    task_seconds = {0: 0.25, 1: 0.25, 2: 0.25, 3: 5, 4: 5}
+    starts, seconds = simulate_tasks(5, 5, task_seconds, has_inputs=lambda node, task: task > 2)
+    assert starts[5:] == [(0, 4), (1, 3)]
+    assert seconds == 2 * 0.25
+
+
+@pytest.mark.parametrize("has_inputs", [lambda *_: False, lambda *_: True, is_standby])
 @pytest.mark.parametrize("node_count", [1, 3, 4, 9])
-def test_every_task_finishes_while_a_minority_is_absent_stalled_or_failing(node_count):
+def test_every_task_finishes_while_a_minority_is_absent_stalled_or_failing(node_count, has_inputs):
     generator = random.Random(node_count)
     for _ in range(50):
         task_seconds = {node: generator.uniform(0.05, 0.5) for node in range(node_count)}
@@ -103,7 +124,9 @@ def test_every_task_finishes_while_a_minority_is_absent_stalled_or_failing(node_
             else:
                 failure_times[node] = generator.uniform(0, 2)
         task_count = generator.randint(1, 30)
-        starts, _ = simulate_tasks(task_count, node_count, task_seconds, failure_times)
+        starts, _ = simulate_tasks(
+            task_count, node_count, task_seconds, failure_times, has_inputs=has_inputs
+        )
         assert len(set(starts)) == len(starts)
 
 

@@ -118,6 +118,8 @@ COMBINE_SHARD = Method(11, ShardRequest, Empty, 300)
 STORE_TEACHER_SLICE = Method(12, SliceHeader, Empty, 30, is_bulk=True)
 SYNC_TEACHER = Method(13, BuildKey, SyncOutcome, 120)
 DISCARD_TEACHER = Method(14, BuildKey, Empty, 5)
+LIST_CACHED_SHARDS = Method(15, int, frozenset[int], 5)
+"""By round number."""
 SELECT_IMAGES = Method(20, ScanRequest, Empty, 300)
 READ_SELECTIONS = Method(21, ScanRequest, list[int], 60, is_bulk=True)
 """Replies with the sizes of the collusion scan's encrypted selections in the payload."""

@@ -129,6 +129,7 @@ def register_peer_methods(services: Services) -> None:
     peers.register_call(methods.DISCARD_TEACHER, services.assembly.discard_teacher)
     peers.register_call(methods.ANALYZE_FINDING, services.worker.analyze_finding)
     peers.register_call(methods.COMBINE_SHARD, services.worker.combine_shard)
+    peers.register_call(methods.LIST_CACHED_SHARDS, services.worker.list_cached_shards)
     peers.register_call(methods.GET_SCHEDULE_REPORT, services.schedule_monitor.create_report)
     peers.register_exchange(methods.RESUME_UPLOAD, services.resume_router.handle_resume)
 
@@ -153,6 +154,7 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
 def list_steps(services: Services) -> list[Loop]:
     store, health, coordinator = services.store, services.health, services.coordinator
     fragments, blobs, quota = services.fragment_reconciler, services.blob_reconciler, services.quota
+    standby = services.standby_preparer
 
     def has_fragments() -> bool:
         snapshot = store.snapshot
@@ -217,6 +219,7 @@ def list_steps(services: Services) -> list[Loop]:
             0.5,
             lambda: services.preparer.is_paused,
         ),
+        Loop(standby.prepare_standby_slices, [ROUNDS, UPLOADS], 2, lambda: standby.is_pending),
         Loop(blobs.fetch_latest_teacher, [LATEST_VERSION, EPOCHS]),
         Loop(
             blobs.reconcile_blobs,

@@ -25,6 +25,7 @@ from petrel.server.fragments.preparer import ShardPreparer
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.fragments.slice_cache import SliceCache
+from petrel.server.fragments.standby import StandbyPreparer
 from petrel.server.health import NodeHealth, join_cluster
 from petrel.server.migration import Migration
 from petrel.server.node_reports import NodeReporter
@@ -130,6 +131,7 @@ class Services:
         self.preparer = ShardPreparer(
             peers, store, planner, reader, cache, lambda: bool(self.gateway.sessions)
         )
+        self.standby_preparer = StandbyPreparer(peers, store, planner, reader, cache)
         cell_count = config.proxy_set.image_count * len(config.proxy_set.findings)
         self.attempt_budget = AttemptBudget(store, cell_count)
         self.resume_router = ResumeRouter(peers, self.gateway, keyring)

@@ -35,6 +35,9 @@ class TileCache:
     def has_slice(self, attempt_id: str, slice_index: int) -> bool:
         return attempt_id in self._confirmed_rows.get(slice_index, ())
 
+    def count_slices(self, slice_index: int) -> int:
+        return len(self._confirmed_rows.get(slice_index, ()))
+
     def reserve_slice(
         self, attempt_id: str, slice_index: int, free_bytes: int
     ) -> memoryview | None:

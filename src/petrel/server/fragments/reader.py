@@ -21,7 +21,7 @@ from petrel.storage.layout import Stripe
 from petrel.storage.stripe_code import Buffer
 from petrel.storage.tile_cache import CachedMatrix
 
-MAX_UNCACHED_SHARE = 0.25
+MIN_CACHED_SHARE = 0.75
 READ_BATCH_FRAGMENT_COUNT = 16
 CONCURRENT_BATCH_COUNT = 6
 # After this time a node is suspended, and is only asked if the others do not suffice.
@@ -37,6 +37,8 @@ class FragmentRead:
     position: int
     fragments: dict[int, Buffer] = field(default_factory=dict)
     failed_nodes: set[int] = field(default_factory=set)
+    avoided_node: int | None = None
+    """Asked only if the others do not suffice, like a suspended node."""
 
     @property
     def holder(self) -> int:
@@ -62,6 +64,7 @@ class SliceRead:
     upload: StoredUpload
     slice_index: int
     plaintext: memoryview
+    avoided_node: int | None = None
 
     def decrypt_slice(self, ciphertext: Buffer) -> None:
         self.upload.cipher.decrypt_slice(self.slice_index, ciphertext, self.plaintext)
@@ -88,33 +91,56 @@ class FragmentReader:
     ) -> CachedMatrix | None:
         """Return one slice of every upload in arrival order, or None unless nearly all are cached.
 
-        The last uploads before a close are not cached yet, and are added here. Raises ApiError.
+        The last uploads before a close are not cached yet, and are added here. A standby decodes
+        them, because the owner that it relieves may have stalled. Raises ApiError.
         """
-        missing = [upload for upload in uploads if not self._cache.has_slice(upload, slice_index)]
-        if len(missing) > MAX_UNCACHED_SHARE * len(uploads):
+        if self.get_cached_share(uploads, slice_index) < MIN_CACHED_SHARE:
             return None
-        if missing:
-            slice_size = missing[0].layout.geometry.get_slice_size(slice_index)
-            rows = np.empty((len(missing), slice_size), np.uint8)
-            await self.read_slices(missing, slice_index, rows)
-            for upload, row in zip(missing, rows, strict=True):
-                self._cache.add_slice(upload, slice_index, row.data)
+        if missing := self._cache.list_missing(uploads, slice_index):
+            owner = missing[0].layout.placement.get_owner(slice_index)
+            await self.cache_slices(missing, slice_index, is_urgent=True, avoided_node=owner)
         return self._cache.get_matrix(uploads, slice_index)
+
+    def get_cached_share(self, uploads: list[StoredUpload], slice_index: int) -> float:
+        """Return the share of a round's `uploads` whose slice is in memory."""
+        return self._cache.count_slices(uploads[0].name.round_number, slice_index) / len(uploads)
+
+    async def cache_slices(
+        self,
+        uploads: list[StoredUpload],
+        slice_index: int,
+        is_urgent: bool,
+        avoided_node: int | None = None,
+    ) -> None:
+        """Add one slice of each upload to memory, as far as they fit. Raises ApiError."""
+        slice_size = uploads[0].layout.geometry.get_slice_size(slice_index)
+        reads = [
+            SliceRead(upload, slice_index, np.empty(slice_size, np.uint8).data, avoided_node)
+            for upload in uploads
+        ]
+        await self._read_uncached_slices(reads, is_urgent)
+        for read in reads:
+            self._cache.add_slice(read.upload, slice_index, read.plaintext)
 
     async def read_slices(
         self, uploads: list[StoredUpload], slice_index: int, rows: NDArray[np.uint8]
     ) -> None:
         """Decrypt one slice of every upload into `rows` [upload, byte], or raise ApiError."""
         uncached = await run_on_disk(self._cache.copy_slices, uploads, slice_index, rows)
-        reads = [SliceRead(uploads[index], slice_index, rows[index].data) for index in uncached]
+        await self._read_uncached_slices(
+            [SliceRead(uploads[index], slice_index, rows[index].data) for index in uncached]
+        )
+
+    async def _read_uncached_slices(self, reads: list[SliceRead], is_urgent: bool = True) -> None:
         if reads:
             async with self._local_read_slots:
                 reads = await run_on_disk(self.read_local_slices, reads)
         starts = range(0, len(reads), READ_BATCH_FRAGMENT_COUNT)
         batches = [reads[start : start + READ_BATCH_FRAGMENT_COUNT] for start in starts]
-        # Every batch must have stopped writing to `rows` before an error lets the caller reuse it.
+        # Every batch must have stopped writing before an error lets the caller reuse its buffer.
         outcomes = await asyncio.gather(
-            *map(self.read_remote_slices, batches), return_exceptions=True
+            *(self.read_remote_slices(batch, is_urgent) for batch in batches),
+            return_exceptions=True,
         )
         for outcome in outcomes:
             if outcome is not None:
@@ -168,8 +194,16 @@ class FragmentReader:
             for read, fetch in zip(reads, fetches, strict=True):
                 read.decrypt_slice(fetch.get_ciphertext())
 
+        fetches = [
+            FragmentRead(
+                read.upload.name,
+                *read.upload.layout.locate_slice(read.slice_index),
+                avoided_node=read.avoided_node,
+            )
+            for read in reads
+        ]
         async with self._batch_slots:
-            fetches = await self.fetch_slices([(r.upload, r.slice_index) for r in reads], is_urgent)
+            await self.complete_reads(fetches, is_urgent)
             await run_on_cpu(decrypt_slices)
 
     async def fetch_slices(
@@ -193,6 +227,10 @@ class FragmentReader:
 
     def _select_sources(self, read: FragmentRead) -> list[int]:
         peers = self._peers
+
+        def is_avoided(node: int) -> bool:
+            return node == read.avoided_node or peers.is_suspended(node)
+
         candidates = [
             node
             for node in read.stripe.nodes
@@ -202,7 +240,7 @@ class FragmentReader:
         ]
         missing_count = read.stripe.code.data_count - len(read.fragments)
         has_alternative = len(candidates) >= missing_count + 1
-        if read.holder in candidates and not (peers.is_suspended(read.holder) and has_alternative):
+        if read.holder in candidates and not (is_avoided(read.holder) and has_alternative):
             return [read.holder]
         if len(candidates) < missing_count:
             raise UnavailableError(
@@ -210,11 +248,7 @@ class FragmentReader:
             )
         # The hash spreads the reads of different uploads over all nodes.
         candidates.sort(
-            key=lambda node: (
-                peers.is_suspended(node),
-                node != peers.node_index,
-                hash((read.name, node)),
-            )
+            key=lambda node: (is_avoided(node), node != peers.node_index, hash((read.name, node)))
         )
         return candidates[:missing_count]
 

@@ -17,7 +17,7 @@ from petrel.storage.tile_cache import CachedMatrix, TileCache
 
 
 class SliceCache:
-    """One task adds slices. The methods that block may run in any thread."""
+    """One task reserves slices. The methods that block may run in any thread."""
 
     def __init__(self, max_memory_bytes: int, temporary_directory: Path) -> None:
         self.peak_memory_bytes = 0
@@ -35,6 +35,16 @@ class SliceCache:
     def spilled_bytes(self) -> int:
         return sum(spill.size for spill in self._spills.values())
 
+    def get_capacity(self, round_number: int) -> int:
+        """Return the bytes of memory that other rounds leave for this one."""
+        others = (tiles.size for number, tiles in self._tiles.items() if number != round_number)
+        return self._max_memory_bytes - sum(others)
+
+    def count_slices(self, round_number: int, slice_index: int) -> int:
+        """Return how many uploads have this slice in memory."""
+        tiles = self._tiles.get(round_number)
+        return tiles.count_slices(slice_index) if tiles else 0
+
     def evict_rounds(self, is_needed: Callable[[int], bool], is_disk_full: bool) -> bool:
         """Return whether anything was evicted."""
         count = len(self._tiles) + len(self._spills)
@@ -47,6 +57,9 @@ class SliceCache:
         if number in self._tiles and self._tiles[number].has_slice(attempt_id, slice_index):
             return True
         return (attempt_id, slice_index) in self._spills.get(number, ())
+
+    def list_missing(self, uploads: list[StoredUpload], slice_index: int) -> list[StoredUpload]:
+        return [upload for upload in uploads if not self.has_slice(upload, slice_index)]
 
     def reserve_slice(
         self, upload: StoredUpload, slice_index: int, max_upload_count: int
@@ -72,6 +85,7 @@ class SliceCache:
         if number in self._tiles:
             free_bytes = self._max_memory_bytes - self.memory_bytes
             self._tiles[number].add_slice(attempt_id, slice_index, content, free_bytes)
+            self.peak_memory_bytes = max(self.peak_memory_bytes, self.memory_bytes)
 
     def get_matrix(self, uploads: list[StoredUpload], slice_index: int) -> CachedMatrix | None:
         tiles = self._tiles.get(uploads[0].name.round_number) if uploads else None

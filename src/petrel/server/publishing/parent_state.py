@@ -21,7 +21,7 @@ from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.publishing.teacher_slices import STATE_DTYPE, decode_state
 
 # A new version's state is decoded once the downloads of that version have had time to finish.
-PRELOAD_DELAY_SECONDS_PER_CELL = 1e-7
+PRELOAD_DELAY_SECONDS_PER_CELL = 2.5e-7
 
 
 @dataclass(frozen=True)

@@ -32,8 +32,6 @@ from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.storage.encryption import Keyring
 
 MAX_SYNC_ATTEMPTS = 3
-# Every holder has the sample, so a finding costs the same on any node.
-ANALYSIS_TAKEOVER_DELAY_SECONDS = 0.1
 
 logger = structlog.get_logger()
 
@@ -123,7 +121,7 @@ class Publisher:
                 methods.ANALYZE_FINDING,
                 methods.AnalysisRequest(number, parent_version, index),
             ),
-            ANALYSIS_TAKEOVER_DELAY_SECONDS,
+            has_inputs=lambda node, index: True,  # Every holder has the sample.
         )
         purpose = get_statistics_purpose(number)
         return [self._keyring.unseal(purpose, encrypted[index]) for index in findings]
@@ -177,14 +175,17 @@ class Publisher:
     async def _combine_shards(
         self, workspace: RoundWorkspace, key: BuildKey, shards: set[int], should_resend: bool
     ) -> None:
+        number, nodes = key.round_number, self._peers.list_operational_nodes()
+        cached = FanOut({i: self._peers.call(i, methods.LIST_CACHED_SHARDS, number) for i in nodes})
         await dispatch_tasks(
             shards,
-            self._peers.list_operational_nodes(),
+            nodes,
             workspace.plan.placement,
             workspace.concurrent_shard_count,
             lambda node, index: self._peers.call(
                 node, methods.COMBINE_SHARD, methods.ShardRequest(key, index, should_resend)
             ),
+            has_inputs=lambda node, index: index in cached.results.get(node, ()),
         )
 
     async def _sync_teacher(self, key: BuildKey, copy_count: int) -> dict[int, SyncOutcome]:

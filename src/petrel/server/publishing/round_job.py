@@ -13,6 +13,8 @@ from petrel.server.publishing.closed_round import ClosedRound
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
 
+MIN_STANDBY_SHARE = 0.95
+
 
 def get_tile_count(budget: ResourceBudget, tile_size: int) -> int:
     """Return how many shards a node combines at once."""
@@ -34,6 +36,10 @@ class RoundJob:
         # The shards of other owners wait for the network, and must leave a slot for local ones.
         self._takeover_slots = asyncio.Semaphore(max(1, tile_count - 1))
         self._free_buffers: list[Codes] = []
+
+    def is_cached(self, shard_index: int) -> bool:
+        """Return whether the shard costs this node about as little as it costs its owner."""
+        return self._reader.get_cached_share(self._uploads, shard_index) >= MIN_STANDBY_SHARE
 
     async def get_sample(self) -> tuple[Codes, Codes]:
         """Return the samples and the votes on the reference images, both [site, finding, byte]."""

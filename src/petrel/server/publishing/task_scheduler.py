@@ -13,15 +13,20 @@ from petrel.rpc.tasks import spawn_task
 TAKEOVER_DELAY_SECONDS = 0.5
 
 Result = TypeVar("Result")
+InputCheck = Callable[[int, int], bool]
+"""Returns whether a node (the first argument) has the inputs of a task without the network."""
 
 
 class TaskScheduler:
     """Pure scheduling state.
 
-    A node takes its own tasks and its share of absent owners' in index order. Another node reads
-    a shard over the network, which is several times slower, so it takes over from a live owner only
-    once that owner has needed twice as long as most nodes, and `takeover_delay_seconds` at least,
-    and then only if the owner has stalled or a third of its tasks have not started.
+    A node takes its own tasks and its share of absent owners' in index order. It then takes other
+    nodes' waiting tasks for which it `has_inputs`, and once idle, repeats such running ones.
+
+    Reading the inputs over the network is several times slower. So a node takes any other task
+    from a live owner only once that owner has needed twice as long as most nodes, and
+    TAKEOVER_DELAY_SECONDS at least, and then only if the owner has stalled or a third of its tasks
+    have not started.
     """
 
     def __init__(
@@ -30,13 +35,13 @@ class TaskScheduler:
         nodes: Iterable[int],
         placement: Placement,
         now: float,
-        takeover_delay_seconds: float = TAKEOVER_DELAY_SECONDS,
+        has_inputs: InputCheck = lambda node_index, task: False,
     ) -> None:
         self.nodes = set(nodes)
         self.unfinished = set(tasks)
         self._placement = placement
         self._started_at = now
-        self._takeover_delay_seconds = takeover_delay_seconds
+        self._has_inputs = has_inputs
         self._start_times: dict[int, dict[int, float]] = {}
         """Unfinished task -> running node -> start time."""
         self._queues = self._assign_waiting_tasks()
@@ -85,17 +90,31 @@ class TaskScheduler:
         while queue:
             if (task := queue.popleft()) in self.unfinished:
                 return task
+        if (waiting_task := self._steal_waiting_task(node_index)) is not None:
+            return waiting_task
         if any(node_index in start_times for start_times in self._start_times.values()):
             return None
+        # The task that started last has the most work left.
+        for task, start_times in reversed(self._start_times.items()):
+            if len(start_times) == 1 and self._has_inputs(node_index, task):
+                return task
         self._idle_nodes.add(node_index)
         if self._takeover_at is None and 2 * len(self._idle_nodes & self.nodes) >= len(self.nodes):
-            self._takeover_at = now + max(self._takeover_delay_seconds, now - self._started_at)
+            self._takeover_at = now + max(TAKEOVER_DELAY_SECONDS, now - self._started_at)
         if self._takeover_at is None or now < self._takeover_at:
             return None
         if queues := [q for node, q in self._queues.items() if q and self._is_lagging(node, now)]:
             return max(queues, key=lambda queue: queue[-1]).pop()
         overdue = (task for task in self._start_times if self._get_overdue_time(task) <= now)
         return min(overdue, default=None)
+
+    def _steal_waiting_task(self, node_index: int) -> int | None:
+        for queue in sorted(self._queues.values(), key=len, reverse=True):
+            for task in reversed(queue):
+                if self._has_inputs(node_index, task):
+                    queue.remove(task)
+                    return task
+        return None
 
     def _is_lagging(self, node_index: int, now: float) -> bool:
         """A node with waiting tasks and no running one is stuck on tasks that others finished."""
@@ -110,7 +129,7 @@ class TaskScheduler:
         return max(self._start_times[task].values()) + self._get_max_task_seconds()
 
     def _get_max_task_seconds(self) -> float:
-        return 2 * self._longest_seconds + self._takeover_delay_seconds
+        return 2 * self._longest_seconds + TAKEOVER_DELAY_SECONDS
 
 
 async def dispatch_tasks(
@@ -119,13 +138,13 @@ async def dispatch_tasks(
     placement: Placement,
     tasks_per_node: int,
     run_task: Callable[[int, int], Coroutine[Any, Any, Result]],
-    takeover_delay_seconds: float = TAKEOVER_DELAY_SECONDS,
+    has_inputs: InputCheck = lambda node_index, task: False,
 ) -> dict[int, Result]:
     """Call `run_task(node, task)` until every task has a result.
 
     A node that raises ApiError gets no further task; if all do, the last error is raised.
     """
-    scheduler = TaskScheduler(tasks, nodes, placement, time.monotonic(), takeover_delay_seconds)
+    scheduler = TaskScheduler(tasks, nodes, placement, time.monotonic(), has_inputs)
     results: dict[int, Result] = {}
     last_error: ApiError = UnavailableError("no node is operational")
     calls: dict[asyncio.Task[Result], tuple[int, int]] = {}
@@ -136,8 +155,9 @@ async def dispatch_tasks(
             now, call_counts = time.monotonic(), Counter(node for node, _ in calls.values())
             for node in sorted(scheduler.nodes):
                 for _ in range(tasks_per_node - call_counts[node]):
-                    if (task := scheduler.start_task(node, now)) is not None:
-                        calls[spawn_task(run_task(node, task))] = node, task
+                    if (task := scheduler.start_task(node, now)) is None:
+                        break
+                    calls[spawn_task(run_task(node, task))] = node, task
             await asyncio.wait(
                 calls,
                 timeout=scheduler.get_takeover_delay(now),

@@ -61,24 +61,24 @@ class TeacherBuild:
             self._slice_added.set()
             self._slice_added = asyncio.Event()
 
-    async def obtain_slice(
+    async def compute_slice(
         self, shard_index: int, compute: Callable[[], Coroutine[Any, Any, TeacherSlice]]
-    ) -> TeacherSlice:
-        """Compute the slice, but stop if another node sends it first. Raises ApiError."""
+    ) -> TeacherSlice | None:
+        """Add and return the result, or None as soon as another node sends it. Raises ApiError."""
 
-        async def wait_for_slice() -> TeacherSlice:
+        async def wait_for_slice() -> None:
             while shard_index not in self.slices:
                 await self._slice_added.wait()
-            return self.slices[shard_index]
 
-        if shard_index not in self.slices:
-            sources = [spawn_task(compute()), spawn_task(wait_for_slice())]
-            try:
-                finished, _ = await asyncio.wait(sources, return_when=asyncio.FIRST_COMPLETED)
-            finally:
-                for source in sources:
-                    source.cancel()
-            self.add_slice(shard_index, finished.pop().result())
+        computation, arrival = spawn_task(compute()), spawn_task(wait_for_slice())
+        try:
+            await asyncio.wait([computation, arrival], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            computation.cancel()
+            arrival.cancel()
+        if shard_index in self.slices:
+            return None
+        self.add_slice(shard_index, computation.result())
         return self.slices[shard_index]
 
     async def wait_for_slices(self) -> None:

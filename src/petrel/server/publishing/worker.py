@@ -8,6 +8,7 @@ import asyncio
 import time
 from dataclasses import replace
 from functools import partial
+from itertools import filterfalse
 
 import structlog
 
@@ -75,8 +76,13 @@ class Worker:
         analyze = partial(self._compute_analysis, workspace, request)
         return await workspace.analyses.run(request, analyze)
 
+    async def list_cached_shards(self, round_number: int) -> frozenset[int]:
+        workspace = await self._workspaces.open_workspace(round_number)
+        shards = range(workspace.plan.geometry.shard_count)
+        return frozenset(filter(workspace.job.is_cached, shards))
+
     async def combine_shard(self, request: ShardRequest) -> methods.Empty:
-        """Send the shard's slice to every node; return once f + 1 have it."""
+        """Send the shard's slice to every node; return once f + 1 have it, or a peer sent it."""
         workspace = await self._workspaces.open_workspace(request.key.round_number)
         deliveries = self._assembly.open_build(workspace, request.key).deliveries
         if request.should_resend:
@@ -113,9 +119,10 @@ class Worker:
     async def _combine_own_shards(self, workspace: RoundWorkspace, key: BuildKey) -> None:
         started_at, cpu_started_at, plan = time.monotonic(), time.process_time(), workspace.plan
         shards = iter(plan.placement.list_shards(self._peers.node_index, plan.geometry.shard_count))
+        slices = self._assembly.open_build(workspace, key).slices
 
         async def combine_remaining_shards() -> None:
-            for shard_index in shards:
+            for shard_index in filterfalse(slices.__contains__, shards):
                 await self.combine_shard(ShardRequest(key, shard_index))
 
         count = workspace.concurrent_shard_count
@@ -130,7 +137,9 @@ class Worker:
     async def _deliver_slice(self, workspace: RoundWorkspace, key: BuildKey, index: int) -> None:
         """A slice that its previous owner has sent here is not computed again."""
         build = self._assembly.open_build(workspace, key)
-        item = await build.obtain_slice(index, partial(self._compute_slice, workspace, key, index))
+        compute = partial(self._compute_slice, workspace, key, index)
+        if (item := build.slices.get(index) or await build.compute_slice(index, compute)) is None:
+            return  # A faster node is sending it. If that node dies, the sync reports the gap.
         header, payload = pack_slice(key, index, item)
         peers, copy_count = self._peers, workspace.closed.round.membership.copy_count
         sends = FanOut(
@@ -149,7 +158,8 @@ class Worker:
         self, workspace: RoundWorkspace, key: BuildKey, shard_index: int
     ) -> TeacherSlice:
         shared = await workspace.shard_inputs.run(key, partial(self._load_inputs, workspace, key))
-        if (owner := workspace.plan.placement.get_owner(shard_index)) != self._peers.node_index:
+        owner = workspace.plan.placement.get_owner(shard_index)
+        if owner != self._peers.node_index and not workspace.job.is_cached(shard_index):
             # Sending the votes would cost a slow owner more than combining them, so decode them.
             self._peers.suspend_node(owner)
         images = workspace.plan.geometry.get_image_range(shard_index)

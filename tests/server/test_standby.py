@@ -1,0 +1,90 @@
+"""The second cached copy of each shard, in the simulated cluster."""
+
+import asyncio
+
+import pytest
+
+from petrel.aggregation import Aggregator
+from petrel.metadata import migrations, rounds
+from petrel.placement.geometry import Geometry
+from petrel.placement.membership import create_first_membership
+from petrel.placement.placement import Placement
+from petrel.server.fragments.slice_cache import SliceCache
+from petrel.server.fragments.standby import list_standby_shards
+from petrel.server.round_plans import RoundPlan
+from tests.server import simulated_cluster
+from tests.server.test_simulated_cluster import (
+    MAX_VIRTUAL_SECONDS,
+    SETTINGS,
+    SHAPE,
+    SITE_COUNT,
+    Scenario,
+    create_predictions,
+    run_scenario,
+)
+
+OWNER = 1
+
+
+class OwnerLoss(Scenario):
+    """An owner is cut off just before the last upload closes the round."""
+
+    async def run(self):
+        async with asyncio.timeout(MAX_VIRTUAL_SECONDS), asyncio.TaskGroup() as group:
+            tasks = self.cluster.start_nodes(group)
+            while not migrations.is_current(self.cluster.etcd.snapshot):
+                await asyncio.sleep(1)
+            await self.call_with_retries(self.enrol_sites)
+            await asyncio.sleep(10)
+            await asyncio.gather(*map(self.upload_site, range(1, SITE_COUNT)))
+            await asyncio.sleep(10)
+            self.record_caches()
+            self.cluster.cut_off_nodes = {OWNER}
+            await self.upload_site(0)
+            labels = await self.read_labels(1)
+            for task in tasks:
+                task.cancel()
+        return labels
+
+    async def upload_site(self, site_index):
+        await self.call_with_retries(lambda node: self.send_upload(node, site_index, 0))
+
+    def record_caches(self):
+        nodes = self.cluster.nodes
+        plan = nodes[0].planner.get_plan(rounds.get_newest_round(self.cluster.etcd.snapshot))
+        self.cached_counts = [
+            [node.slice_cache.count_slices(1, shard_index) for node in nodes]
+            for shard_index in range(plan.geometry.shard_count)
+        ]
+
+
+@pytest.mark.parametrize(
+    ("has_memory", "expected_counts"),
+    [
+        (True, [[5, 5, 0, 0, 0], [5, 5, 0, 0, 0], [5, 0, 5, 0, 0]]),
+        (False, [[5, 0, 0, 0, 0], [0, 5, 0, 0, 0], [0, 0, 5, 0, 0]]),
+    ],
+)
+def test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal(
+    tmp_path, monkeypatch, has_memory, expected_counts
+):
+    monkeypatch.setattr(simulated_cluster, "MESSAGE_LOSS_PROBABILITY", 0)
+    if not has_memory:
+        monkeypatch.setattr(SliceCache, "get_capacity", lambda cache, round_number: 1000)
+    scenario, labels = run_scenario(0, tmp_path, OwnerLoss)
+    assert scenario.cached_counts == expected_counts
+    secret = bytes.fromhex(scenario.cluster.nodes[0].directory.secrets.cluster_secret)
+    aggregator = Aggregator(SITE_COUNT, *SHAPE, settings=SETTINGS.aggregation, secret=secret)
+    predictions = {index: create_predictions(index, 0) for index in range(SITE_COUNT)}
+    assert labels.tobytes() == aggregator.combine_round(predictions).tobytes()
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 9])
+def test_each_shard_has_one_standby_which_is_its_owners_successor(node_count):
+    placement, nodes = Placement(create_first_membership(node_count)), set(range(node_count))
+    plan = RoundPlan(Geometry(123, 1, 1, 16), placement, None, None)
+    pairs = [(shard, node) for node in nodes for shard in list_standby_shards(plan, node)]
+    assert sorted(pairs) == [
+        (shard, placement.get_assignee(shard, nodes - {shard % node_count}))
+        for shard in range(123 if node_count > 1 else 0)
+    ]
