@@ -4,6 +4,9 @@ INSTALLED := .venv/installed
 PYTEST := $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfile
 # Excluded from `make test`, which must take under 10 minutes on 2 cores.
 SLOW_TESTS := \
+	tests/admin/test_backup.py \
+	tests/admin/test_incidents.py \
+	tests/admin/test_key_rotation.py \
 	tests/admin/test_openapi.py \
 	tests/client/test_site_installation.py \
 	tests/metadata/test_start_rules_model.py \

@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: A round closed over 2 minutes ago and is not published.
 
+      - alert: PetrelPaused
+        expr: max(petrel_paused) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Rounds have been paused for an hour. `petrel round resume` ends the pause.
+
       - alert: PetrelTeacherFork
         expr: max(petrel_teacher_fork) > 0
         labels: {severity: critical}

@@ -36,6 +36,7 @@ tests:
       - {series: petrel_round_overdue_seconds, values: 0x60 60+60x59}
       - {series: petrel_publication_delay_seconds, values: 3x60 60+60x59}
       - {series: petrel_etcd_space_alarms, values: 0x70 1x49}
+      - {series: petrel_paused, values: 0x40 1x79}
       - {series: petrel_teacher_fork, values: 0x70 1x49}
       - {series: petrel_node_diverged, values: 0x70 1x49}
       - {series: petrel_pending_repairs, values: 0x50 7x69}
@@ -48,6 +49,7 @@ tests:
           - {labels: '{alertname="PetrelRoundLate"}', value: 1}
           - {labels: '{alertname="PetrelPublicationLate"}', value: 1}
           - {labels: '{alertname="PetrelMetadataFull"}', value: 1}
+          - {labels: '{alertname="PetrelPaused"}', value: 1}
           - {labels: '{alertname="PetrelTeacherFork"}', value: 1}
           - {labels: '{alertname="PetrelNodeDiverged"}', value: 1}
           - {labels: '{alertname="PetrelRepairStalled"}', value: 1}

@@ -23,15 +23,19 @@ SMALL_NETWORK_SETTINGS = {
 }
 
 
-def run_command(credentials_path, *arguments, exit_code=0):
+def invoke_command(credentials_path, *arguments, exit_code=0):
     environment = {"PETREL_CREDENTIALS": str(credentials_path)}
     result = CliRunner().invoke(main, map(str, arguments), env=environment, catch_exceptions=False)
     assert result.exit_code == exit_code, result.output
-    return result.output
+    return result
+
+
+def run_command(credentials_path, *arguments, exit_code=0):
+    return invoke_command(credentials_path, *arguments, exit_code=exit_code).output
 
 
 def run_json_command(credentials_path, *arguments):
-    return json.loads(run_command(credentials_path, *arguments, "--json"))
+    return json.loads(invoke_command(credentials_path, *arguments, "--json").stdout)
 
 
 def create_predictions(shape, site_index):
@@ -41,13 +45,14 @@ def create_predictions(shape, site_index):
     return (1 / (1 + np.exp(-logits))).astype(np.float32)
 
 
-def upload_predictions(credentials, predictions):
+def upload_predictions(credentials, predictions, idempotency_key=None):
     body = io.BytesIO()
     np.save(body, predictions)
     with Transport(credentials, retry_seconds=60) as transport:
         proxy_set = transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
         number = transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo).round
-        headers = {"Idempotency-Key": f"round-{number}", "Petrel-Proxy-Set": proxy_set.id}
+        key = idempotency_key or f"round-{number}"
+        headers = {"Idempotency-Key": key, "Petrel-Proxy-Set": proxy_set.id}
         return transport.call_with_retries(
             lambda endpoint: transport.send_once(
                 endpoint,

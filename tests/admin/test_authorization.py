@@ -66,7 +66,7 @@ class Cluster:
         self.run_action(enrolment.change_rosters, request, FINDINGS, **options)
 
     def revoke(self, names, **options):
-        self.run_action(enrolment.revoke_sites, messages.SiteRevocation(names), **options)
+        self.run_action(enrolment.revoke_sites, messages.SiteSelection(names), **options)
 
     def schedule(self, names, **options):
         request = messages.SiteSchedule(names, last_round=1)

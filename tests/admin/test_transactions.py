@@ -79,7 +79,7 @@ def test_every_action_is_idempotent_and_audited_once(database):
     run_twice(database, enrolment.rotate_site_token, messages.TokenRotation("a", "1" * 64))
     run_twice(database, enrolment.change_rosters, messages.RosterChange(["a"], ["mass"]), FINDINGS)
     run_twice(database, enrolment.schedule_sites, messages.SiteSchedule(["a"], last_round=4))
-    run_twice(database, enrolment.revoke_sites, messages.SiteRevocation(["b", "b"]))
+    run_twice(database, enrolment.revoke_sites, messages.SiteSelection(["b", "b"]))
     run_twice(
         database, administration.add_operator, messages.NewOperator("x", "operator", "2" * 64)
     )
@@ -97,7 +97,7 @@ def test_largest_requests_fit_in_one_etcd_transaction(database):
     names = [f"site-{index}" for index in range(messages.MAX_SITES_PER_REQUEST)]
     for function, *arguments in (
         (enrolment.enrol_sites, create_enrolment(*names), FINDINGS),
-        (enrolment.revoke_sites, messages.SiteRevocation(names)),
+        (enrolment.revoke_sites, messages.SiteSelection(names)),
     ):
         transaction = decide(database.snapshot, function, *arguments)
         condition_count = len(transaction.key_conditions) + len(transaction.prefix_conditions)
@@ -113,7 +113,7 @@ def test_largest_requests_fit_in_one_etcd_transaction(database):
         ([("c", "admin")], "another holder"),
         ([("c", "new"), ("d", "new")], "another holder"),
         ([("c", "new"), ("c", "other")], "'c' is already enrolled"),
-        *[([(name, "new")], "is invalid") for name in ("x/y", "..", "=1", "x\n", "x ", "é" * 101)],
+        *[([(name, "new")], "is invalid") for name in ("x\\y", "..", "=1", "x\n", "x ", "é" * 101)],
     ],
 )
 def test_conflicting_enrolment_is_refused(database, sites, message):
@@ -123,7 +123,7 @@ def test_conflicting_enrolment_is_refused(database, sites, message):
 
 
 def test_delayed_request_cannot_restore_a_revoked_site(database):
-    run_twice(database, enrolment.revoke_sites, messages.SiteRevocation(["a"]))
+    run_twice(database, enrolment.revoke_sites, messages.SiteSelection(["a"]))
     with pytest.raises(ApiError, match="already enrolled"):
         decide(database.snapshot, enrolment.enrol_sites, create_enrolment("a"), FINDINGS)
     with pytest.raises(ApiError, match="is revoked"):
@@ -140,7 +140,7 @@ def test_no_change_removes_a_site_from_the_open_round(database):
     ):
         with pytest.raises(ApiError, match=message):
             decide(database.snapshot, enrolment.schedule_sites, schedule)
-    run_twice(database, enrolment.revoke_sites, messages.SiteRevocation(["a"]))
+    run_twice(database, enrolment.revoke_sites, messages.SiteSelection(["a"]))
     assert [list_enrolled(database, number) for number in (2, 3)] == [["a", "b"], ["b"]]
 
 

@@ -154,7 +154,7 @@ class Simulation:
         gateway = self.generator.choice(self.nodes)
         number = rounds.get_newest_round(self.etcd.snapshot).number
         key = f"{site_name}-{number - self.generator.choice([0, 0, 1])}"
-        request = attempts.UploadRequest(site_name, self.tokens[site_name], number, key, key)
+        request = attempts.UploadRequest(site_name, self.tokens[site_name], number, key, {1: key})
         attempt = records.Attempt(str(next(self.identifiers)), gateway.index)
         self.requests[attempt.id] = request
         try:

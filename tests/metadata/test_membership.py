@@ -47,8 +47,10 @@ def test_new_membership_applies_from_the_next_round(snapshot):
     snapshot = run_transaction(snapshot, rounds.open_round, 2, Settings(), RULE, NOW)
     assert [round_.membership for round_ in rounds.list_rounds(snapshot)] == [FIRST, SECOND]
     with pytest.raises(NotDurableError, match="1 nodes hold the data; expected at least 3"):
-        publication.record_statistics(Transaction(snapshot), 1, "a", {4: 1, 7: 1, 9: 1})
-    assert publication.record_statistics(Transaction(snapshot), 1, "a", {0: 1, 1: 1, 4: 1}) == "a"
+        publication.record_statistics(Transaction(snapshot), 1, 0, "a", {4: 1, 7: 1, 9: 1})
+    assert (
+        publication.record_statistics(Transaction(snapshot), 1, 0, "a", {0: 1, 1: 1, 4: 1}) == "a"
+    )
 
 
 def test_migration_gives_unrecorded_rounds_the_configured_nodes(snapshot):

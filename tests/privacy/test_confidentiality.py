@@ -96,6 +96,9 @@ class Observer:
     def walk_routes(self, round_number, upload_id):
         """Writes carry the marked predictions, which an error message might quote."""
         paths = self.send("anonymous", "GET", "/openapi.json").json()["paths"]
+        backup_files = self.send("read-only", "POST", "/v1/backup").json()["files"]
+        for name in backup_files:
+            self.send("read-only", "GET", "/v1/backup/files/{name}", name=name)
         for role in ["anonymous", *SITE_NAMES[:2], "read-only", "operator"]:
             for route, operations in paths.items():
                 query = "?idempotency_key=key-1" if route == "/v1/receipt" else ""
@@ -110,6 +113,8 @@ class Observer:
                         version=round_number,
                         upload_id=upload_id,
                         file="dashboard.js",
+                        name=backup_files[0] if backup_files else "absent",
+                        token_sha256="0" * 64,
                     )
 
     def take_snapshot(self, phase):

@@ -26,7 +26,7 @@ from petrel.server.publishing.exclusions import (
 from petrel.server.publishing.scan_coordinator import collect_selections
 from petrel.storage.encryption import Keyring
 
-KEYRING = Keyring("cluster", bytes(32))
+KEYRING = Keyring("cluster", lambda: {1: bytes(32)})
 MAX_ETCD_REQUEST_BYTES = 1.5 * 2**20
 
 

@@ -25,7 +25,9 @@ SLICE_SIZE = LAYOUT.geometry.get_slice_size(SHARD_INDEX)
 SLICES = np.random.default_rng(0).integers(0, 256, (4, SLICE_SIZE), np.uint8)
 UPLOADS = [
     StoredUpload(
-        FileName(7, name), LAYOUT, Keyring("cluster", bytes(32)).create_slice_cipher(7, 0, name)
+        FileName(7, name),
+        LAYOUT,
+        Keyring("cluster", lambda: {1: bytes(32)}).create_slice_cipher(7, 0, name),
     )
     for name in "abcd"
 ]

@@ -19,7 +19,7 @@ from petrel.protocol.admin_messages import NewSite, SiteEnrolment
 from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import ApiError
 from petrel.protocol.settings import Settings, override_settings
-from petrel.server.blobs.receipts import compute_key_digest
+from petrel.server.blobs.receipts import compute_key_digests
 from petrel.server.blobs.teacher_blobs import get_teacher_blobs
 from petrel.server.upload.session import BodyDescription
 from tests.server.simulated_cluster import InlineExecutorLoop, SimulatedCluster
@@ -74,7 +74,7 @@ class Scenario:
         np.save(buffer, create_predictions(site_index, upload_index))
         body = buffer.getvalue()
         number = rounds.get_newest_round(await node.store.read_snapshot()).number
-        digest = compute_key_digest(node.keyring, name, key)
+        digest = compute_key_digests(node.keyring, name, key)
         session = await node.gateway.start_upload(
             attempts.UploadRequest(name, f"{site_index:064x}", number, key, digest),
             BodyDescription("", len(body), hashlib.sha256(body).hexdigest()),
@@ -148,7 +148,7 @@ def test_every_teacher_is_that_of_its_receipts(tmp_path):
     error_counts = Counter()
     for seed in range(SEED_COUNT):
         scenario, teachers = run_scenario(seed, tmp_path / str(seed))
-        secret = scenario.cluster.nodes[0].keyring.cluster_secret
+        secret = scenario.cluster.nodes[0].keyring.get_secret(1)
         aggregator = Aggregator(SITE_COUNT, *SHAPE, settings=SETTINGS.aggregation, secret=secret)
         for number, labels in enumerate(teachers, 1):
             expected = aggregator.combine_round(scenario.predictions[number])

@@ -25,7 +25,7 @@ from petrel.storage.encryption import Keyring
 IMAGE_COUNT, FINDINGS, CHUNK_BYTES = 200_000, [str(index) for index in range(10)], 2**18
 BLOCK_BYTES = 2 * len(FINDINGS) * get_block_image_count(IMAGE_COUNT, len(FINDINGS))
 PLANNER = RoundPlanner(
-    ProxySetConfig("id", IMAGE_COUNT, FINDINGS), Keyring("id", bytes(32)), {}.get
+    ProxySetConfig("id", IMAGE_COUNT, FINDINGS), Keyring("id", lambda: {1: bytes(32)}), {}.get
 )
 ROUND = Round(1, None, Settings(), 2, 3, None, membership=create_first_membership(5))
 

@@ -7,6 +7,7 @@ import pytest
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from petrel.protocol.errors import IncompatibleError
 from petrel.storage.encryption import Keyring
 
 CODES = random.Random(0).randbytes(100)
@@ -20,7 +21,7 @@ CONTEXT = {
 
 
 def create_cipher(cluster_id, secret, **attempt):
-    return Keyring(cluster_id, secret).create_slice_cipher(**attempt)
+    return Keyring(cluster_id, lambda: {1: secret}).create_slice_cipher(**attempt)
 
 
 def decrypt_slice(ciphertext, slice_index=4, **changes):
@@ -78,14 +79,14 @@ def test_key_and_nonce_of_stored_slices_are_unchanged(ciphertext):
 
 
 def test_sealed_data_has_a_new_nonce_and_is_bound_to_purpose_cluster_and_secret():
-    keyring = Keyring("cluster", bytes(32))
+    keyring = Keyring("cluster", lambda: {1: bytes(32)})
     sealed = keyring.seal("statistics/1", CODES)
     assert sealed != keyring.seal("statistics/1", CODES)
     assert keyring.unseal("statistics/1", memoryview(sealed)) == CODES
     for other_keyring, purpose in [
         (keyring, "statistics/2"),
-        (Keyring("other", bytes(32)), "statistics/1"),
-        (Keyring("cluster", b"\x01" * 32), "statistics/1"),
+        (Keyring("other", lambda: {1: bytes(32)}), "statistics/1"),
+        (Keyring("cluster", lambda: {1: b"\x01" * 32}), "statistics/1"),
     ]:
-        with pytest.raises(InvalidTag):
+        with pytest.raises(IncompatibleError, match="wrong secret"):
             other_keyring.unseal(purpose, sealed)

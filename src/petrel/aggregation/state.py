@@ -86,6 +86,22 @@ def update_state(parent: State, centers: Integers, tiers: Codes, is_exact: Mask)
     return state
 
 
+def has_later_first_release(earlier: State, later: State) -> bool:
+    """Return whether a return to `earlier` would let some cell repeat a first release."""
+    is_newly_trusted = later & ~earlier & _TRUSTED_BEFORE_FLAG
+    return bool(is_newly_trusted.any() or later[earlier == 0].any())
+
+
+def estimate_state(trusted_codes: Codes, all_codes: Codes) -> State:
+    """Return a state that publishes these codes, for a version whose own state is deleted."""
+    flags = np.where(
+        trusted_codes == NAN_CODE, Tier.PROVISIONAL.value, Tier.TRUSTED | _TRUSTED_BEFORE_FLAG
+    )
+    codes = all_codes.astype(np.int32)
+    state: State = _pack_fields(codes, codes << CENTER_BITS, flags) * (all_codes != NAN_CODE)
+    return state
+
+
 def convert_version_2_state(state: State) -> State:
     """Return the equivalent of a state of the rule's version 2, which had only trusted labels.
 

@@ -113,20 +113,21 @@ def print_or_discard(message: str | bytes, *, err: bool = False, nl: bool = True
 class ProgressPrinter:
     """A ProgressCallback that rewrites one line on a terminal, and logs seldom otherwise."""
 
-    def __init__(self, verb: str) -> None:
+    def __init__(self, verb: str, unit: str = "bytes") -> None:
         self._verb = verb
+        self._unit = unit
         self._is_terminal = sys.stderr.isatty()
         self._printed_at = time.monotonic()
 
-    def __call__(self, byte_count: int, total_byte_count: int) -> None:
-        is_complete = byte_count == total_byte_count
+    def __call__(self, count: int, total_count: int) -> None:
+        is_complete = count == total_count
         interval = TERMINAL_INTERVAL_SECONDS if self._is_terminal else LOG_INTERVAL_SECONDS
         if not is_complete and time.monotonic() - self._printed_at < interval:
             return
         self._printed_at = time.monotonic()
         line = (
-            f"{self._verb} {byte_count:,} of {total_byte_count:,} bytes "
-            f"({byte_count / max(1, total_byte_count):.0%})"
+            f"{self._verb} {count:,} of {total_count:,} {self._unit} "
+            f"({count / max(1, total_count):.0%})"
         )
         prefix = "\r" if self._is_terminal else ""
         print_or_discard(prefix + line, err=True, nl=is_complete or not self._is_terminal)

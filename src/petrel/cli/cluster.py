@@ -12,7 +12,9 @@ from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_set
 from petrel.aggregation.secret_weights import MASKING_SITE_COUNT
 from petrel.cli.assignments import parse_assignments
 from petrel.cli.column_options import finding_names_option, pass_column_options
+from petrel.cli.options import json_option, print_json
 from petrel.cli.privacy import describe_expected_privacy
+from petrel.client.operator import OperatorClient
 from petrel.metadata.enrolment import MAX_SITE_COUNT
 from petrel.placement.membership import get_fault_tolerance
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
@@ -20,6 +22,7 @@ from petrel.protocol.settings import Settings, override_settings
 from petrel.provisioning import (
     certificate_files,
     cluster_directory,
+    key_files,
     node_addresses,
     proxy_sets,
 )
@@ -194,6 +197,33 @@ def run_cluster(directory: Path) -> None:
     finally:
         stop_node_processes(processes.values())
     raise click.ClickException("every node has exited")
+
+
+@cluster.command("rotate-keys")
+@click.argument("directory", type=DIRECTORY)
+@click.option(
+    "--credentials",
+    "credentials_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    envvar="PETREL_CREDENTIALS",
+    show_envvar=True,
+    help="An operator's credentials.  [default: DIRECTORY/admin.toml]",
+)
+@json_option
+def rotate_keys(directory: Path, credentials_path: Path | None, as_json: bool) -> None:
+    """Replace the cluster secret and the signing key from the next round.
+
+    Nodes on other machines need their new secrets.toml first; the command says when.
+    """
+    credentials_path = credentials_path or directory / cluster_directory.ADMIN_CREDENTIALS_FILE
+    with OperatorClient.from_credentials(credentials_path, cluster_directory=directory) as client:
+        key = key_files.rotate_keys(directory, client).signing_key
+    if as_json:
+        print_json(key)
+    else:
+        click.echo(f"The new keys apply from round {key.first_round}.")
+        click.echo(f"Public signing key: {key.public_key}")
+        click.echo(f"Back up {directory} again: a restore needs the new keys.")
 
 
 @cluster.command("renew-certificates")

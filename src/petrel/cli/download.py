@@ -31,6 +31,11 @@ from petrel.tables.files import require_table_support
     type=click.IntRange(min=1),
     help="Wait for the teacher of this round or a later one.",
 )
+@click.option(
+    "--version",
+    type=click.IntRange(1, 2**31),
+    help="Write exactly this version, also an old or retracted one.",
+)
 @click.option("--timeout", type=Seconds(), default=3600, show_default=True, help="Of that wait.")
 @click.option(
     "--include-provisional",
@@ -54,6 +59,7 @@ def download(
     client: Client,
     output_path: Path,
     round_number: int | None,
+    version: int | None,
     timeout: float,
     include_provisional: bool,
     mask_path: Path | None,
@@ -62,7 +68,7 @@ def download(
 ) -> None:
     """Download the latest teacher, verify it, and write it atomically.
 
-    Jobs that overlap never replace the file with an older version.
+    Jobs that overlap never replace the file with an older version, except with --version.
     """
     for option, path in [("--output", output_path), ("--provisional-mask", mask_path)]:
         if path is not None and not path.parent.is_dir():
@@ -71,8 +77,8 @@ def download(
         raise click.UsageError("--provisional-mask needs --include-provisional")
     if mask_path is not None and mask_path.resolve() == output_path.resolve():
         raise click.UsageError(f"--provisional-mask and --output both name {output_path}")
-    if is_cached and round_number is not None:
-        raise click.UsageError("--cached cannot be combined with --wait-for-round")
+    if sum(map(bool, [is_cached, round_number, version])) > 1:
+        raise click.UsageError("expected at most one of --cached, --wait-for-round and --version")
     if output_path.suffix.lower() in TABLE_SUFFIXES:
         require_table_support()
     while True:
@@ -80,7 +86,7 @@ def download(
             teacher = (
                 _read_cached_teacher(client, include_provisional)
                 if is_cached
-                else _obtain_teacher(client, round_number, timeout, include_provisional)
+                else _obtain_teacher(client, round_number, version, timeout, include_provisional)
             )
             guard = _write_mask(teacher, mask_path, rename_guard) if mask_path else rename_guard
             teacher.save(output_path, guard)
@@ -122,9 +128,17 @@ def _read_cached_teacher(client: Client, include_provisional: bool) -> Teacher:
 
 
 def _obtain_teacher(
-    client: Client, round_number: int | None, timeout: float, include_provisional: bool
+    client: Client,
+    round_number: int | None,
+    version: int | None,
+    timeout: float,
+    include_provisional: bool,
 ) -> Teacher:
     progress = ProgressPrinter("Downloaded")
+    if version is not None:
+        return client.get_teacher(
+            version, include_provisional=include_provisional, on_progress=progress
+        )
     if round_number is not None:
         click.echo(
             f"Waiting up to {timeout:g} s for the teacher of round {round_number}.", err=True

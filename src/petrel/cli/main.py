@@ -17,17 +17,18 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "simulate": ("simulate:simulate", "Run simulated sites against a cluster."),
     "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),
     "node": ("node:node", "Run one node, or declare silent nodes lost."),
-    "site": ("site:site", "Enrol, list, schedule, rotate and revoke sites."),
+    "site": ("site:site", "Enrol, list, schedule, suspend and revoke sites."),
     "reference-labels": (
         "reference_labels:reference_labels",
         "Set trusted labels of a few images.",
     ),
-    "round": ("round:round_group", "Show, close or abandon a round."),
+    "round": ("round:round_group", "Show, close or abandon a round, or pause all rounds."),
     "status": ("status:show_status", "Show the nodes, the round and the latest teacher."),
     "config": ("config:config", "Read or change the cluster's settings."),
-    "operator": ("operator:operator", "Add, list and revoke operator tokens."),
+    "operator": ("operator:operator", "Add, list, revoke and recover operator tokens."),
     "audit": ("audit:audit", "Export the record of operator actions and publications."),
-    "teacher": ("teacher:teacher", "List or delete teacher versions, or acknowledge a fork."),
+    "teacher": ("teacher:teacher", "List, retract or delete teacher versions."),
+    "backup": ("backup:backup", "Create, verify or restore a backup."),
     "privacy": ("privacy:privacy", "Report the privacy loss of the published versions."),
 }
 """Command name -> (`module:attribute` under `petrel.cli`, summary)."""

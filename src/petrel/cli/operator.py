@@ -11,13 +11,14 @@ from petrel.cli.operator_support import (
     output_directory_option,
     pass_operator_client,
 )
+from petrel.cli.options import json_option, print_json
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import OperatorDetails, OperatorRole
 
 
 @click.group()
 def operator() -> None:
-    """Add, list and revoke operator tokens."""
+    """Add, list, revoke and recover operator tokens."""
 
 
 @operator.command("add")
@@ -54,6 +55,29 @@ def revoke_operator(client: OperatorClient, name: str) -> Output:
     if all(other.name != name for other in client.list_operators()):
         raise click.ClickException(f"no operator is named {name!r}")
     return _format_operators(client.revoke_operator(name))
+
+
+@operator.command("recover")
+@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.option(
+    "--ca-certificate",
+    "ca_certificate_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="The file that `cluster init` got, if DIRECTORY/admin.toml is gone.",
+)
+@json_option
+def recover_operator(directory: Path, ca_certificate_path: Path | None, as_json: bool) -> None:
+    """Replace every operator's token by a new DIRECTORY/admin.toml. Read-only tokens stay.
+
+    It needs the running cluster and its cluster directory, and no token.
+    """
+    from petrel.provisioning import admin_credentials
+
+    path, revoked_names = admin_credentials.replace_operator_tokens(directory, ca_certificate_path)
+    if as_json:
+        print_json({"credentials": str(path), "revoked": revoked_names})
+    else:
+        click.echo(f"Wrote {path}. Revoked: {', '.join(revoked_names) or 'none'}")
 
 
 def _format_operators(operators: list[OperatorDetails]) -> Output:

@@ -1,15 +1,14 @@
 """`petrel receipt`."""
 
-from pathlib import Path
 from typing import BinaryIO
 
 import click
 
-from petrel.cli.options import credentials_option, json_option, print_json
-from petrel.protocol.credentials import read_credentials
+from petrel.cli.client_support import pass_client
+from petrel.cli.options import print_json
+from petrel.client.site import Client
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Receipt
-from petrel.protocol.signatures import decode_signed
 
 MAX_RECEIPT_BYTES = 2**16
 
@@ -21,16 +20,15 @@ def receipt() -> None:
 
 @receipt.command()
 @click.argument("file", type=click.File("rb"))
-@credentials_option
-@json_option
-def verify(file: BinaryIO, credentials_path: Path, as_json: bool) -> None:
-    """Check offline that the cluster signed FILE, the output of `petrel upload --json`.
+@pass_client()
+def verify(client: Client, file: BinaryIO, as_json: bool) -> None:
+    """Check that the cluster signed FILE, the output of `petrel upload --json`.
 
-    Any credentials of the cluster will do. Exit status: 0 genuine, 1 not.
+    Any credentials of the cluster will do. The cluster is asked only for a signing key that the
+    state directory does not know. Exit status: 0 genuine, 1 not.
     """
-    public_keys = read_credentials(credentials_path).signing_public_keys
     try:
-        verified = decode_signed(file.read(MAX_RECEIPT_BYTES), Receipt, public_keys)
+        verified = client.verify_receipt(file.read(MAX_RECEIPT_BYTES))
     except VerificationError as error:
         if as_json:
             print_json({"is_valid": False, "detail": str(error)})

@@ -11,7 +11,7 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import RoundReport
+from petrel.protocol.admin_messages import Pause, RoundReport
 
 MAX_LISTED_SITES = 10
 
@@ -22,7 +22,7 @@ optional_round_argument = click.argument(
 
 @click.group("round")
 def round_group() -> None:
-    """Show, close or abandon a round."""
+    """Show, close or abandon a round, or pause all rounds."""
 
 
 @round_group.command("show")
@@ -58,6 +58,31 @@ def abandon_round(client: OperatorClient, round_number: int) -> Output:
         click.confirm(f"Discard round {round_number} and its saved uploads for ever?", abort=True)
     report = client.abandon_round(round_number)
     return report, format_round(report)
+
+
+@round_group.command("pause")
+@click.option("--reason", default="", help="Shown to other operators.")
+@pass_operator_client
+def pause_rounds(client: OperatorClient, reason: str) -> Output:
+    """Close and publish no round until `petrel round resume`. Uploads are still saved."""
+    pause = client.pause_rounds(reason)
+    return pause, format_pause(pause)
+
+
+@round_group.command("resume")
+@pass_operator_client
+def resume_rounds(client: OperatorClient) -> Output:
+    """End a pause. If the open round's deadline has passed, it closes now."""
+    client.resume_rounds()
+    return {"is_paused": False}, "Rounds close and are published again."
+
+
+def format_pause(pause: Pause) -> str:
+    reason = f" ({pause.reason})" if pause.reason else ""
+    return (
+        f"Paused by {pause.actor} since {format_time(pause.paused_at)}{reason}. "
+        "No round closes or is published until `petrel round resume`."
+    )
 
 
 def format_round(report: RoundReport, max_listed_sites: int | None = MAX_LISTED_SITES) -> str:

@@ -113,6 +113,24 @@ def revoke_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
     return _format_sites(client.revoke_sites(names))
 
 
+@site.command("suspend")
+@names_argument
+@pass_operator_client
+def suspend_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
+    """Ignore the sites' votes from the open round on. They can still upload and download."""
+    _check_enrolled(client, names)
+    return _format_sites(client.suspend_sites(names))
+
+
+@site.command("resume")
+@names_argument
+@pass_operator_client
+def resume_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
+    """Count the votes of suspended sites again, from the open round on."""
+    _check_enrolled(client, names)
+    return _format_sites(client.resume_sites(names))
+
+
 @site.command("rotate")
 @names_argument
 @output_directory_option

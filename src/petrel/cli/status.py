@@ -6,7 +6,7 @@ import click
 
 from petrel.cli.operator_support import Output, format_table, format_time, pass_operator_client
 from petrel.cli.options import print_json
-from petrel.cli.round import format_round
+from petrel.cli.round import format_pause, format_round
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ClusterStatus, FindingReport, NodeReport
@@ -112,6 +112,8 @@ def _format_nodes(nodes: list[NodeReport]) -> str:
 
 def _format_rounds(status: ClusterStatus) -> str:
     lines = [format_round(status.round)]
+    if status.pause:
+        lines.append(format_pause(status.pause))
     if status.next_round_opens_at:
         opening_time = format_time(status.next_round_opens_at)
         lines.append(f"Its window opens at {opening_time}")

@@ -20,11 +20,12 @@ from petrel.protocol.admin_messages import (
     LostHistory,
     PruneResult,
 )
+from petrel.protocol.messages import Manifest
 
 
 @click.group()
 def teacher() -> None:
-    """List or delete teacher versions, or acknowledge a fork."""
+    """List, retract or delete teacher versions."""
 
 
 @teacher.command("list")
@@ -40,10 +41,40 @@ def list_teachers(client: OperatorClient, count: int) -> Output:
             format_time(manifest.published_at),
             f"{fmean(manifest.coverage):.1%}",
             manifest.sha256[:16],
+            _describe_retraction(manifests[-1], manifest.version),
         )
         for manifest in manifests
     ]
-    return manifests, format_table(["Version", "Round", "Published", "Coverage", "SHA-256"], rows)
+    headers = ["Version", "Round", "Published", "Coverage", "SHA-256", "Retracted"]
+    return manifests, format_table(headers, rows)
+
+
+def _describe_retraction(latest: Manifest, version: int) -> str:
+    retraction = latest.find_retraction(version)
+    return f"yes: {retraction.reason}" if retraction else ""
+
+
+@teacher.command("retract")
+@click.argument("version", type=ROUND_NUMBER)
+@click.option("--reason", required=True, help="One line, which every site can read.")
+@yes_option
+@pass_operator_client
+def retract_teachers(client: OperatorClient, version: int, reason: str) -> Output:
+    """Retract VERSION and all later ones, and publish the one before it under a new number.
+
+    First run `petrel round pause` and suspend the sites at fault, or they repeat the damage.
+    """
+    if needs_confirmation():
+        click.confirm(f"Retract version {version} and all later ones?", abort=True)
+    latest = client.retract_teachers(version, reason)
+    retraction = latest.find_retraction(version)
+    assert retraction is not None
+    restored = retraction.restored_version
+    labels = f"the labels of version {restored}" if restored else "no labels"
+    return latest, (
+        f"Versions {retraction.first_version} to {retraction.last_version} are retracted, and "
+        f"their successor has {labels}. The latest version is {latest.version}."
+    )
 
 
 @teacher.command("prune")

@@ -1,10 +1,21 @@
-"""Checking that the cluster still has the newest version that this site saw."""
+"""Checking that the newest version that this site saw is neither lost nor retracted."""
+
+import logging
 
 from petrel.client.errors import HistoryForkError, ProblemError
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.messages import Manifest, SeenVersion
+from petrel.protocol.messages import Manifest, Retraction, SeenVersion
+
+logger = logging.getLogger(__name__)
+
+
+def describe_retraction(version: int, retraction: Retraction) -> str:
+    return (
+        f"Teacher version {version} is retracted, as are all from {retraction.first_version} to "
+        f"{retraction.last_version}: {retraction.reason!r}. Discard what was trained on them."
+    )
 
 
 class HistoryChecker:
@@ -12,6 +23,15 @@ class HistoryChecker:
         self._transport = transport
         self._state = state
         self._lost_signature: str | None = None
+
+    def record_manifest(self, manifest: Manifest, document: bytes) -> Manifest:
+        """Return the newest manifest seen. Warn if `manifest` retracts the one seen before."""
+        seen = (
+            self._state.read_newest_manifest(manifest.cluster_id) if manifest.retractions else None
+        )
+        if seen and (retraction := manifest.find_retraction(seen.version)):
+            logger.warning("%s", describe_retraction(seen.version, retraction))
+        return self._state.record_manifest(manifest, document)
 
     def get_lost_version(
         self, cluster_id: str, latest: Manifest | None, retry_seconds: float | None = None

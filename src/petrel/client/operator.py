@@ -141,8 +141,17 @@ class OperatorClient:
         return self._get("sites", list[SiteDetails])
 
     def revoke_sites(self, names: Sequence[str]) -> list[SiteDetails]:
-        requests = [messages.SiteRevocation(batch) for batch in _split_batches(names)]
+        requests = [messages.SiteSelection(batch) for batch in _split_batches(names)]
         return self._change_sites("sites/revoke", requests)
+
+    def suspend_sites(self, names: Sequence[str]) -> list[SiteDetails]:
+        """Ignore the sites' votes in every round that closes from now on."""
+        requests = [messages.SiteSelection(batch) for batch in _split_batches(names)]
+        return self._change_sites("sites/suspend", requests)
+
+    def resume_sites(self, names: Sequence[str]) -> list[SiteDetails]:
+        requests = [messages.SiteSelection(batch) for batch in _split_batches(names)]
+        return self._change_sites("sites/resume", requests)
 
     def rotate_site_token(self, name: str, token: str | None = None) -> Credentials:
         """Replace the site's token; the previous one stops working at once."""
@@ -190,6 +199,17 @@ class OperatorClient:
         request = messages.OperatorRevocation(name)
         return self._post("operators/revoke", request, list[messages.OperatorDetails])
 
+    def recover_operator(self) -> list[str]:
+        """Make this client's token the only operator's; return the revoked names. Needs the key."""
+        path = f"/v1/operator-recovery/{hash_token(self.credentials.token)}"
+        return self._send_signed(path, None, list[str])
+
+    def list_key_generations(self) -> list[messages.KeyGeneration]:
+        return self._get("keys", list[messages.KeyGeneration])
+
+    def rotate_keys(self, generation: messages.KeyGeneration) -> None:
+        self._post("keys/rotate", generation, list[messages.KeyGeneration])
+
     def get_round(self, round_number: int) -> messages.RoundReport:
         return self._get(f"rounds/{round_number}", messages.RoundReport)
 
@@ -198,6 +218,18 @@ class OperatorClient:
 
     def abandon_round(self, round_number: int) -> messages.RoundReport:
         return self._post(f"rounds/{round_number}/abandon", None, messages.RoundReport)
+
+    def pause_rounds(self, reason: str = "") -> messages.Pause:
+        """Close and publish no round until `resume_rounds`. Uploads are still saved."""
+        return self._post("pause", messages.PauseRequest(reason), messages.Pause)
+
+    def resume_rounds(self) -> None:
+        self._post("resume", None, object)
+
+    def retract_teachers(self, first_version: int, reason: str) -> Manifest:
+        """Retract `first_version` and all later versions; return the latest manifest."""
+        request = messages.RetractionRequest(first_version, reason)
+        return self._post("teachers/retract", request, Manifest)
 
     def get_settings(self) -> messages.SettingsReport:
         return self._get("settings", messages.SettingsReport)
@@ -255,8 +287,13 @@ class OperatorClient:
         return self.transport.send_request("GET", f"/v1/admin/{path}").decode(response_type)
 
     def _post(self, path: str, request: messages.Request | None, response_type: type[T]) -> T:
+        return self._send_signed(f"/v1/admin/{path}", request, response_type)
+
+    def _send_signed(
+        self, path: str, request: messages.Request | None, response_type: type[T]
+    ) -> T:
         """Sign with the cluster key, if any. The cluster names the challenge if it needs one."""
-        path, challenge, headers = f"/v1/admin/{path}", "", {}
+        challenge, headers = "", {}
         body = b"" if request is None else msgspec.json.encode(request)
         while True:
             if self._cluster_key:

@@ -14,7 +14,6 @@ from petrel.client.proxy_set import load_proxy_set
 from petrel.client.site import Client
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import Manifest, ProxySetInfo
-from petrel.protocol.signatures import decode_signed
 
 TIMEOUT_SECONDS = 5
 
@@ -131,7 +130,7 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
             if error.code is not ErrorCode.NO_TEACHER:
                 raise
             return "no version is published yet"
-        manifest = decode_signed(response.body, Manifest, transport.credentials.signing_public_keys)
+        manifest = transport.verifier.verify_document(response.body, Manifest)
         return f"version {manifest.version} has a valid signature"
 
     return {

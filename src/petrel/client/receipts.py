@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 from petrel.client.endpoint import Response
 from petrel.client.errors import ProblemError
+from petrel.client.verifier import DocumentVerifier
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import ROUND_STATE_HEADER, Receipt
-from petrel.protocol.signatures import decode_signed
 
 
 @dataclass(frozen=True)
@@ -24,7 +24,7 @@ class ReceiptLookup:
 
 
 def look_up_receipt(
-    send_get: Callable[[str], Response], round_number: int, public_keys: list[str]
+    send_get: Callable[[str], Response], round_number: int, verifier: DocumentVerifier
 ) -> ReceiptLookup:
     """Request and verify the receipt. `send_get` sends a GET request for a path."""
     try:
@@ -33,5 +33,5 @@ def look_up_receipt(
         if error.code is not ErrorCode.NO_RECEIPT:
             raise
         return ReceiptLookup(None, error.headers.get(ROUND_STATE_HEADER))
-    receipt = decode_signed(response.body, Receipt, public_keys)
+    receipt = verifier.verify_document(response.body, Receipt)
     return ReceiptLookup(receipt, receipt.round_state)

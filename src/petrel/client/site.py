@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Collection, Mapping
 from contextlib import closing, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
@@ -21,7 +22,7 @@ from petrel.client.errors import (
     StateError,
     TransportError,
 )
-from petrel.client.history import HistoryChecker
+from petrel.client.history import HistoryChecker, describe_retraction
 from petrel.client.predictions import InputScale, Predictions, ReadOptions, load_predictions
 from petrel.client.proxy_set import ProxySet, load_proxy_set
 from petrel.client.receipts import look_up_receipt
@@ -36,7 +37,6 @@ from petrel.protocol.codes import Codes
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt, RoundInfo, SiteInfo
-from petrel.protocol.signatures import decode_signed
 
 StrPath = str | os.PathLike[str]
 
@@ -68,13 +68,17 @@ class Client:
         ca_file: StrPath | None = None,
         retry_seconds: float = DEFAULT_RETRY_SECONDS,
     ) -> None:
-        self.transport = Transport(
-            credentials, retry_seconds=retry_seconds, ca_file=Path(ca_file) if ca_file else None
-        )
-        self._public_keys = credentials.signing_public_keys
-        if not self._public_keys or not all(map(PUBLIC_KEY.fullmatch, self._public_keys)):
+        public_keys = credentials.signing_public_keys
+        if not public_keys or not all(map(PUBLIC_KEY.fullmatch, public_keys)):
             raise CredentialsError("signing_public_keys must list keys of 64 hexadecimal digits")
         self.state = StateDirectory(Path(state_directory) if state_directory else None)
+        self.transport = Transport(
+            credentials,
+            retry_seconds=retry_seconds,
+            ca_file=Path(ca_file) if ca_file else None,
+            state=self.state,
+        )
+        self._verifier = self.transport.verifier
         self._enrolment_path = self.state.get_token_path(credentials.token)
         self._teachers = TeacherStore(self.transport, self.state)
         self._history = HistoryChecker(self.transport, self.state)
@@ -116,16 +120,22 @@ class Client:
     def get_current_round(self) -> RoundInfo:
         """Return the round that accepts uploads, with a verified signature."""
         response = self.transport.send_request("GET", "/v1/rounds/current")
-        return decode_signed(response.body, RoundInfo, self._public_keys)
+        return self._verifier.verify_document(response.body, RoundInfo)
 
     def get_receipt(self, round_number: int) -> Receipt | None:
         """Return the site's verified receipt. None is final only once the round is closed."""
         send_get = partial(self.transport.send_request, "GET")
-        return look_up_receipt(send_get, round_number, self._public_keys).receipt
+        return look_up_receipt(send_get, round_number, self._verifier).receipt
 
     def verify_receipt(self, document: bytes) -> Receipt:
-        """Check the signature of a receipt in JSON, offline. Raises VerificationError."""
-        return decode_signed(document, Receipt, self._public_keys)
+        """Check the signature of a receipt in JSON; raise VerificationError."""
+        try:
+            return self._verifier.verify_document(document, Receipt, retry_seconds=0)
+        except (ProblemError, TransportError) as error:
+            raise VerificationError(
+                "the receipt's signature matches no known key, and the cluster did not say "
+                f"whether it has a newer one: {error}"
+            ) from error
 
     def upload_predictions(
         self,
@@ -243,17 +253,38 @@ class Client:
         Raises HistoryForkError if the cluster has lost the newest version that this site saw.
         """
         try:
-            response = self.transport.send_request("GET", "/v1/teachers/latest")
+            manifest, document = self._fetch_manifest("latest")
         except ProblemError as error:
             if error.code is not ErrorCode.NO_TEACHER:
                 raise
             newest = self._read_newest_manifest(self._refresh_enrolment())
             self._require_usable_answer(None)
             return self._fetch_teacher(newest, include_provisional, on_progress) if newest else None
-        manifest = decode_signed(response.body, Manifest, self._public_keys)
         self._require_usable_answer(manifest)
-        manifest = self.state.record_manifest(manifest, response.body)
+        manifest = self._history.record_manifest(manifest, document)
         return self._fetch_teacher(manifest, include_provisional, on_progress)
+
+    def get_teacher(
+        self,
+        version: int,
+        *,
+        include_provisional: bool = False,
+        on_progress: ProgressCallback = ignore_progress,
+    ) -> Teacher:
+        """Return exactly this version, also an old one. Its `retraction` says if it is unusable.
+
+        Raises ProblemError if it was never published, or is pruned.
+        """
+        manifest, document = self._fetch_manifest(version)
+        if manifest.version != version:
+            raise VerificationError(f"got version {manifest.version}; expected {version}")
+        latest, _ = self._fetch_manifest("latest")
+        self._require_usable_answer(latest)
+        self._history.record_manifest(manifest, document)
+        if retraction := latest.find_retraction(version):
+            logger.warning("%s", describe_retraction(version, retraction))
+        teacher = self._fetch_teacher(manifest, include_provisional, on_progress)
+        return replace(teacher, retraction=retraction)
 
     def wait_for_teacher(
         self,
@@ -283,13 +314,17 @@ class Client:
         )
         served = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
         with closing(served):
-            manifest = self.state.record_manifest(served.manifest, served.document)
+            manifest = self._history.record_manifest(served.manifest, served.document)
             patch = served.patch if manifest.signature == served.manifest.signature else None
             return self._fetch_teacher(manifest, include_provisional, on_progress, patch)
 
+    def _fetch_manifest(self, version: int | str) -> tuple[Manifest, bytes]:
+        document = self.transport.send_request("GET", f"/v1/teachers/{version}").body
+        return self._verifier.verify_document(document, Manifest), document
+
     def _prepare_base(self, served: ServedManifest) -> bool:
         if has_codes := self._teachers.prepare_base(served.manifest):
-            self.state.record_manifest(served.manifest, served.document)
+            self._history.record_manifest(served.manifest, served.document)
         return has_codes
 
     def _get_lost_version(

@@ -1,6 +1,7 @@
 """The state directory: what a site's job must remember across crashes and restarts.
 
     v1/tokens/<token hash>.json                 the site and proxy set last reported for a token
+    v1/signing-keys/<CA hash>.json              the successors of the credentials' signing key
     v1/proxy-sets/<id>                          cached image IDs
     v1/clusters/<id>/newest.json                the newest manifest seen, as it was served
     v1/clusters/<id>/<version>.codes            the cached teacher
@@ -54,6 +55,9 @@ class StateDirectory:
 
     def get_proxy_set_path(self, proxy_set_id: str) -> Path:
         return self.root / "proxy-sets" / _hash_name(proxy_set_id)
+
+    def get_signing_keys_path(self, ca_certificate: str) -> Path:
+        return self.root / "signing-keys" / f"{_hash_name(ca_certificate)}.json"
 
     def get_provisional_path(self, cluster_id: str) -> Path:
         return self._get_cluster_directory(cluster_id) / "provisional"

@@ -16,7 +16,7 @@ from petrel.client.proxy_set import ProxySet
 from petrel.files.atomic_writes import replace_atomically
 from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
 from petrel.protocol.errors import PetrelError, VerificationError
-from petrel.protocol.messages import Manifest
+from petrel.protocol.messages import Manifest, Retraction
 from petrel.protocol.teacher_files import apply_patch, build_labels_header
 from petrel.tables.files import require_table_support
 
@@ -62,6 +62,8 @@ class Teacher:
     codes: Codes = field(repr=False)
     trusted_codes: Codes | None = field(default=None, repr=False)
     """Set only if `codes` has provisional labels too."""
+    retraction: Retraction | None = None
+    """Set if the version was retracted when it was fetched, which the latest one never is."""
 
     @property
     def version(self) -> int:

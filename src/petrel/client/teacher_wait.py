@@ -26,7 +26,6 @@ from petrel.client.receipts import look_up_receipt
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import MANIFEST_LENGTH_HEADER, Manifest
-from petrel.protocol.signatures import decode_signed
 
 POLL_COUNT = 2
 POLL_SECONDS = 20
@@ -70,7 +69,7 @@ class ManifestWaiter:
         self._patch_poll: Future[ServedManifest | None] | None = None
         self._is_usable = is_usable
         self._transport = transport
-        self._public_keys = transport.credentials.signing_public_keys
+        self._verifier = transport.verifier
         self._min_round = min_round
         self._polls: dict[Endpoint, Future[ServedManifest | None]] = {}
         self._after_version: int | None = None
@@ -215,7 +214,7 @@ class ManifestWaiter:
             # An operator's token has no receipts, so it learns of no abandoned round.
             lookup = None
             with suppress(ProblemError):
-                lookup = look_up_receipt(send_get, self._min_round, self._public_keys)
+                lookup = look_up_receipt(send_get, self._min_round, self._verifier)
             if lookup is not None and lookup.round_state == "abandoned":
                 raise RoundAbandonedError(f"round {self._min_round} was abandoned")
             query = f"?after={after_version}&wait={poll_seconds}"
@@ -247,7 +246,7 @@ class ManifestWaiter:
             )
             length = response.headers.get(MANIFEST_LENGTH_HEADER, "")
             document = response.read(int(length) if length.isdecimal() else None)
-            manifest = decode_signed(document, Manifest, self._public_keys)
+            manifest = self._verifier.verify_document(document, Manifest)
             if not length.isdecimal():
                 return ServedManifest(manifest, document)
             if (socket := getattr(response.connection, "sock", None)) is not None:

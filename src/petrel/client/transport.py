@@ -16,8 +16,11 @@ import msgspec
 from petrel.client.endpoint import Body, Endpoint, Response, create_tls_context, run_in_background
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.outages import OutageReporter
+from petrel.client.state import StateDirectory
+from petrel.client.verifier import DocumentVerifier
 from petrel.protocol.credentials import Credentials, hash_token
 from petrel.protocol.errors import ErrorCode
+from petrel.protocol.signing_keys import SigningKey
 
 T = TypeVar("T")
 
@@ -62,7 +65,12 @@ class Transport:
     """
 
     def __init__(
-        self, credentials: Credentials, *, retry_seconds: float = 10, ca_file: Path | None = None
+        self,
+        credentials: Credentials,
+        *,
+        retry_seconds: float = 10,
+        ca_file: Path | None = None,
+        state: StateDirectory | None = None,
     ) -> None:
         if ca_file is None and os.environ.get(CA_FILE_VARIABLE):
             ca_file = Path(os.environ[CA_FILE_VARIABLE])
@@ -73,6 +81,7 @@ class Transport:
             Endpoint(url, credentials.token, self.tls_context)
             for url in order_endpoints(credentials)
         ]
+        self.verifier = DocumentVerifier(credentials, self._fetch_signing_keys, state)
         self.stall_seconds = MIN_STALL_SECONDS
         """The silence after which a node is suspected. It grows while the network is slow."""
 
@@ -239,6 +248,10 @@ class Transport:
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self.endpoints = sorted(self.endpoints, key=lambda other: other is endpoint)
+
+    def _fetch_signing_keys(self, retry_seconds: float | None) -> list[SigningKey]:
+        response = self.send_request("GET", "/v1/signing-keys", retry_seconds=retry_seconds)
+        return response.decode(list[SigningKey])
 
 
 def _probe_liveness(endpoint: Endpoint, timeout_seconds: float) -> Response:

@@ -19,7 +19,6 @@ from petrel.client.transport import Transport
 from petrel.client.upload_transfer import UploadRecord, UploadTransfer
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Receipt, RoundInfo, SiteInfo
-from petrel.protocol.signatures import decode_signed
 from petrel.protocol.upload_body import build_codes_body, build_votes_body
 
 MAX_RECORD_COUNT = 64
@@ -121,7 +120,7 @@ class Uploader:
         self._transport = transport
         self._transfer = transfer
         self._site = site
-        self._public_keys = transport.credentials.signing_public_keys
+        self._verifier = transport.verifier
 
     def obtain_receipt(self, requested_round: int | None, wait_seconds: float) -> Receipt:
         """Return a receipt that counts. An upload of an abandoned round is sent again."""
@@ -156,7 +155,7 @@ class Uploader:
             if error.code is ErrorCode.ALREADY_UPLOADED or requested_round is not None:
                 raise
             return None
-        receipt = decode_signed(document, Receipt, self._public_keys)
+        receipt = self._verifier.verify_document(document, Receipt)
         if not self._is_own_receipt(receipt):
             raise VerificationError("the receipt describes another upload")
         return receipt
@@ -169,7 +168,7 @@ class Uploader:
     def _find_receipt(self, round_number: int) -> Receipt | None:
         """Return the round's receipt if it covers this body, under whichever key."""
         send_get = partial(self._transport.send_request, "GET")
-        lookup = look_up_receipt(send_get, round_number, self._public_keys)
+        lookup = look_up_receipt(send_get, round_number, self._verifier)
         if lookup.receipt is not None and self._is_own_receipt(lookup.receipt):
             return lookup.receipt
         if lookup.is_final and self._transfer.record.unresolved_round == round_number:

@@ -118,6 +118,15 @@ class Snapshot:
     def get_all_encoded(self, table: Table[Record]) -> dict[str, bytes]:
         return {name: entry.value for name, entry in self._get_entries(table).items()}
 
+    def get_values(self) -> dict[str, bytes]:
+        """Return the encoded records of all tables, by key."""
+        return {
+            f"{prefix}{name}": entry.value
+            for prefix, version in self._tables.items()
+            if prefix.startswith(ROOT_PREFIX)
+            for name, entry in version.entries.items()
+        }
+
     def list_records_without_checksum(self) -> list[tuple[Table[Any], str, bytes]]:
         """Return the table, the name and the value of each."""
         return [

@@ -7,12 +7,16 @@ from typing import Any
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
+from petrel.metadata.bootstrap import FIRST_OPERATOR_NAME
 from petrel.metadata.publication import get_latest_version, prune_versions
 from petrel.metadata.records import Principal
 from petrel.metadata.rounds import get_settings
 from petrel.protocol.admin_messages import NewOperator, check_new_name
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.settings import flatten_settings, override_settings
+
+MAX_OPERATOR_COUNT = 100
+"""One transaction of `recover_operator` must be able to revoke them all."""
 
 
 def get_operators(snapshot: Snapshot) -> dict[str, Principal]:
@@ -33,7 +37,10 @@ def add_operator(transaction: Transaction, request: NewOperator, actor: str, now
     principal = Principal(request.role, request.name)
     if transaction.get_all(records.TOKENS).get(request.token_sha256) == principal:
         return
-    for other in get_operators(transaction.snapshot).values():
+    operators = get_operators(transaction.snapshot).values()
+    if len(operators) >= MAX_OPERATOR_COUNT:
+        raise ConflictError(f"the cluster has {MAX_OPERATOR_COUNT} operators; revoke one first")
+    for other in operators:
         if other.name.casefold() == request.name.casefold():
             raise ConflictError(f"an operator is already named {other.name!r}")
     add_token(transaction, request.token_sha256, principal)
@@ -58,6 +65,26 @@ def revoke_operator(transaction: Transaction, name: str, actor: str, now: dateti
     transaction.require_unchanged(records.TOKENS, revoked)
     transaction.delete(records.TOKENS, revoked)
     record_action(transaction, now, actor, "operator.revoke", name=name)
+
+
+def recover_operator(
+    transaction: Transaction, token_sha256: str, actor: str, now: datetime
+) -> list[str]:
+    """Replace every token of the role `operator` by one; return the names that lost theirs."""
+    principal = Principal("operator", FIRST_OPERATOR_NAME)
+    if transaction.get_all(records.TOKENS).get(token_sha256) == principal:
+        return []
+    revoked = {
+        digest: holder.name
+        for digest, holder in get_operators(transaction.snapshot).items()
+        if holder.role == "operator" or holder.name.casefold() == FIRST_OPERATOR_NAME
+    }
+    add_token(transaction, token_sha256, principal)
+    for digest in revoked:
+        transaction.delete(records.TOKENS, digest)
+    names = sorted(revoked.values())
+    record_action(transaction, now, actor, "operator.recover", revoked=names)
+    return names
 
 
 def change_settings(

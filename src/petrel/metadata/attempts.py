@@ -1,6 +1,6 @@
 """The transactions of an upload attempt (live -> committed or aborted), and the deletion rule."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
 from petrel.etcd.transaction import Snapshot, Transaction
@@ -9,6 +9,7 @@ from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.records import Attempt, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round, is_backlog_full, list_rounds
 from petrel.protocol.errors import ApiError, ErrorCode, NotDurableError
+from petrel.storage.encryption import select_generation
 
 MAX_LIVE_ATTEMPTS = 2
 
@@ -19,7 +20,12 @@ class UploadRequest:
     token_sha256: str
     round_number: int
     idempotency_key: str
-    key_digest: str
+    key_digests: Mapping[int, str]
+    """Under each cluster secret, by its first round: a retry may follow a rotation."""
+
+    @property
+    def key_digest(self) -> str:
+        return select_generation(self.key_digests, self.round_number)
 
 
 @dataclass(frozen=True)
@@ -29,11 +35,13 @@ class AlreadySaved:
     round_number: int
 
 
-def find_saved_round(snapshot: Snapshot, site_name: str, key_digest: str) -> int | None:
+def find_saved_round(
+    snapshot: Snapshot, site_name: str, key_digests: Collection[str]
+) -> int | None:
     """Search the rounds in etcd. The gateway searches the archived ones in the key index."""
     for round_ in list_rounds(snapshot):
         upload = snapshot.get(records.UPLOADS.select_round(round_.number), site_name)
-        if upload is not None and upload.key_digest == key_digest:
+        if upload is not None and upload.key_digest in key_digests:
             return round_.number
     return None
 
@@ -152,7 +160,7 @@ def _admit_request(
     """Check the conditions that registration and commit share."""
     name, number = request.site_name, request.round_number
     # Only the open round gains uploads, and the site's upload in it is a condition below.
-    saved_round = find_saved_round(transaction.snapshot, name, request.key_digest)
+    saved_round = find_saved_round(transaction.snapshot, name, request.key_digests.values())
     if saved_round is not None:
         return AlreadySaved(saved_round)
     site = transaction.get(records.SITES, name)

@@ -1,7 +1,7 @@
 """The guard that decides whether an operator's transaction needs the cluster key.
 
 It inspects the transaction's writes, not the request, so it covers every command that changes a
-setting, a site or one of PROTECTED_TABLES.
+setting, a site, the privacy loss or one of PROTECTED_TABLES.
 
 Invariant: each such change replaces the challenge. A proof is therefore valid for at most one
 change, and only in the state for which it was signed.
@@ -35,9 +35,15 @@ PROTECTED_TABLES: dict[str, Table[Any]] = {
 
 
 def authorize_writes(
-    transaction: Transaction, signed_challenge: str | None, findings: Sequence[str], now: datetime
+    transaction: Transaction,
+    signed_challenge: str | None,
+    findings: Sequence[str],
+    now: datetime,
+    key_reason: str | None = None,
 ) -> None:
     """Call this last. `signed_challenge` is that of a verified proof, or None for a token alone.
+
+    With `key_reason`, any write needs the key.
 
     Raises CLUSTER_KEY_REQUIRED or StaleChallengeError.
     """
@@ -45,7 +51,10 @@ def authorize_writes(
     settings = transaction.get_writes(records.SETTINGS).get("")
     sites = transaction.get_writes(records.SITES)
     protected = [name for name, table in PROTECTED_TABLES.items() if transaction.get_writes(table)]
-    if not (settings or sites or protected):
+    versions = transaction.get_writes(records.VERSIONS).values()
+    if any(version and version.manifest.privacy.rho for version in versions):
+        key_reason = "labels would be released from scratch again, which costs privacy"
+    if not (settings or sites or protected or (key_reason and transaction.has_writes)):
         return
     state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
     if signed_challenge not in (None, state.challenge):
@@ -53,6 +62,7 @@ def authorize_writes(
 
     weakened = list_weakened_settings(get_settings(snapshot), settings) if settings else []
     reasons = [f"this change of {name} can weaken privacy" for name in weakened]
+    reasons += [key_reason] if key_reason else []
     changed_sites = state.changed_sites
     if (sites or protected) and _has_saved_upload(transaction):
         reasons += [f"{name} would change after an upload was saved" for name in protected]

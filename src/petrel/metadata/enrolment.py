@@ -18,8 +18,8 @@ from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.admin_messages import (
     RosterChange,
     SiteEnrolment,
-    SiteRevocation,
     SiteSchedule,
+    SiteSelection,
     SiteState,
     TokenRotation,
     check_new_name,
@@ -39,7 +39,7 @@ def get_site_state(site: Site, round_number: int) -> SiteState:
     if site.is_revoked:
         return "revoked"
     if site.is_enrolled_in(round_number):
-        return "active"
+        return "suspended" if site.is_suspended else "active"
     return "scheduled" if round_number < site.first_round else "departed"
 
 
@@ -80,7 +80,7 @@ def enrol_sites(
 
 
 def revoke_sites(
-    transaction: Transaction, request: SiteRevocation, actor: str, now: datetime
+    transaction: Transaction, request: SiteSelection, actor: str, now: datetime
 ) -> None:
     """Invalidate the tokens at once. Uploads that are already saved still count."""
     newest_number = read_newest_round(transaction).number
@@ -94,6 +94,20 @@ def revoke_sites(
 
     if names := _update_sites(transaction, request.names, revoke_site):
         record_action(transaction, now, actor, "site.revoke", sites=names)
+
+
+def set_suspension(
+    transaction: Transaction, request: SiteSelection, is_suspended: bool, actor: str, now: datetime
+) -> None:
+    """The change applies to every round that closes after it. The fault budgets stay."""
+
+    def replace_suspension(name: str, site: Site) -> Site:
+        _check_not_revoked(name, site)
+        return replace(site, is_suspended=is_suspended)
+
+    if names := _update_sites(transaction, request.names, replace_suspension):
+        action = "site.suspend" if is_suspended else "site.resume"
+        record_action(transaction, now, actor, action, sites=names)
 
 
 def rotate_site_token(

@@ -14,7 +14,7 @@ from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.publication import find_lost_history, get_latest_version
 from petrel.metadata.rounds import RoundRule, get_newest_round, get_settings, open_round
-from petrel.protocol.accounting import get_prepaid_rho
+from petrel.protocol.accounting import get_prepaid_rho, get_version_rho
 from petrel.protocol.admin_messages import Fork, LostHistory
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest
@@ -77,7 +77,7 @@ def estimate_lost_history(
         last_round=evidence.round + unseen_count + 1,
         diverged_after=common.published_at if common else None,
         common_rho=common_rho,
-        rho=seen_rho + unseen_count * evidence.privacy.rho,
+        rho=seen_rho + unseen_count * get_version_rho(evidence.privacy),
     )
 
 

@@ -14,7 +14,7 @@ from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.membership import get_membership
 from petrel.metadata.records import ArchivePointer, KeyRun, Round, Version
-from petrel.metadata.rounds import get_settings, list_backlog, list_rounds
+from petrel.metadata.rounds import get_settings, list_backlog, list_rounds, require_no_pause
 from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import LostHistory
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotDurableError
@@ -79,16 +79,23 @@ def get_page_index(round_number: int) -> int:
 def record_statistics(
     transaction: Transaction,
     round_number: int,
+    parent_version: int,
     sha256: str,
     acknowledgements: Acknowledgements,
 ) -> str:
     """Create the round's statistics record if it is absent; return the recorded digest."""
+    _require_parent(transaction, parent_version)
     if recorded := transaction.get(records.STATISTICS, round_number):
         return recorded
     round_ = _require_closed_round(transaction, round_number)
     require_copies(transaction, acknowledgements, round_.membership)
     transaction.put(records.STATISTICS, round_number, sha256)
     return sha256
+
+
+def find_publishable_round(snapshot: Snapshot) -> Round | None:
+    """Return the oldest closed round, unless an operator has paused the rounds."""
+    return None if snapshot.get(records.PAUSE) else next(iter(list_backlog(snapshot)), None)
 
 
 def require_single_history(transaction: Transaction) -> None:
@@ -98,6 +105,18 @@ def require_single_history(transaction: Transaction) -> None:
             f"publication has stopped: {fork.reporter} saw a version {fork.manifest.version} that "
             "the cluster lacks; see `petrel teacher acknowledge-fork --help`",
         )
+
+
+def append_version(transaction: Transaction, version: Version) -> None:
+    """Make `version` the latest, if it is the latest one's child and has the next number."""
+    manifest = version.manifest
+    require_single_history(transaction)
+    _require_parent(transaction, manifest.parent_version or 0)
+    transaction.require_no_puts(records.LOST_HISTORIES)
+    if (next_version := get_next_version(transaction.snapshot)) != manifest.version:
+        raise ConflictError(f"the next version is {next_version}, not {manifest.version}")
+    transaction.put(records.VERSIONS, manifest.version, version)
+    transaction.put(records.LATEST_VERSION, "", manifest.version)
 
 
 def publish_teacher(
@@ -110,17 +129,11 @@ def publish_teacher(
     manifest = teacher.manifest
     if transaction.get(records.VERSIONS, manifest.version) == teacher:
         return
-    transaction.require_unchanged(records.LATEST_VERSION)
     round_ = _require_closed_round(transaction, manifest.round)
-    require_single_history(transaction)
-    transaction.require_no_puts(records.LOST_HISTORIES)
-    snapshot = transaction.snapshot
-    if (
-        list_backlog(snapshot)[0].number != manifest.round
-        or get_latest_version(snapshot) != (manifest.parent_version or 0)
-        or get_next_version(snapshot) != manifest.version
-    ):
+    require_no_pause(transaction)
+    if list_backlog(transaction.snapshot)[0].number != manifest.round:
         raise ConflictError(f"round {manifest.round} is not the next to publish")
+    append_version(transaction, teacher)
     require_copies(transaction, acknowledgements, round_.membership)
     published = round_.change_state(
         "published",
@@ -129,8 +142,6 @@ def publish_teacher(
         parent_state_sha256=parent_state_sha256,
     )
     transaction.put(records.ROUNDS, manifest.round, published)
-    transaction.put(records.VERSIONS, manifest.version, teacher)
-    transaction.put(records.LATEST_VERSION, "", manifest.version)
     record_action(
         transaction,
         manifest.published_at,
@@ -206,6 +217,11 @@ def prune_versions(transaction: Transaction, first_kept_version: int) -> int:
     if target > current:
         transaction.put(records.FIRST_KEPT_VERSION, "", target)
     return max(current, target)
+
+
+def _require_parent(transaction: Transaction, parent_version: int) -> None:
+    if (latest_version := transaction.get(records.LATEST_VERSION) or 0) != parent_version:
+        raise ConflictError(f"the latest version is {latest_version}, not {parent_version}")
 
 
 def _require_closed_round(transaction: Transaction, round_number: int) -> Round:

@@ -9,7 +9,7 @@ from msgspec import Raw, Struct, field
 
 from petrel.etcd.transaction import Table
 from petrel.placement.membership import Membership
-from petrel.protocol.admin_messages import Fork, LostHistory
+from petrel.protocol.admin_messages import Fork, KeyGeneration, LostHistory, Pause
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.settings import Settings
 
@@ -48,6 +48,7 @@ class Site(Struct, frozen=True):
     first_round: int
     last_round: int | None = None
     is_revoked: bool = False
+    is_suspended: bool = False
 
     def is_enrolled_in(self, round_number: int) -> bool:
         has_left = self.last_round is not None and self.last_round < round_number
@@ -167,6 +168,11 @@ class Closure(Struct, frozen=True):
     roster_masks: dict[int, str]
     fault_budgets: list[int]
     sealed_exclusions: bytes | None
+    suspended_indices: frozenset[int] = frozenset()
+
+    def get_vote_mask(self, site_index: int) -> int:
+        """Return the findings on which the site's votes are read."""
+        return 0 if site_index in self.suspended_indices else int(self.roster_masks[site_index], 16)
 
 
 class Attempt(Struct, frozen=True):
@@ -204,7 +210,6 @@ class Version(Struct, frozen=True, dict=True):
     """The version whose state this one's was computed from."""
     state_kind: Literal["residuals", "state"] = "residuals"
     """A `state` blob has version 2 of the rule, and 16 bits per cell."""
-    status: Literal["published", "retracted"] = "published"
 
     @cached_property
     def manifest(self) -> Manifest:
@@ -260,6 +265,8 @@ TOKENS = Table("tokens", Principal)
 """By the token's SHA-256."""
 SITES = Table("sites", Site)
 """By site name."""
+KEYS = Table("keys", list[KeyGeneration])
+"""Oldest first."""
 CLUSTER_KEY_STATE = Table("cluster-key-state", ClusterKeyState)
 REFERENCE_LABELS = Table("reference-labels", bytes)
 """By ID: an encrypted ReferenceLabelsChange, at least while a record of ROUNDS names it."""
@@ -285,6 +292,7 @@ VERSIONS = Table("versions", Version)
 LATEST_VERSION = Table("latest-version", int)
 FIRST_KEPT_VERSION = Table("first-kept-version", int)
 """The files of earlier versions are pruned. It never decreases or passes the latest version."""
+PAUSE = Table("pause", Pause)
 FORK = Table("fork", Fork)
 """Evidence of a lost history. Nothing is published until an operator acknowledges it."""
 LOST_HISTORIES = Table("lost-histories", LostHistory)

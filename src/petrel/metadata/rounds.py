@@ -75,7 +75,29 @@ def _select_enrolled_sites(snapshot: Snapshot, round_number: int) -> Mapping[str
 
 def _get_expected_sites(snapshot: Snapshot, round_number: int) -> frozenset[str]:
     sites = get_enrolled_sites(snapshot, round_number)
-    return frozenset(name for name, site in sites.items() if not site.is_revoked)
+    return frozenset(n for n, site in sites.items() if not (site.is_revoked or site.is_suspended))
+
+
+def get_suspended_sites(snapshot: Snapshot) -> Mapping[str, Site]:
+    return snapshot.derive_value(records.SITES, _select_suspended_sites)
+
+
+def _select_suspended_sites(snapshot: Snapshot) -> Mapping[str, Site]:
+    sites = snapshot.get_all(records.SITES)
+    return {name: site for name, site in sites.items() if site.is_suspended}
+
+
+def count_voting_uploads(snapshot: Snapshot, round_number: int) -> int:
+    """Return the number of uploads that count toward `min_uploads`, before screening."""
+    uploads = records.UPLOADS.select_round(round_number)
+    suspended_names = get_suspended_sites(snapshot)
+    ignored_count = sum(snapshot.get_revision(uploads, name) > 0 for name in suspended_names)
+    return snapshot.count_records(uploads) - ignored_count
+
+
+def require_no_pause(transaction: Transaction) -> None:
+    if pause := transaction.get(records.PAUSE):
+        raise ConflictError(f"{pause.actor} has paused the rounds; see `petrel round resume`")
 
 
 def get_min_uploads(snapshot: Snapshot, round_: Round, rule: RoundRule) -> int:
@@ -183,12 +205,12 @@ def close_round(
 ) -> None:
     """Close by command, also before the window, and whatever screening finds. Idempotent.
 
-    Raises TOO_FEW_UPLOADS or ROUND_NOT_OPEN.
+    Raises TOO_FEW_UPLOADS, ROUND_NOT_OPEN or CONFLICT.
     """
     round_ = _get_opened_round(transaction, number)
     if round_ is None or not round_.is_open:
         return
-    upload_count = transaction.snapshot.count_records(records.UPLOADS.select_round(number))
+    upload_count = count_voting_uploads(transaction.snapshot, number)
     min_uploads = get_min_uploads(transaction.snapshot, round_, rule)
     if upload_count < min_uploads:
         raise ApiError(
@@ -232,9 +254,9 @@ def _is_close_due(
     snapshot: Snapshot, round_: Round, rule: RoundRule, observation: Observation
 ) -> bool:
     uploads = records.UPLOADS.select_round(round_.number)
-    upload_count = snapshot.count_records(uploads)
+    upload_count = count_voting_uploads(snapshot, round_.number)
     min_uploads = get_min_uploads(snapshot, round_, rule)
-    if upload_count < min_uploads:
+    if upload_count < min_uploads or snapshot.get(records.PAUSE) is not None:
         return False
     # With no site left to wait for, failed screening must not hold the round open for ever.
     expected = snapshot.derive_value(records.SITES, _get_expected_sites, round_.number)
@@ -259,11 +281,13 @@ def _open_next_round(
 def _write_closure(transaction: Transaction, round_: Round, rule: RoundRule, now: datetime) -> None:
     # Uploads are not a condition: they only accumulate, and each commit requires an open round.
     transaction.require_no_puts(records.SITES)
+    require_no_pause(transaction)
     rosters = get_rosters(transaction.snapshot, round_.number, rule)
     closure = Closure(
         {index: f"{sum(1 << bit for bit in set(roster)):x}" for index, roster in rosters.items()},
         rule.compute_fault_budgets(list(rosters.values()), round_.settings.aggregation),
         transaction.get(records.EXCLUSIONS),
+        frozenset(site.index for site in get_suspended_sites(transaction.snapshot).values()),
     )
     transaction.put(records.ROUNDS, round_.number, round_.change_state("closed", closed_at=now))
     transaction.put(records.CLOSURES, round_.number, closure)

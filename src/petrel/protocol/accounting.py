@@ -92,6 +92,19 @@ def get_prepaid_rho(privacy: PrivacyParameters) -> float:
     return sum(privacy.parameters.get(name, 0.0) for name in names)
 
 
+def get_version_rho(privacy: PrivacyParameters) -> float:
+    """Return the loss of a version like that of `privacy`, or of the one before a retraction."""
+    return max(privacy.rho, privacy.parameters.get("update_rho", 0.0))
+
+
+def describe_retraction_privacy(
+    parent: PrivacyParameters, repeats_first_releases: bool
+) -> PrivacyParameters:
+    """Return the ledger after a return to an earlier state, which by itself releases nothing."""
+    rho = get_prepaid_rho(parent) if repeats_first_releases else 0.0
+    return msgspec.structs.replace(parent, rho=rho, cumulative_rho=parent.cumulative_rho + rho)
+
+
 def project_privacy(settings: AggregationSettings, version_count: int) -> PrivacyParameters:
     """Return the ledger of a new cluster after `version_count` versions with `settings`."""
     privacy = describe_privacy(settings, 1, None)

@@ -11,6 +11,7 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.names import has_formula
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
+from petrel.protocol.signing_keys import SigningKey
 
 MAX_SITES_PER_REQUEST = 50
 """A request is one transaction, and etcd allows 128 writes in each."""
@@ -25,8 +26,10 @@ VersionOrZero = Annotated[int, Meta(ge=0, le=2**31)]
 Roster = Annotated[list[str], Meta(max_length=MAX_FINDING_COUNT)]
 Rosters = dict[str, list[str] | None]
 """By site name; None approves every finding."""
+Reason = Annotated[str, Meta(max_length=200, pattern=r"^[^\x00-\x1f\x7f-\x9f]*$")]
+"""One line of text, which terminals and logs show."""
 OperatorRole = Literal["operator", "read-only"]
-SiteState = Literal["active", "scheduled", "departed", "revoked"]
+SiteState = Literal["active", "suspended", "scheduled", "departed", "revoked"]
 GapReason = Literal["roster", "uploads", "screening", "abstentions"]
 
 
@@ -71,7 +74,7 @@ class SiteEnrolment(Request, frozen=True):
     first_round: Ordinal | None = None
 
 
-class SiteRevocation(Request, frozen=True):
+class SiteSelection(Request, frozen=True):
     names: Names
 
 
@@ -122,6 +125,13 @@ class OperatorDetails(Struct, frozen=True):
     role: str
 
 
+class KeyGeneration(Request, frozen=True):
+    """A cluster secret and a signing key. The first generation has no endorsement."""
+
+    fingerprint: Sha256
+    signing_key: SigningKey
+
+
 class SettingsChange(Request, frozen=True):
     """Values by dotted name, such as `round.period_seconds`."""
 
@@ -134,6 +144,25 @@ class SettingsReport(Struct, frozen=True):
     next_round: int
     values: dict[str, Any]
     current_values: dict[str, Any]
+
+
+class PauseRequest(Request, frozen=True):
+    reason: Reason = ""
+
+
+class Pause(Struct, frozen=True):
+    """No round closes or is published."""
+
+    actor: str
+    paused_at: datetime
+    reason: str
+
+
+class RetractionRequest(Request, frozen=True):
+    """`version` is the first one to retract. Sites can read `reason`."""
+
+    version: Ordinal
+    reason: Reason
 
 
 class PruneRequest(Request, frozen=True):
@@ -280,6 +309,7 @@ class ClusterStatus(Struct, frozen=True):
     latest_teacher: Manifest | None
     findings: list[FindingReport]
     fork: Fork | None = None
+    pause: Pause | None = None
 
 
 class SiteCategories(Struct, frozen=True):

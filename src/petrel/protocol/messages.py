@@ -95,6 +95,18 @@ class PrivacyParameters(msgspec.Struct, frozen=True, omit_defaults=True):
     lost_history_rho: float = 0.0
 
 
+class Retraction(msgspec.Struct, frozen=True):
+    """The versions `first_version` to `last_version` must not be used.
+
+    The next one has the labels of `restored_version`, or none if that is null.
+    """
+
+    first_version: int
+    last_version: int
+    restored_version: int | None
+    reason: str
+
+
 class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     """One immutable teacher version.
 
@@ -125,7 +137,14 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     patch_sha256: str | None = None
     provisional_sha256: str | None = None
     provisional_coverage: list[float] = []
+    retractions: list[Retraction] = []
+    """Those up to this version, oldest first; at most the last 100."""
     signature: str = ""
+
+    def find_retraction(self, version: int) -> Retraction | None:
+        """Return the first retraction that covers the earlier `version`."""
+        covering = (r for r in self.retractions if r.first_version <= version <= r.last_version)
+        return next(covering, None)
 
 
 class SeenVersion(msgspec.Struct, frozen=True):

@@ -32,17 +32,27 @@ def sign_document(document: Signed, private_key: Ed25519PrivateKey) -> Signed:
     return msgspec.structs.replace(document, signature=private_key.sign(message).hex())
 
 
-def decode_signed(body: bytes, document_type: type[Signed], public_keys: Iterable[str]) -> Signed:
-    """Decode `body`, or raise VerificationError unless one of `public_keys` signed it."""
-    name = document_type.__name__.removesuffix("Info").lower()
+def decode_document(body: bytes, document_type: type[Signed]) -> Signed:
+    """Decode `body` without verifying it; raise VerificationError."""
     try:
         document = msgspec.json.decode(body, type=document_type)
-        signature = bytes.fromhex(document.signature)
+        bytes.fromhex(document.signature)
     except (msgspec.DecodeError, ValueError) as error:
-        raise VerificationError(f"the {name} is malformed: {error}") from error
+        raise VerificationError(f"the {_get_name(document_type)} is malformed: {error}") from error
+    return document
+
+
+def decode_signed(body: bytes, document_type: type[Signed], public_keys: Iterable[str]) -> Signed:
+    """Decode `body`, or raise VerificationError unless one of `public_keys` signed it."""
+    document, name = decode_document(body, document_type), _get_name(document_type)
+    signature = bytes.fromhex(document.signature)
     message = _build_message(document_type, msgspec.json.decode(body))
     for public_key in public_keys:
         with suppress(InvalidSignature):
             Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(signature, message)
             return document
     raise VerificationError(f"the {name}'s signature matches no key in signing_public_keys")
+
+
+def _get_name(document_type: type[Signed]) -> str:
+    return document_type.__name__.removesuffix("Info").lower()

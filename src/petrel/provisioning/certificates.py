@@ -11,6 +11,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from petrel.protocol.signing_keys import SigningKey, endorse_key
+
 AUTHORITY_VALIDITY_DAYS = 30 * 365
 DEFAULT_VALIDITY_DAYS = 2 * 365
 MAX_CLOCK_SKEW = timedelta(days=1)
@@ -62,6 +64,9 @@ class Authority:
             .sign(self._private_key, hashes.SHA256())
         )
         return _encode_pem(certificate, private_key)
+
+    def endorse_key(self, first_round: int, public_key: str) -> SigningKey:
+        return endorse_key(self._private_key, first_round, public_key)
 
     def renew_certificate(self, certificate_pem: bytes, validity_days: int) -> bytes | None:
         """Return the certificate with a new validity period, or None if another CA issued it.

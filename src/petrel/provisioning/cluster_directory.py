@@ -13,11 +13,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from petrel.files.atomic_writes import write_private_file
+from petrel.files.atomic_writes import replace_private_file, write_private_file
 from petrel.files.directories import sync_directory
-from petrel.protocol.cluster_key import AUTHORITY_DIRECTORY
+from petrel.protocol.cluster_key import AUTHORITY_DIRECTORY, KEY_FILE
 from petrel.protocol.credentials import (
     Credentials,
     generate_token,
@@ -35,7 +34,7 @@ from petrel.provisioning.node_addresses import (
 from petrel.provisioning.proxy_sets import ProxySet
 from petrel.rpc.addresses import NodeAddress
 from petrel.server import config
-from petrel.server.config import ConfigError, NodeConfig, NodeSecrets, ProxySetConfig
+from petrel.server.config import ConfigError, NodeConfig, NodeDirectory, NodeSecrets, ProxySetConfig
 
 ADMIN_CREDENTIALS_FILE = "admin.toml"
 
@@ -89,6 +88,25 @@ def read_authorities(cluster_path: Path) -> ClusterAuthorities:
         raise ConfigError(f"cannot read the authorities of {cluster_path}: {error}") from error
 
 
+def replace_peer_authority(cluster_path: Path) -> None:
+    """Issue every node a certificate that no earlier node trusts. Raises OSError or ConfigError.
+
+    This also replaces the cluster key. Repeat it after an interruption.
+    """
+    nodes = [NodeDirectory(path) for path in list_node_paths(cluster_path)]
+    peer = Authority.create(f"Petrel {nodes[0].config.cluster_id} peer authority")
+    authorities = ClusterAuthorities(read_authorities(cluster_path).public, peer)
+    peer_files = (config.PEER_CERTIFICATE_FILE, config.PEER_KEY_FILE, config.PEER_AUTHORITY_FILE)
+    for node in nodes:
+        index = node.config.node_index
+        files = authorities.issue_node_files(index, node.config.nodes[index])
+        for name in peer_files:
+            replace_private_file(node.path / name, files[name])
+    replace_private_file(cluster_path / KEY_FILE, peer.certified_key.private_key)
+    certificate_path = (cluster_path / KEY_FILE).with_suffix(".crt")
+    replace_private_file(certificate_path, peer.certified_key.certificate)
+
+
 def create_cluster_directory(
     path: Path,
     addresses: Sequence[NodeAddress],
@@ -108,7 +126,7 @@ def create_cluster_directory(
         for existing_path in path.glob(pattern):
             raise ConfigError(f"{existing_path} already exists; refusing to overwrite a cluster")
     cluster_id = secrets.token_hex(8)
-    signing_key = Ed25519PrivateKey.generate()
+    node_secrets = NodeSecrets.generate()
     authorities = ClusterAuthorities(
         Authority.create(f"Petrel {cluster_id} public authority"),
         Authority.create(f"Petrel {cluster_id} peer authority"),
@@ -117,10 +135,9 @@ def create_cluster_directory(
         endpoints=list(dict.fromkeys(address.endpoint for address in addresses)),
         token=generate_token(),
         ca_certificate=authorities.public.certified_key.certificate.decode() + extra_ca_certificate,
-        signing_public_keys=[signing_key.public_key().public_bytes_raw().hex()],
+        signing_public_keys=[node_secrets.public_key],
         name="admin",
     )
-    node_secrets = NodeSecrets(secrets.token_hex(32), signing_key.private_bytes_raw().hex())
     proxy_set_id = compute_proxy_set_id(proxy_set.image_id_file, proxy_set.findings)
     common_files = {
         config.SECRETS_FILE: msgspec.toml.encode(node_secrets),

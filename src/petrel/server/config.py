@@ -11,10 +11,14 @@ bootstrap-token     permits the first start; deleted afterwards
 data/               all state, unless --data-directory names another path
 """
 
+import hmac
+import secrets
+from functools import cached_property
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.placement.membership import Membership, create_first_membership
 from petrel.protocol.errors import PetrelError
@@ -31,6 +35,8 @@ PEER_CERTIFICATE_FILE = "peer.crt"
 PEER_KEY_FILE = "peer.key"
 PEER_AUTHORITY_FILE = "peer-ca.crt"
 BOOTSTRAP_TOKEN_FILE = "bootstrap-token"
+
+Hex32 = Annotated[str, msgspec.Meta(pattern="^[0-9a-fA-F]{64}$")]
 
 
 class ConfigError(PetrelError):
@@ -57,17 +63,53 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     which can then make a handshake at least six times as expensive (journal/public-port.md)."""
     cache_mib: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """None selects half of the memory above 1 GiB."""
+    restore_id: str | None = None
+    """The SHA-256 of the RestorePlan from which this history started, if any."""
 
     @property
     def first_membership(self) -> Membership:
         return create_first_membership(len(self.nodes))
 
 
-class NodeSecrets(msgspec.Struct, frozen=True):
+class KeyPair(msgspec.Struct, frozen=True, dict=True):
     """Two 32-byte values in hexadecimal; `signing_key` is an Ed25519 seed."""
 
-    cluster_secret: str
-    signing_key: str
+    cluster_secret: Hex32
+    signing_key: Hex32
+
+    @classmethod
+    def generate(cls) -> Self:
+        return cls(secrets.token_hex(32), secrets.token_hex(32))
+
+    @cached_property
+    def private_key(self) -> Ed25519PrivateKey:
+        return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(self.signing_key))
+
+    @property
+    def public_key(self) -> str:
+        return self.private_key.public_key().public_bytes_raw().hex()
+
+    @property
+    def fingerprint(self) -> str:
+        key = bytes.fromhex(self.cluster_secret + self.signing_key)
+        return hmac.digest(key, b"petrel-v1/fingerprint", "sha256").hex()
+
+
+class NodeSecrets(KeyPair, frozen=True, omit_defaults=True):
+    """The first generation, and its successors."""
+
+    rotations: list[KeyPair] = []
+
+    @property
+    def pairs(self) -> list[KeyPair]:
+        return [self, *self.rotations]
+
+
+def read_secrets(node_path: Path) -> NodeSecrets:
+    try:
+        return msgspec.toml.decode((node_path / SECRETS_FILE).read_bytes(), type=NodeSecrets)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read {node_path / SECRETS_FILE}: {error}") from error
 
 
 class NodeDirectory:
@@ -77,7 +119,7 @@ class NodeDirectory:
         self.path = path
         try:
             self.config = msgspec.toml.decode((path / CONFIG_FILE).read_bytes(), type=NodeConfig)
-            self.secrets = msgspec.toml.decode((path / SECRETS_FILE).read_bytes(), type=NodeSecrets)
+            self.secrets = read_secrets(path)
             self.settings = msgspec.json.decode((path / SETTINGS_FILE).read_bytes(), type=Settings)
         except (OSError, msgspec.DecodeError) as error:
             raise ConfigError(f"{path} is not a valid node directory: {error}") from error

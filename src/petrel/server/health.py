@@ -23,6 +23,8 @@ from petrel.server.concurrency import run_on_disk
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.epoch import StorageEpoch
 from petrel.server.fragments.reconciler import FragmentReconciler
+from petrel.server.restore_loader import load_restore_plan
+from petrel.storage.data_directory import DataDirectory
 from petrel.storage.disk import get_usable_bytes
 
 PUBLISHING_STATUS_INTERVAL_SECONDS = 0.2
@@ -145,10 +147,16 @@ class NodeHealth:
 
 
 async def join_cluster(
-    directory: NodeDirectory, store: MetadataStore, rule: RoundRule, now: datetime
+    directory: NodeDirectory,
+    data: DataDirectory,
+    store: MetadataStore,
+    rule: RoundRule,
+    now: datetime,
 ) -> None:
     """Create the cluster on the first start. Raises ConfigError if etcd holds another one."""
     config = directory.config
+    if config.restore_id is not None:
+        await load_restore_plan(config, data, store, rule, now)
     expected = records.Cluster(
         records.FORMAT_VERSION,
         config.cluster_id,

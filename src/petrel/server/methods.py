@@ -112,6 +112,8 @@ READ_FRAGMENTS = Method(6, FragmentList, list[bool], 30, is_bulk=True)
 WRITE_BLOB = Method(7, BlobName, int, 30, is_bulk=True)
 """Replies with the storage epoch."""
 READ_BLOB = Method(8, BlobRange, Empty, 10, is_bulk=True)
+FETCH_BLOBS = Method(60, list[BlobName], int, 120)
+"""Replies with the storage epoch."""
 RESUME_UPLOAD = Method(9, ResumeRequest, UploadOutcome, 120, is_bulk=True)
 ANALYZE_FINDING = Method(10, AnalysisRequest, bytes, 120)
 COMBINE_SHARD = Method(11, ShardRequest, Empty, 300)
@@ -124,6 +126,8 @@ SELECT_IMAGES = Method(20, ScanRequest, Empty, 300)
 READ_SELECTIONS = Method(21, ScanRequest, list[int], 60, is_bulk=True)
 """Replies with the sizes of the collusion scan's encrypted selections in the payload."""
 GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
+HAS_KEY_GENERATION = Method(61, str, bool, 5)
+"""By fingerprint."""
 DESCRIBE_NODE = Method(30, Empty, NodeReport, 2)
 DECLARE_LOST = Method(31, list[int], str, 10)
 """Sent by an operator's command. Replies with the state of the etcd member."""

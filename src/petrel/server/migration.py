@@ -16,7 +16,7 @@ from petrel.placement.membership import Membership
 from petrel.protocol.messages import Receipt
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
 from petrel.server.blobs.key_index import extend_index
-from petrel.server.blobs.receipts import compute_key_digest, encrypt_receipt
+from petrel.server.blobs.receipts import compute_key_digests, encrypt_receipt
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
 from petrel.storage.encryption import Keyring
@@ -87,7 +87,7 @@ class Migration:
     def _convert_receipt(self, document: bytes) -> tuple[str, bytes]:
         """Return the receipt's key digest and its ciphertext."""
         receipt = msgspec.json.decode(document, type=Receipt)
-        key_digest = compute_key_digest(self._keyring, receipt.site, receipt.idempotency_key)
+        key_digest = compute_key_digests(self._keyring, receipt.site, receipt.idempotency_key)[1]
         return key_digest, encrypt_receipt(self._keyring, document)
 
     async def _convert_next_page(self) -> bool:

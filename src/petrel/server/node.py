@@ -24,7 +24,9 @@ from petrel.metadata.records import (
     EPOCHS,
     FIRST_KEPT_VERSION,
     FORK,
+    KEYS,
     LATEST_VERSION,
+    PAUSE,
     ROUNDS,
     SCREENING,
     SETTINGS,
@@ -117,8 +119,10 @@ def register_peer_methods(services: Services) -> None:
     for method, handler in supervisor.handlers.items():
         peers.register_call(method, handler)
     peers.register_call(methods.DECLARE_LOST, declare_lost)
+    peers.register_call(methods.HAS_KEY_GENERATION, services.keys.has_generation)
     peers.register_exchange(methods.WRITE_BLOB, services.blobs.handle_write)
     peers.register_exchange(methods.READ_BLOB, services.blobs.handle_read)
+    peers.register_call(methods.FETCH_BLOBS, services.blobs.handle_fetch)
     peers.register_exchange(methods.WRITE_FRAGMENTS, services.fragments.handle_write)
     peers.register_exchange(methods.READ_FRAGMENTS, services.fragments.handle_read)
     peers.register_call(methods.SYNC_FRAGMENTS, services.fragments.handle_sync)
@@ -185,11 +189,12 @@ def list_steps(services: Services) -> list[Loop]:
             await compact_history(services.etcd)
 
     uploading: list[Table[Any]] = [ROUNDS, ATTEMPTS, UPLOADS]
-    publishing: list[Table[Any]] = [ROUNDS, STATISTICS, LATEST_VERSION, FORK]
-    scheduling: list[Table[Any]] = [ROUNDS, UPLOADS, SITES, SETTINGS, SCREENING]
+    publishing: list[Table[Any]] = [ROUNDS, STATISTICS, LATEST_VERSION, FORK, PAUSE]
+    scheduling: list[Table[Any]] = [ROUNDS, UPLOADS, SITES, SETTINGS, SCREENING, PAUSE]
     return [
         Loop(health.check_quorum, pause_seconds=0.5, idle_seconds=0, needs_cluster=False),
         Loop(migrate_if_coordinating, [CLUSTER], needs_cluster=False),
+        Loop(services.keys.check_generations, [KEYS], idle_seconds=3600),
         Loop(quota.check_quota, uploading, 2, lambda: quota.alarm_reason, needs_cluster=False),
         Loop(
             health.measure_disk, uploading, 0.5, has_fragments, idle_seconds=2, needs_cluster=False

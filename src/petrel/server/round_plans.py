@@ -116,7 +116,7 @@ class RoundPlanner:
     ) -> RoundPlan:
         image_count, finding_count = self._proxy_set.image_count, self.rule.finding_count
         sample_indices = aggregation.select_sample_indices(
-            self._keyring.cluster_secret, round_number, image_count, settings
+            self._keyring.get_secret(round_number), round_number, image_count, settings
         )
         vote_format = VOTE_FORMATS[code_table_version]
         shard_image_count = vote_format.get_shard_image_count(image_count, finding_count, settings)

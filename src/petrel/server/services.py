@@ -4,8 +4,6 @@ import ssl
 from collections.abc import Callable
 from pathlib import Path
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from petrel.etcd.client import EtcdClient
 from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
@@ -17,6 +15,7 @@ from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.receipts import Receipts
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import set_cpu_thread_count
 from petrel.server.config import BOOTSTRAP_TOKEN_FILE, NodeDirectory
 from petrel.server.epoch import StorageEpoch
@@ -32,6 +31,7 @@ from petrel.server.node_reports import NodeReporter
 from petrel.server.publishing.coordinator import Coordinator
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.publisher import Publisher
+from petrel.server.publishing.retractor import Retractor
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.publishing.scan_worker import ScanWorker
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
@@ -88,17 +88,13 @@ class Services:
         self.directory = directory
         self.budget = budget = detect_budget(config)
         set_cpu_thread_count(budget.core_count)
-        self.data = data = DataDirectory(data_path)
-        self.keyring = keyring = Keyring(
-            config.cluster_id, bytes.fromhex(directory.secrets.cluster_secret)
-        )
-        self.signing_key = signing_key = Ed25519PrivateKey.from_private_bytes(
-            bytes.fromhex(directory.secrets.signing_key)
-        )
+        self.data = data = DataDirectory(data_path, config.restore_id)
         self.peers, self.supervisor, self.etcd = connect(directory, data_path, self.get_membership)
         peers = self.peers
         self.quota = QuotaMonitor(self.etcd)
         self.store = store = MetadataStore(self.etcd, self.supervisor)
+        self.keys = keys = ClusterKeys(directory.path, store, peers)
+        self.keyring = keyring = Keyring(config.cluster_id, keys.list_secrets)
         self.planner = planner = RoundPlanner(
             config.proxy_set,
             keyring,
@@ -125,7 +121,7 @@ class Services:
             self.resources,
             reader,
             keyring,
-            signing_key,
+            keys,
         )
         self.balancer = UploadBalancer(peers, self.resources, self.gateway.sessions)
         self.preparer = ShardPreparer(
@@ -145,9 +141,8 @@ class Services:
             store, workspaces, blobs, keyring, lambda: has_upload_backlog(peers)
         )
         scanner = ScanCoordinator(peers, store, planner, self.scan_worker, keyring)
-        publisher = Publisher(
-            config, peers, store, workspaces, blobs, keyring, signing_key, scanner
-        )
+        publisher = Publisher(config, peers, store, workspaces, blobs, keyring, keys, scanner)
+        self.retractor = Retractor(archive, parents, blobs, keys)
         self.health: NodeHealth = NodeHealth(
             peers,
             store,
@@ -159,7 +154,9 @@ class Services:
             data_path,
             self.get_membership,
             lambda: self.resources.waiting_count,
-            lambda: join_cluster(directory, store, planner.rule, self.schedule_monitor.get_time()),
+            lambda: join_cluster(
+                directory, data, store, planner.rule, self.schedule_monitor.get_time()
+            ),
         )
         self.node_reporter = NodeReporter(directory, peers, self.health, data_path)
         self.schedule_monitor: ScheduleMonitor = ScheduleMonitor(

@@ -38,6 +38,11 @@ class BlobName(NamedTuple):
         return f"{self.kind}-{self.round_number}-{self.sha256}"
 
 
+def parse_blob_name(text: str) -> BlobName | None:
+    match = FILE_NAME_PATTERN.fullmatch(text)
+    return BlobName(cast(BlobKind, match[1]), int(match[2]), match[3]) if match else None
+
+
 class BlobMissingError(UnavailableError):
     """This node has no intact copy of a blob."""
 
@@ -159,8 +164,8 @@ class BlobStore:
 
     def list_blobs(self) -> set[BlobName]:
         with translate_disk_errors():
-            matches = [FILE_NAME_PATTERN.fullmatch(path.name) for path in self._directory.glob("*")]
-        return {BlobName(cast(BlobKind, m[1]), int(m[2]), m[3]) for m in matches if m}
+            names = [parse_blob_name(path.name) for path in self._directory.glob("*")]
+        return set(filter(None, names))
 
     def delete_blob(self, name: BlobName) -> None:
         self._verified.pop(name, None)

@@ -2,11 +2,19 @@
 
 import hmac
 import os
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from typing import TypeVar
 
+from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from petrel.protocol.errors import IncompatibleError
 
 TAG_SIZE = 16
 NONCE_SIZE = 12
+
+Value = TypeVar("Value")
 
 
 class SliceCipher:
@@ -33,32 +41,62 @@ class SliceCipher:
         self._aead.decrypt_into(nonce, ciphertext, self._context + nonce, codes)
 
 
+def select_generation(generations: Mapping[int, Value], round_number: int) -> Value:
+    """`generations` is by first round. The first one also serves any smaller number."""
+    started = (first for first in generations if first <= round_number)
+    return generations[max(started, default=min(generations))]
+
+
 class Keyring:
-    def __init__(self, cluster_id: str, cluster_secret: bytes) -> None:
-        self.cluster_secret = cluster_secret
+    """`list_secrets` returns every generation of the cluster secret by its first round, in order.
+
+    It must know the generation of each round that the caller has seen open.
+    """
+
+    def __init__(self, cluster_id: str, list_secrets: Callable[[], Mapping[int, bytes]]) -> None:
         self._cluster_id = cluster_id
+        self._list_secrets = list_secrets
+
+    def get_secret(self, round_number: int) -> bytes:
+        return select_generation(self._list_secrets(), round_number)
 
     def create_slice_cipher(
         self, round_number: int, site_index: int, attempt_id: str
     ) -> SliceCipher:
         context = f"{self._cluster_id}/{round_number}/{site_index}/{attempt_id}"
-        return SliceCipher(self._derive_key(f"slices/{context}"), context)
+        return SliceCipher(_derive_key(self.get_secret(round_number), f"slices/{context}"), context)
 
     def seal(self, purpose: str, plaintext: bytes) -> bytes:
-        """Encrypt with a random nonce, under a key specific to `purpose`."""
-        nonce = os.urandom(NONCE_SIZE)
-        return nonce + self._create_aead(purpose).encrypt(nonce, plaintext, None)
+        """Encrypt with a random nonce, under the newest secret's key for `purpose`."""
+        nonce, secret = os.urandom(NONCE_SIZE), self._list_newest_first()[0]
+        return nonce + self._create_aead(secret, purpose).encrypt(nonce, plaintext, None)
 
     def unseal(self, purpose: str, sealed: bytes | memoryview) -> bytes:
-        return self._create_aead(purpose).decrypt(sealed[:NONCE_SIZE], sealed[NONCE_SIZE:], None)
+        """Raises IncompatibleError."""
+        nonce, ciphertext = sealed[:NONCE_SIZE], sealed[NONCE_SIZE:]
+        for secret in self._list_newest_first():
+            with suppress(InvalidTag):
+                return self._create_aead(secret, purpose).decrypt(nonce, ciphertext, None)
+        raise IncompatibleError(f"wrong secret: no known cluster secret decrypts the {purpose}")
+
+    def compute_digests(self, purpose: str, text: str) -> dict[int, bytes]:
+        """Return the keyed digest under each secret, by the secret's first round."""
+        label = f"digest/{self._cluster_id}/{purpose}"
+        return {
+            first_round: hmac.digest(_derive_key(secret, label), text.encode(), "sha256")
+            for first_round, secret in self._list_secrets().items()
+        }
 
     def compute_digest(self, purpose: str, text: str) -> bytes:
-        """Return a digest that only a holder of the cluster secret can compute."""
-        key = self._derive_key(f"digest/{self._cluster_id}/{purpose}")
-        return hmac.digest(key, text.encode(), "sha256")
+        """Return a digest that only a holder of the newest secret can compute."""
+        return [*self.compute_digests(purpose, text).values()][-1]
 
-    def _create_aead(self, purpose: str) -> AESGCM:
-        return AESGCM(self._derive_key(f"sealed/{self._cluster_id}/{purpose}"))
+    def _list_newest_first(self) -> list[bytes]:
+        return [*self._list_secrets().values()][::-1]
 
-    def _derive_key(self, label: str) -> bytes:
-        return hmac.digest(self.cluster_secret, f"petrel-v1/{label}".encode(), "sha256")
+    def _create_aead(self, secret: bytes, purpose: str) -> AESGCM:
+        return AESGCM(_derive_key(secret, f"sealed/{self._cluster_id}/{purpose}"))
+
+
+def _derive_key(secret: bytes, label: str) -> bytes:
+    return hmac.digest(secret, f"petrel-v1/{label}".encode(), "sha256")

@@ -41,9 +41,11 @@ class StoredReceipt:
         return self.encode_with_state() if self.round.is_abandoned else self.document
 
 
-def compute_key_digest(keyring: Keyring, site_name: str, idempotency_key: str) -> str:
+def compute_key_digests(keyring: Keyring, site_name: str, idempotency_key: str) -> dict[int, str]:
+    """Return the digest under each cluster secret, by the secret's first round."""
     key_sha256 = hashlib.sha256(idempotency_key.encode()).hexdigest()
-    return keyring.compute_digest("idempotency-key", key_sha256 + site_name)[:DIGEST_SIZE].hex()
+    digests = keyring.compute_digests("idempotency-key", key_sha256 + site_name)
+    return {first_round: digest[:DIGEST_SIZE].hex() for first_round, digest in digests.items()}
 
 
 def encrypt_receipt(keyring: Keyring, document: bytes) -> bytes:
@@ -81,7 +83,11 @@ class Receipts:
     async def find_saved_round(self, site_name: str, idempotency_key: str) -> int | None:
         """Return the round in which the site saved an upload with this key, however long ago."""
         snapshot = self._store.snapshot
-        digest = compute_key_digest(self._keyring, site_name, idempotency_key)
-        return attempts.find_saved_round(snapshot, site_name, digest) or await find_indexed_round(
-            self._blobs, snapshot.get(records.KEY_INDEX) or [], digest
-        )
+        digests = compute_key_digests(self._keyring, site_name, idempotency_key).values()
+        if round_number := attempts.find_saved_round(snapshot, site_name, digests):
+            return round_number
+        runs = snapshot.get(records.KEY_INDEX) or []
+        for digest in digests:
+            if round_number := await find_indexed_round(self._blobs, runs, digest):
+                return round_number
+        return None

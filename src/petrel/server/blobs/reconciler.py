@@ -71,7 +71,7 @@ class BlobReconciler:
             return
         snapshot = await self._store.read_snapshot()
         pointers = list_pointers(snapshot)
-        self._referenced = dict.fromkeys(await self._list_referenced_blobs(snapshot))
+        self._referenced = dict.fromkeys(await self.list_referenced_blobs(snapshot))
         present = await run_on_disk(self._blobs.store.list_blobs)
         # Only a transaction on a round that is still in etcd can add a reference to its blobs.
         last_archived_round = pointers[-1].last_round if pointers else 0
@@ -101,7 +101,7 @@ class BlobReconciler:
             size = self._blobs.store.get_verified_size(name) or 0
             await asyncio.sleep(max(MIN_SCRUB_PAUSE_SECONDS, size / SCRUB_BYTES_PER_SECOND))
 
-    async def _list_referenced_blobs(self, snapshot: Snapshot) -> list[BlobName]:
+    async def list_referenced_blobs(self, snapshot: Snapshot) -> list[BlobName]:
         """Return the blobs that `snapshot` refers to, newest first."""
         first_kept_version = get_first_kept_version(snapshot)
         names = [

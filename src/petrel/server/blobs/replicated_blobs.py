@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import random
 import sys
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
@@ -43,12 +43,22 @@ class ReplicatedBlobs:
     ) -> tuple[BlobName, Acknowledgements]:
         """Send a small blob to all nodes; return once f + 1 have synced it, or all have failed."""
         name = BlobName(kind, round_number, hashlib.sha256(content).hexdigest())
-        nodes = self._peers.list_operational_nodes()
-        writes = FanOut(
-            {i: self._peers.call(i, methods.WRITE_BLOB, name, [content]) for i in nodes}
+        return name, await self._collect_copies(
+            lambda node: self._peers.call(node, methods.WRITE_BLOB, name, [content])
         )
+
+    async def distribute_blobs(self, names: list[BlobName]) -> Acknowledgements:
+        """Like `replicate_blob`, for blobs of any size that this node has stored."""
+        return await self._collect_copies(
+            lambda node: self._peers.call(node, methods.FETCH_BLOBS, names)
+        )
+
+    async def _collect_copies(
+        self, store_copy: Callable[[int], Coroutine[Any, Any, int]]
+    ) -> Acknowledgements:
+        writes = FanOut({node: store_copy(node) for node in self._peers.list_operational_nodes()})
         await writes.wait_until(lambda: len(writes.results) >= self._get_membership().copy_count)
-        return name, writes.results
+        return writes.results
 
     def track_local_write(
         self, write: asyncio.Future[Any], kinds: Collection[BlobKind], round_number: int
@@ -134,6 +144,12 @@ class ReplicatedBlobs:
         self.track_local_write(write, [name.kind], name.round_number)
         await write
         return epoch, ()
+
+    async def handle_fetch(self, names: list[BlobName]) -> int:
+        epoch = self._epoch.get_value()
+        for name in names:
+            await self.ensure_blob(name)
+        return epoch
 
     async def handle_read(
         self, request: methods.BlobRange, _: memoryview

@@ -8,10 +8,13 @@ from petrel.server.http.admission import SCHEDULER, STORE, admit_request
 from petrel.server.http.openapi import encode_document
 from petrel.server.http.operator.actions import OperatorActions
 from petrel.server.http.operator.administration import AdministrationHandlers
+from petrel.server.http.operator.backups import BackupHandlers
+from petrel.server.http.operator.credentials import CredentialHandlers
 from petrel.server.http.operator.dashboard import DashboardHandlers
 from petrel.server.http.operator.findings import FindingHandlers
 from petrel.server.http.operator.forks import ForkHandlers
 from petrel.server.http.operator.history import HistoryHandlers
+from petrel.server.http.operator.incidents import IncidentHandlers
 from petrel.server.http.operator.metrics import MetricsHandlers
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.operator.status import StatusHandlers
@@ -50,7 +53,7 @@ def _create_handlers(services: Services) -> list[object]:
     reporter = services.node_reporter
     return [
         ProbeHandlers(services.health),
-        RoundHandlers(services.directory, store, services.receipts, services.signing_key, get_time),
+        RoundHandlers(services.directory, store, services.receipts, services.keys, get_time),
         UploadHandlers(
             config.proxy_set.id,
             store,
@@ -60,12 +63,15 @@ def _create_handlers(services: Services) -> list[object]:
             services.attempt_budget,
             keyring,
         ),
-        SeenVersionHandlers(store, archive, services.signing_key.public_key(), get_time),
+        SeenVersionHandlers(store, archive, services.keys, get_time),
         TeacherHandlers(store, archive, services.blobs),
         StatusHandlers(config, store, archive, rule, reporter, publications, actions, get_time),
         AdministrationHandlers(store, findings, actions),
         FindingHandlers(config.proxy_set, store, keyring, rule, actions),
         HistoryHandlers(store, archive, actions),
+        BackupHandlers(store, services.blobs, services.blob_reconciler, keyring, actions),
+        CredentialHandlers(store, services.keys, actions),
+        IncidentHandlers(store, services.retractor, actions),
         ForkHandlers(store, archive, rule, actions),
         MetricsHandlers(
             store, services.peers, services.quota, rule, reporter, services.slice_cache, get_time

@@ -47,7 +47,7 @@ async def send_file(
         return web.Response(status=304, headers=headers)
     requested = _get_range(request, headers["ETag"])
     offset, stop, _ = (requested or slice(None)).indices(size)
-    if offset >= stop:
+    if requested and offset >= stop:
         refusal = create_problem_response(
             ApiError(ErrorCode.RANGE_NOT_SATISFIABLE, f"the range is outside the {size} bytes")
         )

@@ -7,7 +7,6 @@ from typing import Literal
 
 import msgspec
 from aiohttp import web
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
@@ -22,8 +21,8 @@ from petrel.protocol.messages import (
     SiteInfo,
 )
 from petrel.protocol.privacy_settings import get_privacy_settings
-from petrel.protocol.signatures import sign_document
 from petrel.server.blobs.receipts import Receipts
+from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import IMAGE_IDS_FILE, NodeDirectory
 from petrel.server.http.access import ALL_ROLES, SITES, Caller
@@ -46,7 +45,7 @@ class RoundHandlers:
     directory: NodeDirectory
     store: MetadataStore
     receipts: Receipts
-    signing_key: Ed25519PrivateKey
+    keys: ClusterKeys
     get_time: Callable[[], datetime]
 
     @route("GET", "/v1/proxy-set", ALL_ROLES)
@@ -100,7 +99,7 @@ class RoundHandlers:
     async def get_current_round(self) -> web.Response:
         """The round that accepts uploads; `scheduled` until its window begins."""
         current = _describe_current_round(self.store.snapshot, self.get_time())
-        return create_json_response(sign_document(current, self.signing_key))
+        return create_json_response(self.keys.sign_document(current))
 
     @route("GET", "/v1/rounds/{round}/receipt", SITES, responses=RECEIPT_RESPONSES)
     async def get_receipt(self, caller: Caller, round: RoundNumber) -> web.Response:

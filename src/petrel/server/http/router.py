@@ -20,6 +20,8 @@ HTTP_ERROR_CODES = {
     405: ErrorCode.METHOD_NOT_ALLOWED,
     413: ErrorCode.BODY_TOO_LARGE,
 }
+KEY_HOLDER = Caller("cluster key", "")
+"""The caller of a route that takes a proof and no token."""
 
 
 class Router:
@@ -49,9 +51,10 @@ class Router:
     ) -> web.StreamResponse:
         body = b"" if route.body_type is None else await request.read()
         arguments = route.parse_arguments(request, body)
-        if route.checks_proof and caller and (proof := request.headers.get(PROOF_HEADER)):
+        proof = request.headers.get(PROOF_HEADER, "")
+        if route.checks_proof and (proof or caller is None):
             challenge = verify_proof(self._authority, proof, request.path, body)
-            caller = replace(caller, signed_challenge=challenge)
+            caller = replace(caller or KEY_HOLDER, signed_challenge=challenge)
         for name, injected_type in route.injected_types.items():
             arguments[name] = caller if injected_type is Caller else request
         result = await handler(**arguments)

@@ -7,16 +7,17 @@ from datetime import datetime
 import msgspec
 import structlog
 from aiohttp import web
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata.forks import record_evidence
 from petrel.metadata.publication import find_lost_history
+from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.admin_messages import Fork
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
 from petrel.protocol.messages import Manifest, SeenVersion
 from petrel.protocol.signatures import decode_signed
 from petrel.server.blobs.archive import Archive
+from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.http.access import ALL_ROLES, Caller
 from petrel.server.http.openapi import Content
 from petrel.server.http.routes import route
@@ -30,7 +31,7 @@ logger = structlog.get_logger()
 class SeenVersionHandlers:
     store: MetadataStore
     archive: Archive
-    public_key: Ed25519PublicKey
+    keys: ClusterKeys
     get_time: Callable[[], datetime]
 
     @route(
@@ -56,8 +57,9 @@ class SeenVersionHandlers:
         own = await self.archive.find_manifest(snapshot, manifest.version)
         if own is not None and bytes.fromhex(own.signature) == signature:
             return SeenVersion(manifest.version, is_lost=False)
+        public_keys = self.keys.list_current_public_keys(get_newest_round(snapshot).number)
         try:
-            decode_signed(body, Manifest, [self.public_key.public_bytes_raw().hex()])
+            decode_signed(body, Manifest, public_keys)
         except (VerificationError, RecursionError):
             # Release 039d992 of the SDK stores only the fields that it knows.
             if find_lost_history(snapshot, manifest.version):

@@ -20,7 +20,7 @@ from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
 from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE
 from petrel.rpc.tasks import spawn_task
-from petrel.server.blobs.receipts import Receipts, compute_key_digest
+from petrel.server.blobs.receipts import Receipts, compute_key_digests
 from petrel.server.http import digests
 from petrel.server.http.access import SITES, Caller, RateLimiter
 from petrel.server.http.admission import accept_body, get_connection
@@ -236,8 +236,8 @@ class UploadHandlers:
         newest = get_newest_round(self.store.snapshot)
         limit = get_limits(self.store.snapshot).attempts_per_minute
         self.attempt_limiter.consume_token(caller.token_sha256, limit, newest.number)
-        key_digest = compute_key_digest(self.keyring, caller.name, key)
-        upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digest)
+        key_digests = compute_key_digests(self.keyring, caller.name, key)
+        upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digests)
         # A .npy body cannot be smaller than its cells, even if its length is unknown.
         is_compact = body.media_type in MAGIC_BY_MEDIA_TYPE
         body_length = length or (0 if is_compact else self.gateway.max_body_size)

@@ -47,7 +47,7 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     uploads = snapshot.get_all(records.UPLOADS.select_round(number)).values()
     ordered = sorted(uploads, key=lambda upload: upload.site_index)
     site_indices = [upload.site_index for upload in ordered]
-    masks = [int(closure.roster_masks[index], 16) for index in site_indices]
+    masks = [closure.get_vote_mask(index) for index in site_indices]
     bits = range(len(closure.fault_budgets))
     may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks], np.bool_)
     is_excluded = np.zeros_like(may_vote)

@@ -52,8 +52,10 @@ class Coordinator:
 
     async def publish_backlog(self) -> None:
         """A stale mirror only wastes a pass, so a new round starts without a read of etcd."""
-        while self.is_active and (backlog := rounds.list_backlog(self._store.snapshot)):
-            await self._publisher.publish_round(self._store.snapshot, backlog[0].number)
+        while self.is_active and (
+            round_ := publication.find_publishable_round(self._store.snapshot)
+        ):
+            await self._publisher.publish_round(self._store.snapshot, round_.number)
             await self._store.read_snapshot()
 
     async def scan_published_rounds(self) -> None:

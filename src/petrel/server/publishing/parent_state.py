@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 
 from petrel import aggregation
-from petrel.aggregation.state import State
+from petrel.aggregation.state import State, estimate_state
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
@@ -66,6 +66,20 @@ class ParentStateCache:
             key, partial(self._read_state, version)
         )
 
+    async def restore_state(self, version: Version) -> State:
+        """Return the state of any version that is not pruned. Raises ApiError.
+
+        Without its residuals, each center is taken to be the published code.
+        """
+        number, blobs = version.manifest.version, get_teacher_blobs(version.manifest)
+        is_archived = self._store.snapshot.get(records.VERSIONS, number) is None
+        if version.state_kind == "residuals" and not is_archived:
+            return (await self.load_state(number)).cells
+        codes = await self._blobs.read_range(blobs["codes"])
+        provisional = blobs.get("provisional")
+        patch = await self._blobs.read_range(provisional) if provisional else None
+        return (await run_on_cpu(_estimate_state, codes, patch)).reshape(self._shape)
+
     async def _read_state(self, version: Version) -> ParentState:
         name, teacher_blobs = get_state_name(version), get_teacher_blobs(version.manifest)
         if name is None:
@@ -99,3 +113,12 @@ def _convert_state(content: bytes) -> State:
     """Convert in blocks, because the conversion needs 20 bytes per cell."""
     blocks = np.array_split(np.frombuffer(content, STATE_DTYPE), len(content) // 2**20 + 1)
     return np.concatenate(list(map(aggregation.convert_version_2_state, blocks)))
+
+
+def _estimate_state(content: bytes, provisional: bytes | None) -> State:
+    codes = np.frombuffer(content, np.uint8)
+    all_codes = codes.copy()
+    if provisional is not None:
+        apply_patch(all_codes, provisional)
+    blocks = (np.array_split(array, len(codes) // 2**20 + 1) for array in (codes, all_codes))
+    return np.concatenate(list(map(estimate_state, *blocks)))

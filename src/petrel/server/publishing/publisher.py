@@ -5,7 +5,6 @@ from datetime import UTC, datetime
 
 import msgspec
 import structlog
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel import aggregation
 from petrel.aggregation import RoundInputs, SiteStatistics
@@ -18,14 +17,15 @@ from petrel.metadata.records import Version
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
-from petrel.protocol.signatures import sign_document
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.config import NodeConfig
 from petrel.server.methods import BuildKey, SyncOutcome, TeacherDigests
 from petrel.server.publishing.closed_round import ClosedRound, get_statistics_purpose
+from petrel.server.publishing.manifests import describe_files
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.publishing.task_scheduler import dispatch_tasks
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
@@ -60,7 +60,7 @@ class Publisher:
         workspaces: Workspaces,
         blobs: ReplicatedBlobs,
         keyring: Keyring,
-        signing_key: Ed25519PrivateKey,
+        keys: ClusterKeys,
         scanner: ScanCoordinator,
     ) -> None:
         self._config = config
@@ -69,7 +69,7 @@ class Publisher:
         self._workspaces = workspaces
         self._blobs = blobs
         self._keyring = keyring
-        self._signing_key = signing_key
+        self._keys = keys
         self._scanner = scanner
 
     async def publish_round(self, snapshot: Snapshot, number: int) -> None:
@@ -85,16 +85,18 @@ class Publisher:
             analyses = await self._collect_analyses(workspace, parent_version)
             statistics = aggregation.merge_analyses(workspace.closed.inputs, analyses)
             timer.end_stage("statistics")
-            if parent is None and workspace.closed.inputs.settings.enable_audit:
+            has_labels = parent and any([*parent.coverage, *parent.provisional_coverage])
+            is_first_release = parent is None or (parent.retractions and not has_labels)
+            if is_first_release and workspace.closed.inputs.settings.enable_audit:
                 statistics = await self._exclude_colluders(workspace.closed.inputs, statistics)
                 timer.end_stage("scan")
-            statistics_sha256 = await self._record_statistics(number, statistics)
+            statistics_sha256 = await self._record_statistics(number, parent_version, statistics)
             timer.end_stage("statistics_commit")
         key = BuildKey(number, parent_version, statistics_sha256)
         digests, acknowledgements = await self._build_teacher(workspace, key, timer)
         manifest = self._create_manifest(workspace.closed, parent, digests)
         version = Version(
-            msgspec.Raw(msgspec.json.encode(sign_document(manifest, self._signing_key))),
+            msgspec.Raw(msgspec.json.encode(self._keys.sign_document(manifest))),
             digests.files["residuals"],
             manifest.parent_version,
         )
@@ -133,11 +135,13 @@ class Publisher:
         pairs = await self._scanner.scan_first_round(inputs.round_number, sha256)
         return statistics.exclude_sites(inputs.site_indices, pairs)
 
-    async def _record_statistics(self, number: int, statistics: SiteStatistics) -> str:
+    async def _record_statistics(
+        self, number: int, parent_version: int, statistics: SiteStatistics
+    ) -> str:
         """Fix the only floating-point results of the round before any shard uses them."""
         sha256, acknowledgements = await self._replicate_statistics(number, statistics)
         return await self._store.run_transaction(
-            publication.record_statistics, number, sha256, acknowledgements
+            publication.record_statistics, number, parent_version, sha256, acknowledgements
         )
 
     async def _replicate_statistics(
@@ -210,20 +214,13 @@ class Publisher:
             proxy_set=proxy_set.id,
             image_count=proxy_set.image_count,
             findings=proxy_set.findings,
-            sha256=digests.labels_sha256,
-            codes_sha256=digests.files["codes"],
-            delta_sha256=digests.files.get("delta"),
-            patch_sha256=digests.files.get("patch"),
-            provisional_sha256=digests.files["provisional"],
-            coverage=[count / proxy_set.image_count for count in digests.trusted_counts],
-            provisional_coverage=[
-                count / proxy_set.image_count for count in digests.provisional_counts
-            ],
             privacy=publication.add_lost_privacy(snapshot, privacy),
             parent_signature=parent.signature if parent else None,
             published_at=datetime.now(UTC),
             privacy_settings=get_privacy_settings(closed.round.settings),
             algorithm_version=ALGORITHM_VERSION,
+            retractions=parent.retractions if parent else [],
+            **describe_files(digests, proxy_set.image_count),
         )
 
 

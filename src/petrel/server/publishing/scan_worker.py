@@ -61,7 +61,7 @@ class ScanWorker:
         expand_sample = workspace.plan.geometry.vote_format.expand_sample
         rows, _ = await workspace.job.get_sample()
         sample = await run_on_cpu(expand_sample, rows, statistics)
-        secret = self._keyring.cluster_secret
+        secret = self._keyring.get_secret(workspace.closed.round.number)
         return RoundScan(secret, workspace.closed.inputs, statistics.is_eligible, sample), workspace
 
     async def select_images(self, request: ScanRequest) -> methods.Empty:

@@ -106,7 +106,7 @@ class Worker:
             finding = replace(finding, reference_votes=reference_votes, reference_labels=labels)
         analysis = await run_on_cpu(
             aggregation.analyze_finding,
-            self._keyring.cluster_secret,
+            self._keyring.get_secret(request.round_number),
             workspace.closed.inputs,
             request.parent_version + 1,
             index,
@@ -188,7 +188,7 @@ class Worker:
             key.round_number, key.statistics_sha256, self._blobs, self._keyring
         )
         noise_key = aggregation.derive_noise_key(
-            self._keyring.cluster_secret,
+            self._keyring.get_secret(key.round_number),
             workspace.closed.inputs,
             statistics,
             [upload.vote_digest for upload in workspace.closed.uploads],

@@ -45,11 +45,10 @@ class Scheduler:
         """Whether the passing of time may soon close the open round."""
         snapshot = self._store.snapshot
         round_, now = rounds.get_newest_round(snapshot), self._monitor.get_time()
-        upload_count = snapshot.count_records(records.UPLOADS.select_round(round_.number))
+        upload_count = rounds.count_voting_uploads(snapshot, round_.number)
         is_near = now > round_.deadline - NEAR_TIME or abs(now - round_.window_start) < NEAR_TIME
-        return is_near and upload_count >= rounds.get_min_uploads(
-            snapshot, round_, self._planner.rule
-        )
+        min_uploads = rounds.get_min_uploads(snapshot, round_, self._planner.rule)
+        return is_near and upload_count >= min_uploads and not snapshot.get(records.PAUSE)
 
     async def advance_schedule(self) -> None:
         if self.is_deadline_near():
@@ -68,7 +67,7 @@ class Scheduler:
         snapshot, rule = self._store.snapshot, self._planner.rule
         round_ = rounds.get_newest_round(snapshot)
         table = records.UPLOADS.select_round(round_.number)
-        upload_count = snapshot.count_records(table)
+        upload_count = rounds.count_voting_uploads(snapshot, round_.number)
         if not upload_count or not round_.is_open:
             return
         min_uploads = rounds.get_min_uploads(snapshot, round_, rule)
@@ -83,7 +82,8 @@ class Scheduler:
         started_at = time.monotonic()
         if round_.settings.aggregation.enable_screening:
             rosters = rounds.get_rosters(snapshot, round_.number, rule)
-            uploads = list(snapshot.get_all(table).values())
+            suspended = rounds.get_suspended_sites(snapshot)
+            uploads = [u for name, u in snapshot.get_all(table).items() if name not in suspended]
             if await self._count_passing(round_, uploads, rosters, min_uploads) < min_uploads:
                 self._failed_inputs, self._failed_at = inputs, time.monotonic()
                 logger.info("too few uploads pass screening", round=round_.number)

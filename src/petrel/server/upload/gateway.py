@@ -9,7 +9,6 @@ from typing import TypeVar
 
 import msgspec
 import structlog
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.aggregation import create_vote_hasher
 from petrel.etcd.store import MetadataStore
@@ -27,9 +26,9 @@ from petrel.protocol.errors import (
     StorageFullError,
 )
 from petrel.protocol.messages import Receipt
-from petrel.protocol.signatures import sign_document
 from petrel.protocol.upload_body import get_max_body_size
 from petrel.server.blobs.receipts import Receipts, encrypt_receipt
+from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.config import ProxySetConfig
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.methods import UploadOutcome
@@ -59,7 +58,7 @@ class Gateway:
         resources: PipelineResources,
         fragments: FragmentReader,
         keyring: Keyring,
-        signing_key: Ed25519PrivateKey,
+        keys: ClusterKeys,
     ) -> None:
         self.sessions: dict[str, UploadSession] = {}
         """By attempt ID, from before the attempt's registration until it is no longer live."""
@@ -72,7 +71,7 @@ class Gateway:
         self._fragments = fragments
         self._peers = resources.peers
         self._keyring = keyring
-        self._signing_key = signing_key
+        self._keys = keys
 
     async def start_upload(
         self, request: UploadRequest, body: BodyDescription, previous_id: str | None = None
@@ -211,7 +210,7 @@ class Gateway:
             plan,
             self._planner.describe_attempt(round_, site.index, attempt),
             BodyReader(plan.geometry, session.body.media_type, session.body.length),
-            create_vote_hasher(self._keyring.cluster_secret),
+            create_vote_hasher(self._keyring.get_secret(round_.number)),
         )
         previous = attempts.find_predecessor(
             self._store.snapshot, session.request, attempt, previous_id
@@ -304,7 +303,7 @@ class Gateway:
             sha256,
             datetime.now(UTC),
         )
-        document = msgspec.json.encode(sign_document(unsigned, self._signing_key))
+        document = msgspec.json.encode(self._keys.sign_document(unsigned))
         upload = SavedUpload(
             encrypt_receipt(self._keyring, document),
             request.key_digest,

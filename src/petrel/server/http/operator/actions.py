@@ -33,14 +33,21 @@ class OperatorActions:
     get_time: Callable[[], datetime]
 
     async def run_action(
-        self, caller: Caller, decide: Callable[..., Result], *arguments: Any
+        self,
+        caller: Caller,
+        decide: Callable[..., Result],
+        *arguments: Any,
+        key_reason: str | None = None,
     ) -> Result:
-        """Run a transaction whose last parameters are the actor and the time, if authorized."""
+        """Run a transaction whose last parameters are the actor and the time, if authorized.
+
+        With `key_reason`, it always needs the cluster key.
+        """
         now = self.get_time()
 
         def decide_and_authorize(transaction: Transaction) -> Result:
             result = decide(transaction, *arguments, caller.name, now)
-            authorize_writes(transaction, caller.signed_challenge, self.findings, now)
+            authorize_writes(transaction, caller.signed_challenge, self.findings, now, key_reason)
             return result
 
         return await self.store.run_transaction(decide_and_authorize)

@@ -31,11 +31,23 @@ class AdministrationHandlers:
         return await self._select_sites([site.name for site in body.sites])
 
     @operator_route("POST", "sites/revoke")
-    async def revoke_sites(
-        self, caller: Caller, body: messages.SiteRevocation
-    ) -> list[SiteDetails]:
+    async def revoke_sites(self, caller: Caller, body: messages.SiteSelection) -> list[SiteDetails]:
         """Invalidate sites' tokens for ever. Their saved uploads still count."""
         await self.actions.run_action(caller, enrolment.revoke_sites, body)
+        return await self._select_sites(body.names)
+
+    @operator_route("POST", "sites/suspend")
+    async def suspend_sites(
+        self, caller: Caller, body: messages.SiteSelection
+    ) -> list[SiteDetails]:
+        """Ignore sites' votes in every round that closes from now on. They still get receipts."""
+        await self.actions.run_action(caller, enrolment.set_suspension, body, True)
+        return await self._select_sites(body.names)
+
+    @operator_route("POST", "sites/resume")
+    async def resume_sites(self, caller: Caller, body: messages.SiteSelection) -> list[SiteDetails]:
+        """End sites' suspension."""
+        await self.actions.run_action(caller, enrolment.set_suspension, body, False)
         return await self._select_sites(body.names)
 
     @operator_route("POST", "sites/rotate")

@@ -59,6 +59,8 @@ class MetricsHandlers:
         snapshot = self.store.snapshot
         has_fork = snapshot.get(records.FORK) is not None
         yield _create_gauge("teacher_fork", "1 if a site saw a version that is lost.", has_fork)
+        is_paused = snapshot.get(records.PAUSE) is not None
+        yield _create_gauge("paused", "1 while no round closes or is published.", is_paused)
         if report.state == "ready":
             yield from self._collect_round_metrics(snapshot)
             yield from _collect_teacher_metrics(snapshot)

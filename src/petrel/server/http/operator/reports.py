@@ -31,6 +31,7 @@ ABSTAINED = "abstained"
 NOT_APPROVED = "not_approved"
 NO_UPLOAD = "no_upload"
 EXCLUDED = "excluded"
+SUSPENDED = "suspended"
 
 
 def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, SiteDetails]:
@@ -92,6 +93,8 @@ def categorize_sites(
         mask = int(mask_text, 16)
         row = uploader_categories.get(site_index) or [NO_UPLOAD] * len(closure.fault_budgets)
         row = [EXCLUDED if category == "not_permitted" else category for category in row]
+        if site_index in closure.suspended_indices:
+            row = [SUSPENDED] * len(row)
         categories[site_index] = [
             category if mask >> index & 1 else NOT_APPROVED for index, category in enumerate(row)
         ]
@@ -132,7 +135,9 @@ def _describe_finding(
 ) -> FindingReport:
     roster_size = counts.total() - counts[NOT_APPROVED]
     quorum = get_trusted_vote_count(
-        roster_size - counts[NO_UPLOAD], fault_budget, round_.settings.aggregation
+        roster_size - counts[NO_UPLOAD] - counts[SUSPENDED],
+        fault_budget,
+        round_.settings.aggregation,
     )
     has_gap = roster_size < quorum if coverage is None else coverage < 1
     reason, detail = _explain_gap(counts, roster_size, quorum) if has_gap else (None, None)
@@ -140,7 +145,7 @@ def _describe_finding(
 
 
 def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[GapReason, str]:
-    upload_count = roster_size - counts[NO_UPLOAD]
+    upload_count = roster_size - counts[NO_UPLOAD] - counts[SUSPENDED]
     voter_count = upload_count - counts[ABSTAINED]
     eligible_count = sum(counts[category] for category in COUNTED_CATEGORIES)
     if roster_size < quorum:

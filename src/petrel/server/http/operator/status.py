@@ -53,6 +53,7 @@ class StatusHandlers:
             latest_version=publication.manifest.version if publication else None,
             latest_teacher=publication.manifest if publication else None,
             fork=snapshot.get(records.FORK),
+            pause=snapshot.get(records.PAUSE),
             findings=(
                 publication.findings
                 if publication

@@ -1,0 +1,126 @@
+"""`petrel backup`."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import click
+
+from petrel.cli.client_support import ProgressPrinter
+from petrel.cli.operator_support import (
+    Output,
+    format_time,
+    needs_confirmation,
+    pass_operator_client,
+    yes_option,
+)
+from petrel.cli.options import json_option, print_json
+from petrel.client.backup_directory import BackupDirectory
+from petrel.client.operator import OperatorClient
+from petrel.metadata import records
+from petrel.metadata.administration import get_operators
+from petrel.protocol.backups import BackupIndex
+from petrel.provisioning.restore import Restore, prepare_restore
+
+EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+@click.group()
+def backup() -> None:
+    """Create, verify or restore a backup."""
+
+
+@backup.command("create")
+@click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--repair", is_flag=True, help="Hash the files already there; replace damaged ones.")
+@pass_operator_client
+def create_backup(client: OperatorClient, directory: Path, repair: bool) -> Output:
+    """Create a backup in DIRECTORY, or copy what is new to it. A read-only token suffices."""
+    index, byte_count = BackupDirectory(directory).update_backup(
+        client.transport, repair, ProgressPrinter("Copied", "files")
+    )
+    document, text = _describe_index(index)
+    return document | {"copied_bytes": byte_count}, f"{text} Copied {byte_count:,} bytes."
+
+
+@backup.command("verify")
+@click.argument("directory", type=EXISTING_DIRECTORY)
+@json_option
+def verify_backup(directory: Path, as_json: bool) -> None:
+    """Check every byte of a backup. It needs no cluster and no key."""
+    index = BackupDirectory(directory).verify_files(ProgressPrinter("Checked", "files"))
+    document, text = _describe_index(index)
+    if as_json:
+        print_json(document)
+    else:
+        click.echo(f"{text} All are intact.")
+
+
+@backup.command("restore")
+@click.argument("backup_path", metavar="BACKUP", type=EXISTING_DIRECTORY)
+@click.argument("directory", type=EXISTING_DIRECTORY)
+@click.option(
+    "--max-lost-rounds",
+    "lost_round_count",
+    type=click.IntRange(1, 10**8),
+    help="The most rounds that were published after the backup.  [default: one per period]",
+)
+@yes_option
+@json_option
+def restore_backup(
+    backup_path: Path, directory: Path, lost_round_count: int | None, as_json: bool
+) -> None:
+    """Prepare the empty nodes of the cluster directory to start, paused, from BACKUP."""
+    restore = prepare_restore(backup_path, directory, lost_round_count, datetime.now(UTC))
+    document, text = _describe_restore(restore)
+    if not as_json:
+        click.echo(text)
+    if needs_confirmation():
+        click.confirm("Is the old cluster stopped for good, and should it be restored?", abort=True)
+    restore.write_nodes(ProgressPrinter("Restored", "files"))
+    if as_json:
+        print_json(document)
+    else:
+        click.echo(
+            f"Restored. Nodes on other machines need their whole directory from {directory}, with "
+            "data/. Start all nodes, repeat the changes above, and run `petrel round resume`."
+        )
+
+
+def _describe_index(index: BackupIndex) -> tuple[dict[str, Any], str]:
+    document = {
+        "cluster_id": index.cluster_id,
+        "created_at": index.created_at,
+        "latest_version": index.latest_version,
+        "file_count": len(index.files),
+    }
+    versions = f"versions up to {index.latest_version}" if index.latest_version else "no version"
+    time = format_time(index.created_at)
+    return document, f"The backup of {time} has {versions}, in {len(index.files):,} files."
+
+
+def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
+    lost, created_at = restore.plan.lost, restore.plan.backup_created_at
+    operators = sorted(holder.name for holder in get_operators(restore.snapshot).values())
+    sites = restore.snapshot.get_all(records.SITES)
+    site_names = sorted(name for name, site in sites.items() if not site.is_revoked)
+    document = {
+        "backup_created_at": created_at,
+        "next_round": lost.last_round + 1,
+        "next_version": lost.last_version + 1,
+        "lost_history": lost,
+        "valid_operator_tokens": operators,
+        "valid_site_tokens": site_names,
+    }
+    return document, (
+        f"The cluster continues with round {lost.last_round + 1} and version "
+        f"{lost.last_version + 1}. Up to {restore.lost_round_count:,} lost rounds add "
+        f"{lost.rho:,.1f} to the privacy loss (rho).\n"
+        f"Whatever was done after {format_time(created_at)} is undone:\n"
+        f"  - The tokens of that time work again: those of {len(site_names):,} sites, and of "
+        f"{', '.join(operators)}.\n"
+        "    Repeat every revocation and rotation since. Newer tokens do not work.\n"
+        "  - Enrolments, rosters, suspensions, settings, reference labels and the proxy set are\n"
+        "    as they were. Later retractions are undone: retract again what is still there.\n"
+        "  - Later versions are gone, and so are the uploads of every unpublished round."
+    )

@@ -1,0 +1,170 @@
+"""The records of a backup, and the transactions that start a new history from them.
+
+Invariant: the cluster record is written last, so no node serves a partly loaded history.
+"""
+
+import math
+from collections.abc import Sequence
+from datetime import datetime
+from typing import Any
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from petrel.etcd.client import KeyChange
+from petrel.etcd.transaction import Snapshot, Table, Transaction
+from petrel.metadata import records
+from petrel.metadata.audit_log import record_action
+from petrel.metadata.publication import get_latest_teacher, get_next_version
+from petrel.metadata.rounds import RoundRule, create_round, get_settings, list_backlog, list_rounds
+from petrel.placement.membership import Membership
+from petrel.protocol import accounting
+from petrel.protocol.admin_messages import KeyGeneration, LostHistory, Pause
+from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
+
+BACKUP_PURPOSE = "backup"
+RESTORE_ACTOR = "restore"
+NODE_TABLES: list[Table[Any]] = [records.MEMBERSHIP, records.EPOCHS, records.ATTEMPTS]
+"""These describe nodes and their fragments, which a restore replaces."""
+MIN_ROUND_SECONDS = 0.1
+"""No round is shorter. It bounds the rounds of a cluster without a period."""
+NUMBER_GAP = 1000
+"""Operators can close rounds ahead of the period, so the numbers skip more than is assumed lost."""
+MAX_BATCH_RECORD_COUNT = 100
+MAX_BATCH_BYTES = 2**19
+
+
+class ExportedMetadata(msgspec.Struct, frozen=True):
+    """`values` is by etcd key, and `files` names the blobs that they refer to."""
+
+    format_version: int
+    created_at: datetime
+    values: dict[str, bytes]
+    files: list[str]
+
+    def to_snapshot(self) -> Snapshot:
+        return Snapshot().apply_changes(KeyChange(*item, 1) for item in self.values.items())
+
+
+class RestorePlan(msgspec.Struct, frozen=True):
+    """What the nodes load instead of creating an empty cluster."""
+
+    format_version: int
+    backup_created_at: datetime
+    cluster: records.Cluster
+    lost: LostHistory
+    values: dict[str, bytes]
+
+
+def export_metadata(snapshot: Snapshot, files: list[str], now: datetime) -> bytes:
+    skipped_prefixes = tuple(table.prefix for table in NODE_TABLES)
+    values = {k: v for k, v in snapshot.get_values().items() if not k.startswith(skipped_prefixes)}
+    return msgspec.msgpack.encode(ExportedMetadata(records.FORMAT_VERSION, now, values, files))
+
+
+def record_backup(transaction: Transaction, actor: str, now: datetime) -> None:
+    """Once per actor until the next archival, so that a read-only token cannot fill etcd."""
+    entries = transaction.snapshot.get_all(records.AUDIT_LOG).values()
+    if all((entry.actor, entry.action) != (actor, "backup.create") for entry in entries):
+        record_action(transaction, now, actor, "backup.create")
+
+
+def estimate_lost_round_count(snapshot: Snapshot, elapsed_seconds: float) -> int:
+    """Return how many rounds the schedule could have published since the backup."""
+    period_seconds = get_settings(snapshot).round.period_seconds or MIN_ROUND_SECONDS
+    return len(list_backlog(snapshot)) + 1 + math.ceil(max(0, elapsed_seconds) / period_seconds)
+
+
+def describe_lost_history(snapshot: Snapshot, lost_round_count: int) -> LostHistory:
+    """Assume that each lost round was published, and that every first release was repeated."""
+    latest = get_latest_teacher(snapshot)
+    common = latest.manifest.privacy if latest else None
+    settings, first_version = get_settings(snapshot).aggregation, get_next_version(snapshot)
+    rho, privacy = accounting.get_prepaid_rho(common) if common else 0.0, common
+    early_count = min(lost_round_count, EARLY_VERSION_COUNT + 2)
+    for index in range(early_count):
+        privacy = accounting.describe_privacy(settings, first_version + index, privacy)
+        rho += privacy.rho * (1 if index < early_count - 1 else lost_round_count - index)
+    earlier = snapshot.get_all(records.LOST_HISTORIES).values()
+    newest_round = max([list_rounds(snapshot)[-1].number, *(lost.last_round for lost in earlier)])
+    return LostHistory(
+        first_version=first_version,
+        last_version=_skip_numbers(first_version + lost_round_count),
+        last_round=_skip_numbers(newest_round + lost_round_count),
+        diverged_after=latest.manifest.published_at if latest else None,
+        common_rho=common.cumulative_rho - accounting.get_prepaid_rho(common) if common else 0.0,
+        rho=rho,
+    )
+
+
+def _skip_numbers(number: int) -> int:
+    return (number // NUMBER_GAP + 2) * NUMBER_GAP
+
+
+def plan_restore(
+    backup: ExportedMetadata, lost: LostHistory, added_keys: Sequence[KeyGeneration], now: datetime
+) -> RestorePlan:
+    """`added_keys` are the generations that the lost history may have put into use."""
+    snapshot = backup.to_snapshot()
+    changes = Transaction(snapshot)
+    for round_ in list_rounds(snapshot):
+        if not round_.is_finished:
+            abandoned = round_.change_state("abandoned", closed_at=round_.closed_at or now)
+            changes.put(records.ROUNDS, round_.number, abandoned)
+        elif round_.awaits_scan:
+            changes.put(records.ROUNDS, round_.number, replace(round_, is_scan_finished=True))
+    # Audit records are named by revision, and revisions start again.
+    for index, (name, entry) in enumerate(sorted(snapshot.get_all(records.AUDIT_LOG).items())):
+        changes.delete(records.AUDIT_LOG, name)
+        changes.put(records.AUDIT_LOG, f"{0:020d}-{now:%Y%m%d%H%M%S}-{index:09d}", entry)
+    changes.put(records.KEYS, "", [*(snapshot.get(records.KEYS) or []), *added_keys])
+    changes.put(records.LOST_HISTORIES, f"{lost.first_version}-{lost.last_version}", lost)
+    changes.put(records.PAUSE, "", Pause(RESTORE_ACTOR, now, "restored from a backup"))
+    # A proof of the cluster key from the lost history must not be valid again.
+    key_state = snapshot.get(records.CLUSTER_KEY_STATE) or records.ClusterKeyState()
+    changes.put(records.CLUSTER_KEY_STATE, "", replace(key_state, challenge=f"{now:%s%f}"))
+    changes.delete(records.FORK, "")
+    changes.delete(records.CLUSTER, "")
+    cluster = snapshot.get(records.CLUSTER)
+    assert cluster is not None
+    values = {k: v for k, v in {**backup.values, **changes.writes}.items() if v is not None}
+    return RestorePlan(records.FORMAT_VERSION, backup.created_at, cluster, lost, values)
+
+
+def split_batches(plan: RestorePlan) -> list[dict[str, bytes]]:
+    """Divide the plan's records so that each part fits one transaction."""
+    batches: list[dict[str, bytes]] = []
+    batch_bytes = 0
+    for key, value in plan.values.items():
+        batch_bytes += len(value)
+        is_full = batches and len(batches[-1]) == MAX_BATCH_RECORD_COUNT
+        if not batches or is_full or batch_bytes > MAX_BATCH_BYTES:
+            batches.append({})
+            batch_bytes = len(value)
+        batches[-1][key] = value
+    return batches
+
+
+def load_batch(transaction: Transaction, batch: dict[str, bytes]) -> None:
+    """Idempotent; any number of nodes may load the same plan at once."""
+    if transaction.get(records.CLUSTER) is None:
+        get_revision = transaction.snapshot.get_key_revision
+        transaction.writes |= {key: value for key, value in batch.items() if not get_revision(key)}
+
+
+def finish_restore(
+    transaction: Transaction,
+    plan: RestorePlan,
+    membership: Membership,
+    rule: RoundRule,
+    now: datetime,
+) -> None:
+    """Open the first round of the new history, once every batch is loaded. Idempotent."""
+    if transaction.get(records.CLUSTER) is not None:
+        return
+    transaction.put(records.CLUSTER, "", plan.cluster)
+    transaction.put(records.MEMBERSHIP, "", membership)
+    settings = get_settings(transaction.snapshot)
+    create_round(transaction, plan.lost.last_round + 1, settings, membership, rule, now)
+    details = {"backup_created_at": plan.backup_created_at, **asdict(plan.lost)}
+    record_action(transaction, now, RESTORE_ACTOR, "backup.restore", **details)

@@ -1,0 +1,25 @@
+"""The index of a backup, as the cluster serves it and the backup directory stores it."""
+
+from datetime import datetime
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+FileName = Annotated[str, Meta(pattern=r"^[a-z-]+-[0-9]+-[0-9a-f]{64}$")]
+"""A blob's kind, round and SHA-256."""
+
+
+class BackupIndex(Struct, frozen=True):
+    """One linearizable view of a cluster. `sealed_metadata` is encrypted under its secret."""
+
+    format_version: Literal[1]
+    cluster_id: str
+    created_at: datetime
+    latest_version: int | None
+    latest_signature: str | None
+    files: list[FileName]
+    sealed_metadata: bytes
+
+
+def get_file_sha256(name: str) -> str:
+    return name.rpartition("-")[2]

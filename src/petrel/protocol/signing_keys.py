@@ -1,0 +1,55 @@
+"""The signing keys that succeed those in a credentials file.
+
+The site-facing certificate authority endorses each one. Sites already trust it and no node has its
+private key, so a leaked signing key cannot appoint a successor.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+
+ALGORITHM = ec.ECDSA(hashes.SHA256())
+
+
+class SigningKey(msgspec.Struct, frozen=True):
+    """It alone signs the documents of `first_round` and later rounds, until its successor's."""
+
+    first_round: int
+    public_key: str
+    endorsement: str
+
+
+def endorse_key(
+    authority_key: ec.EllipticCurvePrivateKey, first_round: int, public_key: str
+) -> SigningKey:
+    signature = authority_key.sign(_build_message(first_round, public_key), ALGORITHM)
+    return SigningKey(first_round, public_key, signature.hex())
+
+
+def is_endorsed(key: SigningKey, ca_certificate: str) -> bool:
+    """`ca_certificate` is the PEM text of a credentials file."""
+    message = _build_message(key.first_round, key.public_key)
+    for certificate in x509.load_pem_x509_certificates(ca_certificate.encode()):
+        if isinstance(authority_key := certificate.public_key(), ec.EllipticCurvePublicKey):
+            with suppress(InvalidSignature, ValueError):
+                authority_key.verify(bytes.fromhex(key.endorsement), message, ALGORITHM)
+                return True
+    return False
+
+
+def select_public_keys(
+    first_keys: Sequence[str], successors: Sequence[SigningKey], round_number: int
+) -> Sequence[str]:
+    """Return the keys that may sign a document of the round."""
+    current = [key for key in successors if key.first_round <= round_number]
+    return [max(current, key=lambda key: key.first_round).public_key] if current else first_keys
+
+
+def _build_message(first_round: int, public_key: str) -> bytes:
+    """It starts with text, so that it is never a valid certificate."""
+    return f"Petrel-Signing-Key\n{first_round}\n{public_key}".encode()

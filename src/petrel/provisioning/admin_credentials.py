@@ -1,0 +1,49 @@
+"""Replacing lost operator tokens, with nothing but the cluster directory."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from petrel.client.operator import OperatorClient
+from petrel.files.atomic_writes import replace_private_file
+from petrel.metadata.bootstrap import FIRST_OPERATOR_NAME
+from petrel.protocol.cluster_key import find_cluster_key
+from petrel.protocol.credentials import (
+    Credentials,
+    CredentialsError,
+    generate_token,
+    read_credentials,
+)
+from petrel.provisioning import cluster_directory
+from petrel.provisioning.certificate_files import read_certificates
+from petrel.server.config import NodeDirectory
+
+
+def replace_operator_tokens(
+    cluster_path: Path, ca_certificate_path: Path | None
+) -> tuple[Path, list[str]]:
+    """Return the new credentials file and the revoked names. Repeat it after an interruption."""
+    path = cluster_path / cluster_directory.ADMIN_CREDENTIALS_FILE
+    nodes = [NodeDirectory(path) for path in cluster_directory.list_node_paths(cluster_path)]
+    authority = cluster_directory.read_authorities(cluster_path).public
+    ca_certificate = authority.certified_key.certificate.decode()
+    if ca_certificate_path:
+        ca_certificate += read_certificates(ca_certificate_path)
+    else:
+        with suppress(CredentialsError):
+            ca_certificate = read_credentials(path).ca_certificate
+    credentials = Credentials(
+        endpoints=list(dict.fromkeys(n.config.nodes[n.config.node_index].endpoint for n in nodes)),
+        token=generate_token(),
+        ca_certificate=ca_certificate,
+        signing_public_keys=[nodes[0].secrets.public_key],
+        name=FIRST_OPERATOR_NAME,
+    )
+    with OperatorClient(credentials, cluster_key=find_cluster_key(path, cluster_path)) as client:
+        revoked_names = client.recover_operator()
+    try:
+        replace_private_file(path, msgspec.toml.encode(credentials))
+    except OSError as error:
+        raise CredentialsError(f"cannot write {path}: {error}; repeat the command") from error
+    return path, revoked_names

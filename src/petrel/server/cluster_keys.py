@@ -1,0 +1,104 @@
+"""The cluster secret and the signing key of each round.
+
+etcd says which generation applies from which round, by fingerprint. The values are only in each
+node's secrets.toml, so a leaked generation and a stolen disk together do not give the next one.
+"""
+
+from pathlib import Path
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
+from petrel.metadata.keys import record_first_generation
+from petrel.metadata.membership import get_membership
+from petrel.protocol.admin_messages import KeyGeneration
+from petrel.protocol.errors import ConflictError, IncompatibleError, UnavailableError
+from petrel.protocol.signatures import Signed, sign_document
+from petrel.protocol.signing_keys import SigningKey
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import FanOut
+from petrel.server import methods
+from petrel.server.config import SECRETS_FILE, ConfigError, KeyPair, read_secrets
+from petrel.storage.encryption import select_generation
+
+
+class ClusterKeys:
+    def __init__(self, node_path: Path, store: MetadataStore, peers: Peers) -> None:
+        self._node_path = node_path
+        self._store = store
+        self._peers = peers
+        self._pairs: dict[str, KeyPair] = {}
+        """By fingerprint, oldest first."""
+        self._load_pairs()
+
+    def list_secrets(self) -> dict[int, bytes]:
+        """Return the cluster secrets by their first round. Raises IncompatibleError."""
+        return {first: bytes.fromhex(p.cluster_secret) for first, p in self._list_pairs().items()}
+
+    def sign_document(self, document: Signed) -> Signed:
+        pair = select_generation(self._list_pairs(), document.round)
+        return sign_document(document, pair.private_key)
+
+    def list_current_public_keys(self, round_number: int) -> list[str]:
+        """Return the round's key and all later ones, which a lost history may have used."""
+        pairs = list(self._pairs.values())
+        current_index = pairs.index(select_generation(self._list_pairs(), round_number))
+        return [pair.public_key for pair in pairs[current_index:]]
+
+    async def has_generation(self, fingerprint: str) -> bool:
+        if fingerprint not in self._pairs:
+            self._load_pairs()
+        return fingerprint in self._pairs
+
+    async def check_generations(self) -> None:
+        """Raise ConfigError if this node lacks a generation. Record the first one if none is."""
+        generations = self._store.snapshot.get(records.KEYS)
+        if generations is None:
+            first = next(iter(self._pairs.values()))
+            self._require_majority(await self._ask_nodes(first.fingerprint))
+            generation = KeyGeneration(first.fingerprint, SigningKey(1, first.public_key, ""))
+            await self._store.run_transaction(record_first_generation, generation)
+        for generation in generations or []:
+            if not await self.has_generation(generation.fingerprint):
+                raise ConfigError(self._describe_missing(generation))
+
+    async def require_on_nodes(self, fingerprint: str) -> None:
+        """Raise CONFLICT unless every node that answers, and a majority, has the generation."""
+        answers = await self._ask_nodes(fingerprint)
+        if lacking := sorted(node for node, has_keys in answers.items() if not has_keys):
+            raise ConflictError(
+                f"nodes {lacking} lack the new keys. Copy node-I/{SECRETS_FILE} from the cluster "
+                "directory to each node's machine, and repeat the command; no restart is needed"
+            )
+        self._require_majority(answers)
+
+    async def _ask_nodes(self, fingerprint: str) -> dict[int, bool]:
+        method, nodes = methods.HAS_KEY_GENERATION, self._peers.statuses
+        calls = FanOut({node: self._peers.call(node, method, fingerprint) for node in nodes})
+        await calls.wait_for_all(method.timeout_seconds)
+        return calls.results
+
+    def _require_majority(self, answers: dict[int, bool]) -> None:
+        quorum = get_membership(self._store.snapshot).node_count // 2 + 1
+        if (count := sum(answers.values())) < quorum:
+            raise UnavailableError(
+                f"{count} nodes have these keys in their {SECRETS_FILE}; expected {quorum}"
+            )
+
+    def _load_pairs(self) -> None:
+        self._pairs |= {pair.fingerprint: pair for pair in read_secrets(self._node_path).pairs}
+
+    def _list_pairs(self) -> dict[int, KeyPair]:
+        """By first round, in order."""
+        if (generations := self._store.snapshot.get(records.KEYS)) is None:
+            return {1: next(iter(self._pairs.values()))}
+        for generation in generations:
+            if generation.fingerprint not in self._pairs:
+                raise IncompatibleError(self._describe_missing(generation))
+        return {g.signing_key.first_round: self._pairs[g.fingerprint] for g in generations}
+
+    def _describe_missing(self, generation: KeyGeneration) -> str:
+        return (
+            f"wrong secret: {self._node_path / SECRETS_FILE} lacks the cluster secret and signing "
+            f"key of the rounds from {generation.signing_key.first_round} on. Copy the file from "
+            "the cluster directory"
+        )

@@ -1,0 +1,70 @@
+"""The operator API from which a backup is copied. It serves no upload."""
+
+from dataclasses import dataclass
+from functools import partial
+
+from aiohttp import web
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
+from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.restoration import BACKUP_PURPOSE, export_metadata, record_backup
+from petrel.metadata.rounds import get_limits
+from petrel.protocol.backups import BackupIndex, FileName
+from petrel.protocol.errors import NotFoundError
+from petrel.server.blobs.reconciler import BlobReconciler
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.http.access import OBSERVERS, Caller
+from petrel.server.http.files import RANGE_HEADER, describe_file_responses, send_file
+from petrel.server.http.openapi import BINARY_MEDIA_TYPE
+from petrel.server.http.operator.actions import OperatorActions
+from petrel.server.http.routes import route
+from petrel.storage.blob_store import BLOCK_SIZE, BlobName, parse_blob_name
+from petrel.storage.encryption import Keyring
+
+
+@dataclass(frozen=True)
+class BackupHandlers:
+    store: MetadataStore
+    blobs: ReplicatedBlobs
+    reconciler: BlobReconciler
+    keyring: Keyring
+    actions: OperatorActions
+
+    @route("POST", "/v1/backup", OBSERVERS)
+    async def get_backup_index(self, caller: Caller) -> BackupIndex:
+        """The encrypted metadata, and the files that it refers to. Only the audit log changes."""
+        await self.actions.run_action(caller, record_backup)
+        now, snapshot = self.actions.get_time(), await self.store.read_snapshot()
+        names = sorted(set(map(str, await self.reconciler.list_referenced_blobs(snapshot))))
+        metadata = await run_on_cpu(export_metadata, snapshot, names, now)
+        cluster, latest = snapshot.get(records.CLUSTER), get_latest_teacher(snapshot)
+        assert cluster is not None
+        return BackupIndex(
+            format_version=1,
+            cluster_id=cluster.cluster_id,
+            created_at=now,
+            latest_version=latest.manifest.version if latest else None,
+            latest_signature=latest.manifest.signature if latest else None,
+            files=names,
+            sealed_metadata=self.keyring.seal(BACKUP_PURPOSE, metadata),
+        )
+
+    @route(
+        "GET",
+        "/v1/backup/files/{name}",
+        OBSERVERS,
+        responses=describe_file_responses("The immutable file.", BINARY_MEDIA_TYPE),
+        raw_headers=[RANGE_HEADER],
+    )
+    async def get_backup_file(self, request: web.Request, name: FileName) -> web.StreamResponse:
+        """One of those files. Its name has its SHA-256, so only a committed file can be named."""
+        if (blob := parse_blob_name(name)) is None:
+            raise NotFoundError(f"no file is named {name}")
+        size, read_block = await self.blobs.ensure_blob(blob), partial(self._read_block, blob)
+        timeout_seconds = get_limits(self.store.snapshot).idle_timeout_seconds
+        return await send_file(request, size, blob.sha256, read_block, timeout_seconds)
+
+    async def _read_block(self, name: BlobName, offset: int) -> bytes:
+        return await self.blobs.read_range(name, offset, (offset // BLOCK_SIZE + 1) * BLOCK_SIZE)

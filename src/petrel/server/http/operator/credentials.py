@@ -1,0 +1,69 @@
+"""The API that rotates the cluster's keys and replaces lost operator tokens."""
+
+from dataclasses import dataclass
+
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import administration, keys, migrations, records
+from petrel.protocol.admin_messages import KeyGeneration, Sha256
+from petrel.protocol.errors import UnavailableError
+from petrel.protocol.signing_keys import SigningKey
+from petrel.server.cluster_keys import ClusterKeys
+from petrel.server.http.access import ALL_ROLES, PUBLIC, Caller
+from petrel.server.http.operator.actions import PROOF_PARAMETER, OperatorActions, operator_route
+from petrel.server.http.routes import route
+
+FIRST_RECORD_TIMEOUT_SECONDS = 10
+
+
+@dataclass(frozen=True)
+class CredentialHandlers:
+    store: MetadataStore
+    keys: ClusterKeys
+    actions: OperatorActions
+
+    @route("GET", "/v1/signing-keys", ALL_ROLES)
+    async def list_signing_keys(self) -> list[SigningKey]:
+        """The keys that succeed those of a credentials file, oldest first."""
+        return [generation.signing_key for generation in (await self.list_generations())[1:]]
+
+    @operator_route("GET", "keys")
+    async def list_generations(self) -> list[KeyGeneration]:
+        """Every generation of the cluster secret and the signing key, oldest first."""
+        await self.store.wait_until([records.KEYS], _list_generations, FIRST_RECORD_TIMEOUT_SECONDS)
+        return _list_generations(self.store.snapshot)
+
+    @operator_route("POST", "keys/rotate")
+    async def rotate_keys(self, caller: Caller, body: KeyGeneration) -> list[KeyGeneration]:
+        """Use a generation that the nodes already have, from the next round."""
+        await self.keys.require_on_nodes(body.fingerprint)
+        await self.actions.run_action(
+            caller, keys.rotate_keys, body, key_reason="the cluster's keys would change"
+        )
+        return await self.list_generations()
+
+    # A request without a token can have no body.
+    @route(
+        "POST",
+        "/v1/operator-recovery/{token_sha256}",
+        PUBLIC,
+        raw_headers=[PROOF_PARAMETER],
+        checks_proof=True,
+    )
+    async def recover_operator(self, caller: Caller, token_sha256: Sha256) -> list[str]:
+        """Replace every token of the role `operator` by one. Takes the cluster key and no token.
+
+        Returns the names of the revoked tokens.
+        """
+        if not migrations.is_current(await self.store.read_snapshot()):
+            raise UnavailableError("the cluster is starting, or migrating its stored data")
+        return await self.actions.run_action(
+            caller,
+            administration.recover_operator,
+            token_sha256,
+            key_reason="the operators' tokens would be replaced",
+        )
+
+
+def _list_generations(snapshot: Snapshot) -> list[KeyGeneration]:
+    return snapshot.get(records.KEYS) or []

@@ -1,0 +1,56 @@
+"""The operator API that pauses the cluster and retracts versions."""
+
+from dataclasses import dataclass
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import incidents, records
+from petrel.metadata.publication import get_latest_teacher
+from petrel.protocol.admin_messages import Pause, PauseRequest, RetractionRequest
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
+from petrel.protocol.messages import Manifest
+from petrel.server.http.access import Caller
+from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.publishing.retractor import Retractor
+
+
+@dataclass(frozen=True)
+class IncidentHandlers:
+    store: MetadataStore
+    retractor: Retractor
+    actions: OperatorActions
+
+    @operator_route("POST", "pause")
+    async def pause_rounds(self, caller: Caller, body: PauseRequest) -> Pause | None:
+        """Close and publish no round until `resume`. Uploads are still saved."""
+        await self.actions.run_action(caller, incidents.pause_rounds, body.reason)
+        return (await self.store.read_snapshot()).get(records.PAUSE)
+
+    @operator_route("POST", "resume")
+    async def resume_rounds(self, caller: Caller) -> Pause | None:
+        """End a pause. A round whose deadline has passed then closes."""
+        await self.actions.run_action(caller, incidents.resume_rounds)
+        return (await self.store.read_snapshot()).get(records.PAUSE)
+
+    @operator_route("POST", "teachers/retract")
+    async def retract_teachers(self, caller: Caller, body: RetractionRequest) -> Manifest:
+        """Retract a version and all later ones, and publish the one before under a new number.
+
+        Returns the latest manifest. No effect if the version is already retracted.
+        """
+        while True:
+            snapshot = await self.store.read_snapshot()
+            if (latest := get_latest_teacher(snapshot)) is None:
+                raise ApiError(ErrorCode.NO_TEACHER, "no teacher version is published yet")
+            if latest.manifest.find_retraction(body.version):
+                return latest.manifest
+            replacement, acknowledgements = await self.retractor.build_replacement(
+                snapshot, latest.manifest, body.version, body.reason, self.actions.get_time()
+            )
+            try:
+                await self.actions.run_action(
+                    caller, incidents.publish_replacement, replacement, acknowledgements
+                )
+            except ConflictError:
+                # A version that was published meanwhile must be retracted too.
+                if get_latest_teacher(self.store.snapshot) == latest:
+                    raise

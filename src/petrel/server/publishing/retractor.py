@@ -1,0 +1,112 @@
+"""Building the version that replaces retracted ones: an earlier state under a new number."""
+
+from datetime import datetime
+from functools import partial
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from petrel.aggregation.state import State, has_later_first_release
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import publication
+from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.records import Version
+from petrel.placement.geometry import Geometry
+from petrel.protocol.accounting import describe_retraction_privacy
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
+from petrel.protocol.messages import Manifest, Retraction
+from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.cluster_keys import ClusterKeys
+from petrel.server.concurrency import run_on_cpu, run_with_fsync
+from petrel.server.methods import TeacherDigests
+from petrel.server.publishing.manifests import describe_files
+from petrel.server.publishing.parent_state import ParentState, ParentStateCache
+from petrel.server.publishing.teacher_builder import TeacherBuilder
+from petrel.server.publishing.teacher_slices import encode_slice
+from petrel.storage.blob_store import BlobName
+
+SECTION_CELL_COUNT = 2**18
+MAX_LISTED_RETRACTION_COUNT = 100
+
+
+class Retractor:
+    def __init__(
+        self,
+        archive: Archive,
+        parents: ParentStateCache,
+        blobs: ReplicatedBlobs,
+        keys: ClusterKeys,
+    ) -> None:
+        self._archive = archive
+        self._parents = parents
+        self._blobs = blobs
+        self._keys = keys
+
+    async def build_replacement(
+        self, snapshot: Snapshot, latest: Manifest, first_version: int, reason: str, now: datetime
+    ) -> tuple[Version, Acknowledgements]:
+        """Return the signed child of `latest`, and the nodes that synced it. Raises ApiError."""
+        restored = await self._find_restored_version(snapshot, latest, first_version)
+        parent = await self._parents.load_state(latest.version)
+        if restored is None:
+            state = np.zeros_like(parent.cells)
+        else:
+            state = await self._parents.restore_state(restored)
+        digests, names = await self._write_files(state, parent, latest.round)
+        acknowledgements = await self._blobs.distribute_blobs(names)
+        repeats_first_releases = await run_on_cpu(has_later_first_release, state, parent.cells)
+        privacy = describe_retraction_privacy(latest.privacy, repeats_first_releases)
+        restored_number = restored.manifest.version if restored else None
+        retraction = Retraction(first_version, latest.version, restored_number, reason)
+        manifest = replace(
+            latest,
+            version=publication.get_next_version(snapshot),
+            parent_version=latest.version,
+            parent_signature=latest.signature,
+            privacy=publication.add_lost_privacy(snapshot, privacy),
+            published_at=now,
+            retractions=[*latest.retractions, retraction][-MAX_LISTED_RETRACTION_COUNT:],
+            **describe_files(digests, latest.image_count),
+        )
+        document = msgspec.Raw(msgspec.json.encode(self._keys.sign_document(manifest)))
+        return Version(document, digests.files["residuals"], restored_number), acknowledgements
+
+    async def _find_restored_version(
+        self, snapshot: Snapshot, latest: Manifest, first_version: int
+    ) -> Version | None:
+        """Return the last version before `first_version` that is not retracted, if any."""
+        number: int | None = first_version
+        while number is not None:
+            if (version := await self._archive.find_version(snapshot, number)) is None:
+                raise ApiError(ErrorCode.NO_TEACHER, f"version {number} is not published")
+            if number < first_version and latest.find_retraction(number) is None:
+                if number < (first_kept := publication.get_first_kept_version(snapshot)):
+                    raise ConflictError(
+                        f"version {number} would be restored, but the versions before "
+                        f"{first_kept} are pruned; retract version 1 to withhold every label"
+                    )
+                return version
+            number = version.manifest.parent_version
+        return None
+
+    async def _write_files(
+        self, state: State, parent: ParentState, round_number: int
+    ) -> tuple[TeacherDigests, list[BlobName]]:
+        image_count, finding_count = state.shape
+        geometry = Geometry(image_count, finding_count, SECTION_CELL_COUNT // finding_count, 0)
+        store = self._blobs.store
+        builder = await run_on_cpu(TeacherBuilder, geometry, parent, store)
+
+        def append_section(images: range) -> None:
+            rows = slice(images.start, images.stop)
+            builder.append_slices([encode_slice(state[rows], parent.cells[rows])])
+
+        for index in range(geometry.shard_count):
+            await run_on_cpu(partial(append_section, geometry.get_image_range(index)))
+        names = [
+            await run_with_fsync(store.commit, writer, kind, round_number)
+            for kind, writer in builder.writers.items()
+        ]
+        return builder.get_digests(), names

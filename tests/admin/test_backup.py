@@ -1,0 +1,151 @@
+"""Backups of a running cluster, and restores after the loss of every disk."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from petrel.client.errors import HistoryForkError
+from petrel.client.operator import OperatorClient
+from petrel.server.config import read_secrets
+from petrel.simulation.local_cluster import ClusterStartError
+from tests.admin.operator_support import run_command, run_json_command, wait_until
+from tests.admin.small_network import start_small_network
+from tests.shell_blocks import run_shell_block
+
+
+def lose_every_disk(network):
+    """Return where node 0's data directory was moved."""
+    cluster = network.cluster
+    for index in range(cluster.node_count):
+        cluster.kill_node(index)
+        cluster.get_data_directory(index).rename(network.directory / f"lost-{index}")
+    return network.directory / "lost-0"
+
+
+def start_restored_nodes(network):
+    for index in range(network.cluster.node_count):
+        network.cluster.start_node(index)
+    network.cluster.wait_until_ready()
+    network.operator = OperatorClient.from_credentials(network.cluster.admin_credentials_path)
+
+
+def test_runbook_continues_past_the_lost_history(tmp_path):
+    with start_small_network(tmp_path, 3) as network, network.create_client(1) as client:
+        cluster, admin_path = network.cluster, network.cluster.admin_credentials_path
+        network.publish_round()
+        network.operator.abandon_round(2)
+        run_shell_block("backup.md", 0, tmp_path)
+        for _ in range(3):
+            network.publish_round()
+        [unpublished] = network.upload_round([1])
+        saved, receipt = client.get_latest_teacher(), client.get_receipt(1)
+        run_shell_block("backup.md", 0, tmp_path)
+        actions = network.list_actions()
+        run_command(admin_path, "cluster", "rotate-keys", cluster.directory)
+        network.publish_round([0, *range(2, 8)])
+        state_digest = network.operator.get_round(6).inputs.parent_state_sha256
+        network.publish_round()
+        lost = client.get_latest_teacher().manifest
+        network.operator.revoke_sites(["site-7"])
+        restore = [admin_path, "backup", "restore", tmp_path / "backup", cluster.directory]
+        assert "may be newer than the backup" in run_command(*restore, exit_code=1)
+        old_disk = lose_every_disk(network)
+
+        run_command(*restore)
+        assert "tokens of that time work again" in run_shell_block("backup.md", 1, tmp_path)
+        start_restored_nodes(network)
+
+        assert network.list_actions()[: len(actions)] == actions
+        assert network.operator.get_status().pause.actor == "restore"
+        assert np.array_equal(network.create_client(2).get_teacher(4).codes, saved.codes)
+        assert client.get_receipt(1) == receipt
+        assert client.get_receipt(unpublished.round).round_state == "abandoned"
+        with pytest.raises(HistoryForkError):
+            client.get_latest_teacher()
+        [number] = {receipt.round for receipt in network.upload_round()}
+        run_shell_block("backup.md", 2, tmp_path)
+        network.close_round(number)
+        first = client.wait_for_teacher(number, timeout=120).manifest
+        assert first.round > lost.round + 1000 and first.version > lost.version + 1000
+        assert first.privacy.cumulative_rho > lost.privacy.cumulative_rho
+        assert network.operator.get_round(number).inputs.parent_state_sha256 == state_digest
+        network.publish_round()
+        assert "All are intact" in run_shell_block("backup.md", 0, tmp_path)
+
+        cluster.kill_node(0)
+        shutil.rmtree(cluster.get_data_directory(0))
+        old_disk.rename(cluster.get_data_directory(0))
+        cluster.start_node(0)
+        with pytest.raises(ClusterStartError, match="different histories"):
+            cluster.wait_until_ready([0])
+        shutil.rmtree(cluster.get_data_directory(0))
+        cluster.start_node(0)
+        run_command(admin_path, "status", "--wait=200")
+        network.operator.close()
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with start_small_network(tmp_path_factory.mktemp("backup"), 1) as network:
+        for _ in range(3):
+            network.publish_round()
+        wait_until(lambda: network.operator.get_round(2).enrolled_count is None)
+        yield network
+
+
+def test_backup_is_incremental_and_holds_no_secret_or_receipt_in_plaintext(network, tmp_path):
+    monitor = tmp_path / "monitor.toml"
+    admin_path = network.cluster.admin_credentials_path
+    run_command(
+        admin_path, *["operator", "add", "monitor", "--read-only", "--output-directory"], tmp_path
+    )
+    sizes = [
+        run_json_command(monitor, "backup", "create", tmp_path / "backup")["copied_bytes"]
+        for _ in range(2)
+    ]
+    assert sizes[0] > 0 and sizes[1] == 0
+    content = b"".join(path.read_bytes() for path in tmp_path.glob("backup/**/*-*"))
+    content += (tmp_path / "backup/index.json").read_bytes()
+    secrets = read_secrets(network.cluster.get_node_directory(0))
+    with network.create_client() as client:
+        private = [secrets.cluster_secret, secrets.signing_key, client.get_receipt(1).sha256]
+    for text in private:
+        assert text.encode() not in content and bytes.fromhex(text) not in content
+
+
+@pytest.mark.parametrize("pattern", ["files/codes-*", "files/receipts-*", "index.json"])
+def test_damage_is_found_by_verify_and_refused_by_restore(network, tmp_path, pattern):
+    admin_path, backup = network.cluster.admin_credentials_path, tmp_path / "backup"
+    copy = shutil.copytree(
+        network.cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")
+    )
+    run_command(admin_path, "backup", "create", backup)
+    path = next(backup.glob(pattern))
+    path.write_bytes(path.read_bytes()[:30] + b"?" + path.read_bytes()[30:])
+
+    assert "damaged" in run_command(admin_path, "backup", "verify", backup, exit_code=1)
+    assert "damaged" in run_command(admin_path, "backup", "restore", backup, copy, exit_code=1)
+    assert not (copy / "node-0/bootstrap-token").exists()
+
+    if pattern == "index.json":
+        path.unlink()
+    run_command(admin_path, "backup", "create", "--repair", backup)
+    run_command(admin_path, "backup", "verify", backup)
+
+
+def test_wrong_directories_are_refused_with_their_cause(network, tmp_path):
+    admin_path, backup = network.cluster.admin_credentials_path, tmp_path / "backup"
+    (tmp_path / "notes.txt").touch()
+    assert "neither empty" in run_command(admin_path, "backup", "create", tmp_path, exit_code=1)
+    run_command(admin_path, "backup", "create", backup)
+    with start_small_network(tmp_path, 1) as other:
+        other_path = other.cluster.admin_credentials_path
+        assert "another cluster" in run_command(other_path, "backup", "create", backup, exit_code=1)
+    restore = [admin_path, "backup", "restore", backup]
+    assert "original cluster directory" in run_command(*restore, tmp_path / "cluster", exit_code=1)
+    copy = shutil.copytree(
+        network.cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")
+    )
+    shutil.copy(tmp_path / "cluster/node-0/secrets.toml", copy / "node-0")
+    assert "wrong secret" in run_command(*restore, copy, exit_code=1)
