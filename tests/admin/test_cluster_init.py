@@ -192,6 +192,14 @@ def test_invalid_proxy_set_is_refused(tmp_path, content, message):
     assert message in result.output
 
 
+@pytest.mark.parametrize("option", ["--ignore-column=Age", "--finding=Edema"])
+def test_options_select_the_findings_of_a_proxy_set(tmp_path, option):
+    (tmp_path / "proxy.csv").write_text("Image Index,Age,Edema\n1.png,50,0\n")
+    arguments = ["init", tmp_path / "cluster", "--nodes=1", "--proxy-set", tmp_path / "proxy.csv"]
+    assert "'Age' do not look like findings" in run_cluster_command(*arguments).output
+    assert ": Edema\n" in run_cluster_command(*arguments, option).output
+
+
 def test_renewal_changes_only_the_certificates(tmp_path):
     run_cluster_command("init", tmp_path, "--nodes=2")
     files = read_tree(tmp_path)

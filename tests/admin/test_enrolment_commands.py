@@ -76,6 +76,15 @@ def test_csv_enrols_several_batches_and_changes_rosters(admin, tmp_path):
     assert get_site(credentials).findings == ["finding-00", "finding-01"]
 
 
+def test_name_with_a_slash_gets_a_file_of_its_own(admin, tmp_path):
+    (tmp_path / "sites.csv").write_text("clinic,city\nLake D/B/A Lake Hospital,Springfield\n")
+    command = ["site", "add", "--output-directory", tmp_path / "sites"]
+    run_command(admin, *command, "--from-csv", tmp_path / "sites.csv", "--id-column=clinic")
+    credentials = read_credentials(tmp_path / "sites/Lake D_B_A Lake Hospital.toml")
+    assert get_site(credentials).site == "Lake D/B/A Lake Hospital"
+    assert "share the file x_y.toml" in run_command(admin, *command, "x/y", "x_y", exit_code=1)
+
+
 @pytest.mark.parametrize(
     ("verb", "method"), [("add", "add_sites"), ("rotate", "rotate_site_token")]
 )

@@ -56,6 +56,7 @@ ACCEPTED_FORMS = {
     "European Excel": lambda frame: "\ufeff" + (frame * 1.0).to_csv(sep=";", decimal=","),
     "vertical bars": lambda frame: frame.to_csv(sep="|", lineterminator="\r\n"),
     "title and empty rows": lambda frame: "March\n\n" + frame.to_csv().replace("\nb", "\n \n\nb"),
+    "spaces before quotes": lambda frame: frame.to_csv(quoting=1).replace(",", ", "),
     "saved index": lambda frame: frame.reset_index().to_csv(),
     "concatenated files": lambda frame: frame[:1].to_csv() + frame[1:].to_csv(),
     "delimiter after each row": lambda frame: frame.to_csv().replace("0\n", "0,\n"),

@@ -54,13 +54,14 @@ def read_csv(content: bytes, schema: TableSchema, options: ColumnOptions) -> Sou
         )
     if header.next_offset == len(content):
         raise TableError("the file is empty below its header; expected one row per ID")
-    names = [" ".join(cell.strip().strip('"').splitlines()) for cell in header.cells]
+    names = [" ".join(cell.strip().splitlines()) for cell in header.cells]
     body = pa.py_buffer(content)[header.next_offset :]
     table = _parse_plain_body(body, header, names, schema)
     if table is None:
         table = _parse_body(body, header)
-    # Arrow reads an unclosed quote as one cell that holds the rest of the file.
-    if table is None or _has_line_break(table.columns[-1][-1:]):
+    # Arrow keeps quotes that follow a space, and reads all after an unclosed quote as one cell.
+    has_padded_quotes = f'{header.delimiter} "'.encode() in content[:MAX_HEADER_BYTES]
+    if table is None or has_padded_quotes or _has_line_break(table.columns[-1][-1:]):
         table = _parse_body(pa.py_buffer(_even_out_rows(content, header, schema)), header)
     if table is None:
         raise TableError("a row is longer than 1 MiB; keep only the IDs and the findings")
@@ -138,8 +139,9 @@ def _read_records(
             offset, next_line_number = line.end(), next_line_number + 1
             yield text + "\n"
 
+    reader = csv.reader(read_lines(), delimiter=delimiter, skipinitialspace=True, strict=is_strict)
     try:
-        for cells in csv.reader(read_lines(), delimiter=delimiter, strict=is_strict):
+        for cells in reader:
             yield Record(cells, delimiter, line_number, next_line_number, offset)
             line_number = next_line_number
     except csv.Error as error:
@@ -193,7 +195,7 @@ def _find_header(content: bytes, schema: TableSchema, options: ColumnOptions) ->
     known_names = set(map(normalize_name, [*schema.id_names, *schema.value_names, *user_names]))
 
     def score_header(record: Record) -> tuple[int, int, int]:
-        keys = [normalize_name(cell.strip(' "')) for cell in record.cells[:MAX_COLUMN_COUNT]]
+        keys = [normalize_name(cell) for cell in record.cells[:MAX_COLUMN_COUNT]]
         known_count = sum(
             not known_names.isdisjoint([key, strip_probability_prefix(key)]) for key in keys if key
         )

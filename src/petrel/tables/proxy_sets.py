@@ -83,7 +83,7 @@ def _describe_metadata(table: SourceTable, column_index: int) -> str | None:
     """Return why the column is probably no finding."""
     name = table.names[column_index]
     if is_unnamed(name) or METADATA_NAME.fullmatch(normalize_name(name)):
-        return f"{table.get_label(column_index)!r} is no name of one"
+        return f"{table.get_label(column_index)!r} is not the name of a finding"
     try:
         is_invalid = np.abs(table.parse_labels(column_index)) > 1
     except CellError as error:

@@ -24,7 +24,7 @@ from petrel.tables.source import LABEL_WORDS, SourceTable
 
 LIST_COLUMN_NAME = "findings"
 SCHEMA = TableSchema(
-    ("name", "site", "site_name", "hospital_name", "hospital"),
+    ("name", "site", "site_name", "hospital_name"),
     [LIST_COLUMN_NAME],
     allows_short_rows=True,
 )
