@@ -34,3 +34,5 @@ A 250 MB CSV file of 1,000,000 x 20, on four cores of a machine at a load of 65 
 Float32 alone gained little. So the first attempt also assumes single-line cells, and is discarded if any cell has a line break. Reading, checking and encoding then took 3.3, 3.1 and 2.2 CPU seconds, against 6.1, 3.6 and 3.8 in alternating runs without that attempt.
 
 Blocks of 256 KiB gained nothing. pyarrow imports pandas if it is installed, for 0.7 s; hiding it with `sys.modules["pandas"] = None` crashes pyarrow, so that cost stays.
+
+In the command benchmark, the CPU seconds of `petrel upload` went from 6.3 to 5.2 for the CSV file, 7.0 to 5.8 with shuffled rows, and 8.1 to 5.8 with gzip. The earlier figures are of one run, and unchanged commands varied by up to 25% between the two.
