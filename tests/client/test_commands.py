@@ -74,6 +74,14 @@ def test_upload_warns_of_shuffled_rows_and_its_receipt_verifies(network, shell, 
     assert (result.returncode, json.loads(result.stdout)["is_valid"]) == (1, False)
 
 
+def test_site_with_a_slash_in_its_name_gets_a_receipt(network):
+    [credentials] = network.cluster.add_sites(["Lake D/B/A Lake Hospital"])
+    with Client(credentials) as client:
+        receipt = client.upload_predictions(PREDICTIONS)
+        network.publish_round()
+        assert client.get_receipt(receipt.round).site == "Lake D/B/A Lake Hospital"
+
+
 def test_download_offers_the_cache_during_an_outage(network, credentials, interceptor, tmp_path):
     expected = network.publish_round()
     shell = SiteShell(tmp_path, interceptor.route(credentials))

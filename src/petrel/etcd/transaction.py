@@ -38,6 +38,16 @@ class Table(Generic[Record]):
         return Table(f"{self.path}/{round_number}", self.record_type)
 
 
+def _join_key(prefix: str, name: Name) -> str:
+    """A slash ends the prefix, so one in `name` is stored as a backslash, which no name has."""
+    return prefix + str(name).replace("/", "\\")
+
+
+def _split_key(key: str) -> tuple[str, str]:
+    path, _, name = key.rpartition("/")
+    return f"{path}/", name.replace("\\", "/")
+
+
 def get_table_path(key: str) -> str:
     """Return the `path` of the table that has `key`, without a round number."""
     return key.removeprefix(ROOT_PREFIX).partition("/")[0]
@@ -81,8 +91,8 @@ class Snapshot:
         revision, changed = self.revision, dict[str, dict[str, _Entry]]()
         for change in changes:
             revision = max(revision, change.revision)
-            path, _, name = change.key.rpartition("/")
-            if (entries := changed.get(prefix := f"{path}/")) is None:
+            prefix, name = _split_key(change.key)
+            if (entries := changed.get(prefix)) is None:
                 previous = self._tables.get(prefix)
                 entries = changed[prefix] = dict(previous.entries) if previous else {}
             if change.value is None:
@@ -121,7 +131,7 @@ class Snapshot:
     def get_values(self) -> dict[str, bytes]:
         """Return the encoded records of all tables, by key."""
         return {
-            f"{prefix}{name}": entry.value
+            _join_key(prefix, name): entry.value
             for prefix, version in self._tables.items()
             if prefix.startswith(ROOT_PREFIX)
             for name, entry in version.entries.items()
@@ -142,18 +152,18 @@ class Snapshot:
 
     def get_revision(self, table: Table[Record], name: Name = "") -> int:
         """Return the revision of the record's last write, or 0 if it is absent."""
-        return self.get_key_revision(f"{table.prefix}{name}")
+        return self.get_key_revision(_join_key(table.prefix, name))
 
     def get_key_revision(self, key: str) -> int:
         """Like `get_revision`, for any key of etcd."""
-        path, _, name = key.rpartition("/")
-        version = self._tables.get(f"{path}/")
+        prefix, name = _split_key(key)
+        version = self._tables.get(prefix)
         return version.entries[name].revision if version and name in version.entries else 0
 
     def list_keys(self, prefix: str) -> list[str]:
         """`prefix` ends with a slash."""
         return [
-            f"{table_prefix}{name}"
+            _join_key(table_prefix, name)
             for table_prefix, version in self._tables.items()
             if table_prefix.startswith(prefix)
             for name in version.entries
@@ -180,7 +190,7 @@ class Transaction:
     deleted_prefixes: list[str] = field(default_factory=list)
 
     def require_unchanged(self, table: Table[Record], name: Name = "") -> None:
-        self.key_conditions[f"{table.prefix}{name}"] = self.snapshot.get_revision(table, name)
+        self.key_conditions[_join_key(table.prefix, name)] = self.snapshot.get_revision(table, name)
 
     def get(self, table: Table[Record], name: Name = "") -> Record | None:
         self.require_unchanged(table, name)
@@ -195,11 +205,11 @@ class Transaction:
         return self.snapshot.get_all(table)
 
     def put(self, table: Table[Record], name: Name, record: Record) -> None:
-        key = f"{table.prefix}{name}"
+        key = _join_key(table.prefix, name)
         self.writes[key] = append_checksum(key, msgspec.json.encode(record))
 
     def delete(self, table: Table[Record], name: Name) -> None:
-        self.writes[f"{table.prefix}{name}"] = None
+        self.writes[_join_key(table.prefix, name)] = None
 
     def delete_all(self, table: Table[Record]) -> None:
         self.deleted_prefixes.append(table.prefix)
@@ -207,7 +217,7 @@ class Transaction:
     def get_writes(self, table: Table[Record]) -> dict[str, Record | None]:
         """Return the records that this transaction puts into `table`, and None for a deletion."""
         return {
-            key.removeprefix(table.prefix): (
+            _split_key(key)[1]: (
                 None if value is None else msgspec.json.decode(value, type=table.record_type)
             )
             for key, value in self.writes.items()
