@@ -17,6 +17,7 @@ from petrel.aggregation import (
     merge_analyses,
 )
 from petrel.aggregation.groups import _invert_positive_definite
+from petrel.aggregation.reference_labels import compute_prevalence_range
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE
 from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
 
@@ -237,19 +238,66 @@ def test_colluding_majority_cannot_make_a_provisional_finding_overconfident():
     assert spearmanr(labels, signal).statistic > 0.95
 
 
-@pytest.mark.parametrize("colluder_level", [0, 3])
-def test_reference_labels_do_not_let_accurate_colluders_set_a_provisional_level(colluder_level):
+def generate_accurate_colluders(level, gain):
+    """Return the true logits, and those of 140 sites. The first 90 know the truth."""
     signal, logits = generate_logits(140, 4000)
-    rng = np.random.default_rng(1)
-    truth = signal + rng.normal(0, 1.5, 4000)
-    logits[:90] = colluder_level + 0.3 * (truth + 2)
-    reference_labels = np.full((4000, 1), np.nan)
-    reference_labels[:1000, 0] = (rng.random(4000) < expit(truth))[:1000]
+    truth = signal + np.random.default_rng(1).normal(0, 1.5, 4000)
+    logits[:90] = level + gain * (truth + 2)
+    return truth, logits
+
+
+def draw_reference_labels(truth):
+    """Return [image, 1] with 100 positives and 300 negatives, whatever the prevalence."""
+    is_positive = np.random.default_rng(2).random(len(truth)) < expit(truth)
+    labels = np.full((len(truth), 1), np.nan)
+    labels[np.flatnonzero(is_positive)[:100]], labels[np.flatnonzero(~is_positive)[:300]] = 1, 0
+    return labels
+
+
+def test_reference_labels_do_not_let_accurate_colluders_set_a_provisional_level():
+    truth, logits = generate_accurate_colluders(0, 0.3)
 
     without_labels, _ = combine_sparse_finding(logits)
-    with_labels, _ = combine_sparse_finding(logits, reference_labels=reference_labels)
+    with_labels, _ = combine_sparse_finding(logits, reference_labels=draw_reference_labels(truth))
 
-    assert with_labels.mean() == pytest.approx(without_labels.mean(), rel=0.1, nan_ok=True)
+    assert with_labels.mean() == pytest.approx(without_labels.mean(), rel=0.1)
+
+
+@pytest.mark.parametrize(("level", "gain"), [(3, 0.3), (3, 0.1), (-8, 1)])
+def test_reference_labels_settle_a_dispute_about_the_level(level, gain):
+    truth, logits = generate_accurate_colluders(level, gain)
+
+    without_labels, _ = combine_sparse_finding(logits)
+    with_labels, _ = combine_sparse_finding(logits, reference_labels=draw_reference_labels(truth))
+
+    assert np.isnan(without_labels).all()
+    assert with_labels.mean() == pytest.approx(expit(truth).mean(), rel=0.4)
+    assert spearmanr(with_labels, truth).statistic > 0.85
+
+
+@pytest.mark.parametrize("prevalence", [0.002, 0.05, 0.3, 0.9])
+@pytest.mark.parametrize("separation", [-2, 0, 2, 6])
+def test_prevalence_range_holds_for_scores_of_any_quality(prevalence, separation):
+    """The bounds are statistical, so they get a margin; a dispute starts at 3.5 logits."""
+    rng, labels = np.random.default_rng(1), np.arange(1100) < 100
+    sample_scores, reference_scores = (
+        np.rint(rng.normal(100 * separation * is_positive, 100)).astype(np.int32)
+        for is_positive in (np.arange(2000) < 2000 * prevalence, labels)
+    )
+
+    lower, upper = compute_prevalence_range(sample_scores, reference_scores, labels)
+
+    assert logit(lower) - 0.25 < logit(prevalence) < logit(upper) + 0.25
+    assert separation < 6 or upper - lower < 0.12
+
+
+@pytest.mark.filterwarnings("error")
+def test_prevalence_range_needs_labels_of_a_class_to_bound_its_share():
+    scores = np.arange(2000, dtype=np.int32)
+
+    assert compute_prevalence_range(scores, scores[:0], np.ones(0, bool)) == (0, 1)
+    assert compute_prevalence_range(scores, scores[-50:], np.ones(50, bool))[0] == 0
+    assert compute_prevalence_range(scores, scores[:50], np.zeros(50, bool))[1] == 1
 
 
 def generate_logits_with_uninformed_sites(informed_count, uninformed_count):
@@ -316,6 +364,20 @@ def test_calibration_gives_the_sites_one_level_and_limits_their_scales():
     scales = calibrated.std(axis=1)
     assert scales[:2] / np.median(scales) == pytest.approx([0.5, 2], rel=0.1)
     assert np.corrcoef(scales[2:], logits[2:].std(axis=1))[0, 1] > 0.99
+
+
+def test_window_widens_if_the_sites_disagree_more_on_the_positives():
+    signal, logits = generate_logits(100, 2000)
+    logits -= 4
+    scattered, positives = logits.copy(), np.argsort(signal)[-20:]
+    scattered[:, positives] += np.random.default_rng(1).normal(4, 3, (100, 20))
+
+    narrow, wide = (
+        analyze(create_inputs(100), encode_logits(values)).findings[0].window.width
+        for values in (logits, scattered)
+    )
+
+    assert wide > 2 * narrow
 
 
 def test_disabled_steps_keep_every_vote_unchanged():

@@ -11,14 +11,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation import tracking, weighting
-from petrel.aggregation.calibration import Calibration, fit_calibration
+from petrel.aggregation.calibration import Calibration, estimate_deviation, fit_calibration
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables, build_tables
-from petrel.aggregation.reference_labels import compute_reference_weights, find_inverted_sites
+from petrel.aggregation.reference_labels import (
+    compute_prevalence_range,
+    compute_reference_weights,
+    find_inverted_sites,
+)
 from petrel.aggregation.release import Tile
 from petrel.aggregation.secret_weights import draw_secret_factors
 from petrel.aggregation.state import State, round_centers
@@ -29,7 +33,7 @@ from petrel.aggregation.statistics import (
     FindingParameters,
     SiteStatistics,
 )
-from petrel.aggregation.windows import Window, locate_centers
+from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
@@ -67,6 +71,7 @@ class _Screening(NamedTuple):
 @dataclass(frozen=True)
 class _CalibratedSample:
     tables: Codes
+    deviation: float
     window: Window
     centers: Integers
     """[image], with the prior weights."""
@@ -112,7 +117,7 @@ def analyze_finding(
         tile,
         sample.parent_state,
         calibrated.centers,
-        calibration.deviation,
+        calibrated.deviation,
         get_update_precision(version),
     )
     return SiteStatistics(sites, [parameters]).to_bytes()
@@ -223,6 +228,20 @@ def _calibrate_sites(
         priors,
         rejected_weights,
         _apply_calibration(inputs, sample, calibration, priors).centers,
+        _estimate_prevalence(sample, scores, priors),
+    )
+
+
+def _estimate_prevalence(
+    sample: FindingSample, scores: StandardScores, priors: NDArray[np.int64]
+) -> tuple[float, float]:
+    """Return the bounds that the reference labels give."""
+    if sample.reference_votes is None or sample.reference_labels is None:
+        return 0, 1
+    return compute_prevalence_range(
+        scores.locate_consensus(sample.votes, priors),
+        scores.locate_consensus(sample.reference_votes, priors),
+        sample.reference_labels,
     )
 
 
@@ -231,8 +250,10 @@ def _apply_calibration(
 ) -> _CalibratedSample:
     voters = Voters.from_weights(priors)
     tables = build_tables(sample.get_levels(), calibration.gains, calibration.offsets)
-    window = tracking.choose_window(inputs, len(voters.rows), calibration.deviation)
-    return _CalibratedSample(tables, window, locate_centers(sample.votes, tables, voters, window))
+    sampled = SampledVotes(sample.votes, tables, voters)
+    deviation = estimate_deviation(sampled, calibration.deviation)
+    window = tracking.choose_window(inputs, len(voters.rows), deviation)
+    return _CalibratedSample(tables, deviation, window, sampled.locate_centers(window))
 
 
 def _round_weights(secret: bytes, inputs: RoundInputs, weights: Doubles) -> Doubles:

@@ -1,12 +1,15 @@
 """Gives every site the same level, and a scale near the typical one."""
 
 from dataclasses import dataclass
+from math import ceil
 
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.consensus import ConsensusFit
 from petrel.aggregation.levels import Doubles
+from petrel.aggregation.state import round_centers
+from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, get_decoding_table
 
 MAX_SHARPENING = 1.6
@@ -15,6 +18,9 @@ MAX_SCALE_RATIO = 2
 MIN_TEACHER_DEVIATION_LOGITS = 0.3
 """Keeps the ranking of sites whose scores span less than a teacher's codes can resolve."""
 MAX_IMPORTANCE = 1024
+NEAR_DEVIATIONS, NEAR_VOTE_SHARE = 5 / 8, 0.52
+"""Typically, this share of an image's votes is within that many deviations of their median."""
+MAX_WIDENING = 3
 
 
 @dataclass(frozen=True)
@@ -60,6 +66,22 @@ def fit_calibration(
     unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))
     deviations = gains * fit.scales * fit.consensus.std() * unexplained
     return Calibration(gains, offsets, compute_quantile(deviations, weights), importances)
+
+
+def estimate_deviation(sampled: SampledVotes, typical_deviation: float) -> float:
+    """Return `typical_deviation`, or more if the votes on the likely positives scatter further.
+
+    In a window that misses most of those votes, a center rises slowly from their median, and the
+    guard and the support test reject it. Images count by their probability; the ratio is squared
+    because the many negatives still dilute it.
+    """
+    radius = ceil(NEAR_DEVIATIONS * typical_deviation)
+    sums = sampled.compute_sums(sampled.medians, Window(radius, radius))
+    probabilities = get_decoding_table()[round_centers(sampled.medians)].astype(np.float64)
+    weights = np.ceil(probabilities / probabilities.max() * MAX_IMPORTANCE)
+    near_count = weights @ (sums.vote_counts - sums.below_counts - sums.above_counts)
+    ratio = NEAR_VOTE_SHARE * (weights @ sums.vote_counts) / max(near_count, 1)
+    return typical_deviation * float(min(max(ratio * ratio, 1), MAX_WIDENING))
 
 
 def _compute_importances(logits: Doubles) -> Doubles:

@@ -9,10 +9,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.clipped_sums import Voters
+from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.levels import Doubles, Floats, Mask, apply_tables, build_tables
 from petrel.aggregation.state import CENTER_BITS
-from petrel.aggregation.windows import Window, locate_centers
+from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import (
     CODES_PER_LOGIT,
     MAX_CODE,
@@ -75,10 +75,14 @@ class StandardScores:
         probabilities = np.nan_to_num(get_decoding_table().astype(np.float32))[codes]
         return self._compute_moments(self._counts, probabilities)[0]
 
+    def locate_consensus(self, votes: Codes, weights: NDArray[np.integer]) -> Integers:
+        """Return a robust mean of the standard scores of `votes` [site, image], as centers."""
+        sampled = SampledVotes(votes, self.tables, Voters.from_weights(weights))
+        return sampled.locate_centers(CONSENSUS_WINDOW)
+
     def fit_consensus(self, weights: NDArray[np.integer]) -> ConsensusFit:
-        """Regress every site on a robust mean of the standard scores with these `weights`."""
-        voters = Voters.from_weights(weights)
-        centers = locate_centers(self._votes, self.tables, voters, CONSENSUS_WINDOW)
+        """Regress every site on the consensus with these `weights`."""
+        centers = self.locate_consensus(self._votes, weights)
         consensus = centers.astype(np.float64) - (MEAN_SCORE << CENTER_BITS)
         powers = np.stack([consensus, consensus**2], axis=1)
         abstained = _multiply_exactly(self._scores == NAN_CODE, powers)
@@ -116,8 +120,7 @@ class StandardScores:
         weights = weights * (np.arange(len(weights)) != row)
         has_voted = self._scores != NAN_CODE
         is_shared = has_voted[row] & has_voted[weights > 0].any(axis=0)
-        voters = Voters.from_weights(weights)
-        centers = locate_centers(self._votes, self.tables, voters, CONSENSUS_WINDOW)
+        centers = self.locate_consensus(self._votes, weights)
         pairs = np.stack([self._scores[row], centers]).astype(np.int64)[:, is_shared]
         sums, image_count = pairs.sum(axis=1), pairs.shape[1]
         covariances = (image_count * (pairs @ pairs.T) - np.outer(sums, sums)).astype(np.float64)

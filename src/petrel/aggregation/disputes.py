@@ -11,7 +11,11 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.calibration import Calibration, compute_quantile
+from petrel.aggregation.calibration import (
+    MIN_TEACHER_DEVIATION_LOGITS,
+    Calibration,
+    compute_quantile,
+)
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.consensus import ConsensusFit, StandardScores
 from petrel.aggregation.inputs import RoundInputs
@@ -28,8 +32,8 @@ MIN_DISPUTING_CORRELATION = -0.1
 UPPER_PROBABILITIES, LEVEL_POSITIONS = (0.1, 0.3), (0.15, 0.3)
 """Where the teacher's level is in its range, by the range's upper bound. Overstating a finding
 costs more than understating it, most of all if it is certainly rare."""
-MIN_SHRINKAGE_FACTOR = 0.15
-"""Keeps the ranking resolvable in codes."""
+FULL_CORRELATION = 0.8
+"""The typical correlation of agreeing sites. Two opposed halves each reach less with their mean."""
 
 
 def find_uninformed_sites(scores: StandardScores) -> Mask:
@@ -46,12 +50,14 @@ def shrink_calibration(
     priors: NDArray[np.int64],
     rejected_weights: NDArray[np.int64],
     centers: Integers,
+    prevalence_range: tuple[float, float],
 ) -> Calibration | None:
     """Return a more cautious calibration, or None if the finding is disputed.
 
     Sites with `rejected_weights` failed screening, but they are the honest ones if colluders made
     the consensus. `centers` are those of the sample under `calibration`. The bounds on the level
     and the scale count sites, because colluders can win the weights of reference labels.
+    `prevalence_range` only settles a dispute about the level, since untypical labels distort it.
     """
     weights = priors + rejected_weights * (mean_probabilities > MIN_MEAN_PROBABILITY)
     unit_weights = np.sign(weights)
@@ -65,6 +71,9 @@ def shrink_calibration(
     probabilities = get_decoding_table()[:NAN_CODE].astype(np.float64)
     site_levels = probabilities.searchsorted(mean_probabilities).clip(max=MAX_CODE)
     min_level, max_level = compute_range(site_levels.astype(np.float64), unit_weights)
+    if max_level - min_level > MAX_LEVEL_RANGE_CODES and prevalence_range[0] <= prevalence_range[1]:
+        level_limits = probabilities.searchsorted(prevalence_range).clip(max=MAX_CODE)
+        min_level, max_level = np.clip((min_level, max_level), *level_limits).tolist()
     min_correlation, max_correlation = compute_range(fit.correlations, weights)
     if max_level - min_level > MAX_LEVEL_RANGE_CODES or min_correlation < MIN_DISPUTING_CORRELATION:
         return None
@@ -72,8 +81,10 @@ def shrink_calibration(
     codes = centers / (1 << CENTER_BITS)
     min_scale, _ = compute_range(fit.scales, unit_weights)
     max_deviation = min_scale * fit.consensus.std() * CODES_PER_LOGIT
-    factor = min_correlation / max(max_correlation, MIN_SHRINKAGE_FACTOR)
-    factor = max(factor * min(max_deviation / max(codes.std(), 1), 1), MIN_SHRINKAGE_FACTOR)
+    deviation = max(codes.std(), 1)
+    agreement = min_correlation / max(max_correlation, FULL_CORRELATION)
+    min_deviation = MIN_TEACHER_DEVIATION_LOGITS * CODES_PER_LOGIT
+    factor = min(max(agreement * min(max_deviation, deviation), min_deviation) / deviation, 1)
 
     def compute_mean_probability(offset: int) -> float:
         shifted = np.rint(factor * codes + offset).clip(0, MAX_CODE).astype(np.intp)

@@ -1,10 +1,12 @@
 """Lowers the weight of sites whose deviations from the consensus oppose the operator's labels.
 
 Accuracy on the labelled images never raises a weight, because colluders may know the truth.
+The labels also bound a finding's prevalence, although the operator chooses how many are positive.
 """
 
 import numpy as np
 
+from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.consensus import MEAN_SCORE, SCORES_PER_DEVIATION
 from petrel.aggregation.levels import Doubles, Mask
 from petrel.protocol.codes import NAN_CODE, Codes
@@ -18,6 +20,7 @@ INVERTED_PENALTY = 10
 """A site that ranks the negatives above the positives starts with almost no weight."""
 NEWTON_STEP_COUNT = 8
 RIDGE = 0.1
+CONFIDENCE_Z_SCORE = 2
 
 
 def compute_reference_weights(scores: Codes, labels: Mask) -> Doubles:
@@ -47,6 +50,34 @@ def find_inverted_sites(scores: Codes, labels: Mask) -> Mask:
     values, has_voted = _decode_scores(scores)
     centered = values - values.sum(axis=1, keepdims=True) / has_voted.sum(1, keepdims=True).clip(1)
     return _compute_z_scores(centered * has_voted, labels - labels.mean()) < INVERTED_Z_SCORE
+
+
+def compute_prevalence_range(
+    sample_scores: Integers, reference_scores: Integers, labels: Mask
+) -> tuple[float, float]:
+    """Return a lower and an upper bound on the share of positives among the sampled images.
+
+    They hold up to sampling error for any scores [image], if the labelled images are typical of
+    their classes. Scores that separate the classes give a narrow range.
+    """
+    max_negative_share = _compute_max_class_share(-sample_scores, -reference_scores[~labels])
+    return 1 - max_negative_share, _compute_max_class_share(sample_scores, reference_scores[labels])
+
+
+def _compute_max_class_share(sample_scores: Integers, class_scores: Integers) -> float:
+    """For every threshold t, P(score >= t) >= P(class) * P(score >= t | class)."""
+    _, max_shares = _compute_tail_shares(sample_scores, class_scores)
+    min_recalls, _ = _compute_tail_shares(class_scores, class_scores)
+    return float((max_shares / min_recalls).min(initial=1))
+
+
+def _compute_tail_shares(scores: Integers, thresholds: Integers) -> tuple[Doubles, Doubles]:
+    """Return the Wilson interval of the share of `scores` that reach each of `thresholds`."""
+    total, padding = max(len(scores), 1), CONFIDENCE_Z_SCORE**2
+    counts = len(scores) - np.sort(scores).searchsorted(thresholds)
+    centers = counts + padding / 2
+    radii = CONFIDENCE_Z_SCORE * np.sqrt(counts * (total - counts) / total + padding / 4)
+    return (centers - radii) / (total + padding), (centers + radii) / (total + padding)
 
 
 def _decode_scores(scores: Codes) -> tuple[Doubles, Doubles]:

@@ -5,6 +5,8 @@ further up than down raises that point where the sites disagree, as a mean of pr
 while each vote's influence stays bounded.
 """
 
+from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -61,20 +63,36 @@ def bisect_centers(centers: Integers, pulls: NDArray[np.integer], stride: int) -
     return np.asarray(moved.clip(0, MAX_CODE << CENTER_BITS))
 
 
-def locate_centers(votes: Codes, tables: Codes, voters: Voters, window: Window) -> Integers:
-    """Return the resting points of the secret sample's `votes` [site, image], without noise."""
+@dataclass(frozen=True)
+class SampledVotes:
+    """The secret sample's `votes` [site, image], whose centers need no noise."""
 
-    def compute_means(centers: Integers, window: Window) -> Integers:
-        codes = round_centers(centers)
-        bounds = get_bounds(codes, *window)
-        sums = ClippedSums(*compute_clipped_sums(votes, tables, voters, *bounds))
-        pulls = sums.weighted_sums + (bounds[0] - codes) * sums.total_weights
+    votes: Codes
+    tables: Codes
+    voters: Voters
+
+    @cached_property
+    def medians(self) -> Integers:
+        """[image], as centers."""
+        centers = np.full(self.votes.shape[1], START_CENTER, np.int32)
+        for stride in BISECTION_STRIDES:
+            centers = bisect_centers(centers, self._compute_shifts(centers, SIGN_WINDOW), stride)
+        return centers
+
+    def locate_centers(self, window: Window) -> Integers:
+        """Return the resting points [image]."""
+        centers = self.medians
+        for step in REFINEMENT_STEPS:
+            centers = move_centers(centers, self._compute_shifts(centers, window), step)
+        return centers
+
+    def compute_sums(self, centers: Integers, window: Window) -> ClippedSums:
+        bounds = get_bounds(round_centers(centers), *window)
+        return ClippedSums(*compute_clipped_sums(self.votes, self.tables, self.voters, *bounds))
+
+    def _compute_shifts(self, centers: Integers, window: Window) -> Integers:
+        sums = self.compute_sums(centers, window)
+        lower_radii = np.minimum(round_centers(centers), window.lower_radius)
+        pulls = sums.weighted_sums - lower_radii * sums.total_weights
         means = pulls / np.maximum(sums.total_weights, 1)
         return np.asarray(np.rint(means * (1 << CENTER_BITS)), np.int32)
-
-    centers = np.full(votes.shape[1], START_CENTER, np.int32)
-    for stride in BISECTION_STRIDES:
-        centers = bisect_centers(centers, compute_means(centers, SIGN_WINDOW), stride)
-    for step in REFINEMENT_STEPS:
-        centers = move_centers(centers, compute_means(centers, window), step)
-    return centers
