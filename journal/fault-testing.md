@@ -249,6 +249,9 @@ same seeds.
 | Noise of 1.25 skipped the support test | 2 again. Only one cell then failed the test, so a twelfth of the cells now get scattered votes. A noise of 3 was tried first, but it raises the quorum when all ten sites upload. A cell must have a label if and only if it has a quorum, and may be provisional only while it awaits the test |
 | The `teacher` check never failed | A proxy alters the manifest |
 
+With these checks, at 7ce8b1e, the whole suite passed: 201 tests in 16 minutes on 8 workers, at a load
+average of 50 to 90. An earlier start, at the noise of 3, was stopped after its first two failures.
+
 ## Review of three earlier changes to the suite
 
 This is a model's review, by one that wrote none of them.
