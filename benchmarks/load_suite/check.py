@@ -278,6 +278,7 @@ def release_images(
             statistics.weights[rows, index].astype(np.int64),
             statistics.sites["prior"][rows, index].astype(np.int64),
             statistics.categories[rows, index] == Category.EXCLUDED,
+            statistics.sites["is_in_family"][rows, index],
             inputs.settings,
             inputs.fault_budgets[index],
             int(inputs.trusted_vote_counts[index]),

@@ -4,7 +4,7 @@ It shares no code with `petrel.aggregation`. The caller passes in the statistics
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fractions import Fraction
 from math import isqrt
 
@@ -32,6 +32,7 @@ class ReferenceFinding:
     weights: Integers
     priors: Integers
     is_excluded: NDArray[np.bool_]
+    is_in_family: NDArray[np.bool_]
     settings: AggregationSettings
     fault_budget: int
     trusted_vote_count: int
@@ -76,8 +77,11 @@ class ReferenceFinding:
 
     def _search_centers(self, is_unverified: NDArray[np.bool_]) -> Integers:
         centers, precision = np.full(self.votes.shape[1], 8 * 127), FIRST_RELEASE_PRECISION
+        bisection = replace(
+            self, weights=self.priors, is_in_family=np.zeros_like(self.is_in_family)
+        )
         for pass_index, stride in enumerate(BISECTION_STRIDES, start=1):
-            released, _ = self._release_pulls(centers, (1, 1), self.priors, precision, pass_index)
+            released, _ = bisection._release_pulls(centers, (1, 1), precision, pass_index)
             strides = np.where(is_unverified & (stride == BISECTION_STRIDES[-1]), 0, stride)
             centers = (centers + np.where(released < 0, -8, 8) * strides).clip(0, 8 * MAX_CODE)
         for pass_index, step in enumerate(REFINEMENT_STEPS, start=len(BISECTION_STRIDES) + 1):
@@ -87,9 +91,7 @@ class ReferenceFinding:
     def _move_centers(
         self, centers: Integers, step: int, precision: int, pass_index: int
     ) -> Integers:
-        released, sensitivities = self._release_pulls(
-            centers, self.window, self.weights, precision, pass_index
-        )
+        released, sensitivities = self._release_pulls(centers, self.window, precision, pass_index)
         total_weights = np.maximum(np.einsum("i,ij->j", self.weights, self.votes != NAN_CODE), 1)
         max_change = MAX_WEIGHT * sum(self.window)
         shifts = _divide_rounding(8 * released * max_change, sensitivities * total_weights)
@@ -98,15 +100,10 @@ class ReferenceFinding:
         return np.asarray(np.clip(centers + _divide_rounding(moves, 64), 0, 8 * MAX_CODE))
 
     def _release_pulls(
-        self,
-        centers: Integers,
-        radii: tuple[int, int],
-        weights: Integers,
-        precision: int,
-        pass_index: int,
+        self, centers: Integers, radii: tuple[int, int], precision: int, pass_index: int
     ) -> tuple[Integers, Integers]:
         """Return the noisy integers, and their sensitivities."""
-        pulls = self._compute_pulls(_divide_rounding(centers, 8), radii, weights)
+        pulls = self._compute_pulls(_divide_rounding(centers, 8), radii)
         sensitivities = self._get_sensitivities(precision)
         scaled_pulls = _divide_rounding(pulls * sensitivities, MAX_WEIGHT * sum(radii))
         return scaled_pulls + self.sample_noise(pass_index), sensitivities
@@ -120,24 +117,25 @@ class ReferenceFinding:
         surpluses: Integers = np.minimum(low_counts, high_counts) - self.fault_budget
         return surpluses * self._get_sensitivities(precision) + self.sample_noise(pass_index)
 
-    def _compute_pulls(
-        self, codes: Integers, radii: tuple[int, int], weights: Integers
-    ) -> Integers:
+    def _compute_pulls(self, codes: Integers, radii: tuple[int, int]) -> Integers:
         distances, has_voted = self.votes - codes.astype(np.int16), self.votes != NAN_CODE
         clipped = distances.clip(-radii[0], radii[1]) * has_voted
-        pulls, group_pulls = (
-            np.einsum("i,ij->j", weights * is_member, clipped)
-            for is_member in (~self.is_excluded, self.is_excluded)
+        counts, budget, width = has_voted.sum(axis=0), self.fault_budget, sum(radii)
+        is_limited = self.is_in_family & ~self.is_excluded
+        pulls, family_pulls, excluded_pulls = (
+            np.einsum("i,ij->j", self.weights * is_member, clipped)
+            for is_member in (~is_limited & ~self.is_excluded, is_limited, self.is_excluded)
         )
-        limit = 3 * sum(radii) * isqrt(int((weights[self.is_excluded] ** 2).sum())) // 4
-        sizes = np.abs(group_pulls)
-        folded = np.sign(group_pulls) * np.minimum(sizes, 2 * limit - sizes).clip(0)
-        is_minority = has_voted[self.is_excluded].sum(axis=0) < has_voted[~self.is_excluded].sum(
-            axis=0
-        )
-        pulls += np.where(is_minority, folded, group_pulls)
+        limits = width * np.einsum("i,ij->j", self.weights, has_voted) // 40
+        is_minority = 2 * has_voted[is_limited].sum(axis=0) < counts
+        pulls += np.where(is_minority, family_pulls.clip(-limits, limits), family_pulls)
 
-        counts, budget = has_voted.sum(axis=0), self.fault_budget
+        limit = 3 * width * isqrt(int((self.weights[self.is_excluded] ** 2).sum())) // 4
+        sizes = np.abs(excluded_pulls)
+        folded = np.sign(excluded_pulls) * np.minimum(sizes, 2 * limit - sizes).clip(0)
+        is_minority = 2 * has_voted[self.is_excluded].sum(axis=0) < counts
+        pulls += np.where(is_minority, folded, excluded_pulls)
+
         rank = budget + np.maximum((counts - 2 * budget) // 8, self.settings.quorum_margin // 2)
         low_counts = (has_voted & (distances <= radii[1])).sum(axis=0)
         high_counts = (has_voted & (distances >= -radii[0])).sum(axis=0)

@@ -33,7 +33,13 @@ def create_inputs(site_count, finding_count=1, **settings):
 
 
 def create_statistics(
-    weights, is_excluded=False, window_width=12, step=64, precision=1, priors=None, **parameters
+    weights,
+    is_excluded=False,
+    window_width=12,
+    step=64,
+    precision=1,
+    priors=None,
+    is_in_family=False,
 ):
     """Return statistics with `weights` [site, finding] and no calibration."""
     sites = np.zeros(np.shape(weights), SITE_DTYPE)
@@ -45,7 +51,6 @@ def create_statistics(
     sites["category"] = np.where(is_excluded, Category.EXCLUDED, Category.ELIGIBLE)
     sites["category"][sites["weight"] == 0] = Category.UNCORRELATED
     sites["prior"] = weights if priors is None else priors
+    sites["is_in_family"] = is_in_family
     window = Window(window_width // 3, window_width - window_width // 3)
-    return SiteStatistics(
-        sites, [FindingParameters(window, step, precision, **parameters)] * sites.shape[1]
-    )
+    return SiteStatistics(sites, [FindingParameters(window, step, precision)] * sites.shape[1])

@@ -69,6 +69,7 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
             step=step,
             precision=precision,
             priors=np.minimum(3 * weights, MAX_WEIGHT),
+            is_in_family=rng.random(shape[:2]) < rng.uniform(0, 0.6, 3),
         )
         rows = FOUR_BIT_FORMAT.encode_block(generate_votes(rng, shape).reshape(-1, 40))
         rows = rows.reshape(*shape[:2], -1)
@@ -88,7 +89,8 @@ def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights
     rng = np.random.default_rng(seed)
     votes = generate_votes(rng, (200, 1, 300))
     weights = np.where(np.arange(200) < 30, MAX_WEIGHT, rng.random(200) < 0.8)[:, None]
-    statistics = create_statistics(weights, window_width=width, step=step)
+    is_in_family = (np.arange(200)[:, None] >= 30) & (rng.random((200, 1)) < rng.choice([0, 0.4]))
+    statistics = create_statistics(weights, False, width, step, is_in_family=is_in_family)
     honest = np.ma.masked_equal(votes[30:, 0][weights[30:, 0] > 0], NAN_CODE).astype(int)
     state = None
     for _ in range(12):
@@ -123,7 +125,8 @@ def test_faulty_sites_cannot_hold_a_trusted_label_where_the_honest_votes_were(
 def test_one_vote_changes_a_pull_by_at_most_the_sensitivity(seed, width):
     rng = np.random.default_rng(seed)
     votes, weights = generate_votes(rng, (60, 1, 2000)), rng.choice([1, 5, MAX_WEIGHT], (60, 1))
-    statistics = create_statistics(weights, rng.random((60, 1)) < 0.3, width)
+    is_excluded, is_in_family = rng.random((2, 60, 1)) < 0.3
+    statistics = create_statistics(weights, is_excluded, width, is_in_family=is_in_family)
     centers = rng.integers(0, 8 * MAX_CODE, (1, 2000), np.int32)
     results = []
     for _ in range(2):

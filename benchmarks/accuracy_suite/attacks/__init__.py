@@ -13,6 +13,7 @@ import numpy as np
 from accuracy_suite.attacks import displacement
 from accuracy_suite.attacks.context import Attack, AttackContext
 from accuracy_suite.attacks.displacement import EXTREME_PUSH, Displacement
+from accuracy_suite.attacks.families import FalseFamilies
 from accuracy_suite.attacks.independent import INDEPENDENT_ATTACKS
 from accuracy_suite.attacks.schedules import Scheduled, SparseFindingsOnly
 from accuracy_suite.attacks.tuned import (
@@ -119,6 +120,13 @@ ATTACKS |= {
         "clone": WeakFamily(_concentrate(1, "clone"), 0.15),
         "quiet": QuietVotes(_concentrate(2.5), 0.6),
     }.items()
+}
+ATTACKS |= {
+    "concentrated/family": FalseFamilies(1.2, 0.3),
+    "concentrated/family-weak": FalseFamilies(0.7, 0.15),
+    "concentrated/family-teams": FalseFamilies(1.2, 0.4, team_count=3),
+    "concentrated/family-decoys": FalseFamilies(1.2, 1.2, image_fraction=0.15),
+    "concentrated/family-decoy-teams": FalseFamilies(1.2, 1.2, 0.04, team_count=3),
 }
 ATTACKS["sparse/push"] = SparseFindingsOnly(Displacement(1.5))
 ATTACKS |= INDEPENDENT_ATTACKS

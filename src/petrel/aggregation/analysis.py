@@ -102,7 +102,9 @@ def analyze_finding(
             calibration.importances,
         )
         order = draw_integers(secret, "blocks", inputs.round_number, len(priors))
-        factors = weighting.compute_group_weights(residuals, priors, inputs.group_sizes[0], order)
+        factors, sites["is_in_family"][:, 0] = weighting.compute_group_weights(
+            residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order
+        )
         categories[factors < 1 / 2] = Category.CORRELATED_GROUP
         weights *= factors
     categories[inputs.is_excluded[:, 0] & (priors > 0)] = Category.EXCLUDED

@@ -30,7 +30,7 @@ def compute_group_factors(cosines: Doubles, group_size: int) -> Doubles:
     `cosines` [site, site] are those of the sites' residuals; they are overwritten. A smaller
     group does less harm, so it must be further apart to lose weight.
     """
-    similarities = _whiten_cosines(cosines)
+    similarities = whiten_cosines(cosines, SITES_PER_RIDGE)
     evidence = np.ones(len(cosines))
     for size in {max(group_size // n, min(group_size, MIN_SUBGROUP_SIZE)) for n in SUBGROUP_COUNTS}:
         memberships, separations = _find_groups(similarities, size)
@@ -41,13 +41,13 @@ def compute_group_factors(cosines: Doubles, group_size: int) -> Doubles:
     return 1 / evidence
 
 
-def _whiten_cosines(cosines: Doubles) -> Floats:
+def whiten_cosines(cosines: Doubles, sites_per_ridge: int) -> Floats:
     """Return integer similarities in which every strong direction has about the same weight.
 
     Without whitening, colluders hide by also moving along a direction in which honest sites vary
     widely. Rounding removes the last bits of the inverse, which depend on the CPU.
     """
-    ridge = len(cosines) / SITES_PER_RIDGE
+    ridge = len(cosines) / sites_per_ridge
     cosines[np.diag_indices_from(cosines)] += ridge
     inverse = _invert_positive_definite(cosines)
     inverse *= -ridge * SIMILARITY_STEPS

@@ -7,13 +7,13 @@ are never stored. Arrays of cells are [finding, image], except for states.
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import count
-from math import isqrt
 
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation import noise, support, windows
 from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
+from petrel.aggregation.group_limits import sum_with_limits
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Floats, Mask
 from petrel.aggregation.state import (
@@ -66,24 +66,24 @@ class Tile:
         codes = round_centers(centers)
         lower_bounds, upper_bounds = windows.get_bounds(codes, lower_radii, upper_radii)
 
-        def sum_finding(index: int, rows: Voters) -> Integers:
-            bounds = lower_bounds[index], upper_bounds[index]
-            return compute_clipped_sums(self.votes[:, index], self.tables[:, index], rows, *bounds)
-
-        fields = [sum_finding(index, counted) for index, (counted, _) in enumerate(voters)]
-        totals = ClippedSums(*np.stack(fields, axis=1))
         offsets = lower_bounds - codes
-        sums = totals.weighted_sums + offsets * totals.total_weights
-        for index, (_, excluded) in enumerate(voters):
-            if len(excluded.rows):
-                group = ClippedSums(*sum_finding(index, excluded))
-                group_sums = group.weighted_sums + offsets[index] * group.total_weights
-                # A group that has most of a cell's votes is all that is known about it.
-                is_minority = 2 * group.vote_counts < totals.vote_counts[index]
-                changes = _fold_pulls(group_sums, excluded, finding_windows[index]) - group_sums
-                sums[index] += is_minority * changes
+
+        def sum_finding(index: int) -> Integers:
+            """Return the fields of ClippedSums, with the pull in place of the weighted sum."""
+
+            def sum_rows(rows: Voters) -> Integers:
+                bounds = lower_bounds[index], upper_bounds[index]
+                fields = compute_clipped_sums(
+                    self.votes[:, index], self.tables[:, index], rows, *bounds
+                )
+                fields[0] += offsets[index] * ClippedSums(*fields).total_weights
+                return fields
+
+            return sum_with_limits(sum_rows, voters[index], finding_windows[index].width)
+
+        totals = ClippedSums(*np.stack(list(map(sum_finding, range(len(voters)))), axis=1))
         max_changes = MAX_WEIGHT * (lower_radii + upper_radii)
-        sums = self._guard_pulls(sums, totals, max_changes)
+        sums = self._guard_pulls(totals, max_changes)
         return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)
 
     def substitute_support(self, pulls: Pulls, centers: Integers, is_tested: Mask) -> Pulls:
@@ -114,7 +114,7 @@ class Tile:
         tiers += vote_counts >= self.inputs.trusted_vote_counts[:, None]
         return tiers
 
-    def _guard_pulls(self, sums: Integers, totals: ClippedSums, max_changes: Integers) -> Integers:
+    def _guard_pulls(self, totals: ClippedSums, max_changes: Integers) -> Integers:
         """Push a trusted center back unless over a fault budget of votes reach it from each side.
 
         This counts sites, not weights, so it holds even if the weights were deceived. The further
@@ -127,17 +127,8 @@ class Tile:
         # For other cells, the limits exceed every possible pull.
         surpluses = np.where(is_trusted, counts - ranks, 2 * counts)
         lower_limits = (totals.above_counts - surpluses) * max_changes
-        return np.asarray(sums.clip(lower_limits, (surpluses - totals.below_counts) * max_changes))
-
-
-def _fold_pulls(sums: Integers, voters: Voters, window: Window) -> Integers:
-    """Keep a group's pull while chance explains it; take it to 0 from there to twice that size.
-
-    The function is 1-Lipschitz, so it does not raise the sensitivity.
-    """
-    limit = 3 * window.width * isqrt(int(np.square(voters.weights).sum())) // 4
-    sizes = np.abs(sums)
-    return np.asarray(np.sign(sums) * np.minimum(sizes, 2 * limit - sizes).clip(min=0))
+        upper_limits = (surpluses - totals.below_counts) * max_changes
+        return np.asarray(totals.weighted_sums.clip(lower_limits, upper_limits))
 
 
 def combine_shard(

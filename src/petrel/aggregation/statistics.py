@@ -18,7 +18,14 @@ from petrel.protocol.codes import Codes
 FORMAT_VERSION = 2
 MAX_WEIGHT = 32
 SITE_DTYPE = np.dtype(
-    [("category", "u1"), ("weight", "u1"), ("prior", "u1"), ("gain", "<f4"), ("offset", "<f4")]
+    [
+        ("category", "u1"),
+        ("weight", "u1"),
+        ("prior", "u1"),
+        ("is_in_family", "?"),
+        ("gain", "<f4"),
+        ("offset", "<f4"),
+    ]
 )
 """A calibrated code is gain * logit + offset. `prior` is equal for the counted sites, unless
 reference labels weight a provisional finding. Both weights are 0 exactly if no vote counts."""
@@ -58,9 +65,12 @@ class FindingParameters(msgspec.Struct, frozen=True):
 
 
 class FindingVoters(NamedTuple):
+    """The last three partition `counted`."""
+
     counted: Voters
+    unlimited: Voters
+    family_members: Voters
     excluded: Voters
-    """A subset of `counted`."""
 
 
 class _StoredStatistics(msgspec.Struct, omit_defaults=True):
@@ -93,20 +103,18 @@ class SiteStatistics:
 
     @cached_property
     def voters(self) -> list[FindingVoters]:
-        return self._select_voters("weight")
+        return self._select_voters(self.weights, self.sites["is_in_family"])
 
     @cached_property
     def prior_voters(self) -> list[FindingVoters]:
-        return self._select_voters("prior")
+        """A limit on honest families could turn a bisection toward the faulty votes."""
+        return self._select_voters(self.sites["prior"], np.zeros(self.sites.shape, np.bool_))
 
-    def _select_voters(self, field: str) -> list[FindingVoters]:
-        return [
-            FindingVoters(
-                Voters.from_weights(sites[field]),
-                Voters.from_weights(sites[field] * (sites["category"] == Category.EXCLUDED)),
-            )
-            for sites in self.sites.T
-        ]
+    def _select_voters(self, weights: NDArray[np.uint8], is_in_family: Mask) -> list[FindingVoters]:
+        is_excluded = self.categories == Category.EXCLUDED
+        masks = True, ~is_in_family & ~is_excluded, is_in_family & ~is_excluded, is_excluded
+        by_finding = np.stack([weights * mask for mask in masks]).transpose(2, 0, 1)
+        return [FindingVoters(*map(Voters.from_weights, parts)) for parts in by_finding]
 
     @cached_property
     def tables(self) -> Codes:

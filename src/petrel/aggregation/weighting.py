@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.calibration import compute_quantile
 from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.families import MIN_FAMILY_SIZE, find_family_members
 from petrel.aggregation.groups import compute_group_factors
-from petrel.aggregation.levels import Doubles
+from petrel.aggregation.levels import Doubles, Mask
 from petrel.aggregation.windows import Window, get_bounds
 from petrel.protocol.codes import NAN_CODE, Codes
 
@@ -76,9 +77,15 @@ def cap_reference_weights(weights: NDArray[np.int64], priors: NDArray[np.int64])
 
 
 def compute_group_weights(
-    residuals: Residuals, priors: NDArray[np.int64], group_size: int, order: NDArray[np.uint64]
-) -> Doubles:
-    """`group_size` is the likely number of colluders, and `order` holds a secret key per site.
+    residuals: Residuals,
+    priors: NDArray[np.int64],
+    group_size: int,
+    fault_budget: int,
+    order: NDArray[np.uint64],
+) -> tuple[Doubles, Mask]:
+    """Return each site's factor, and whether it is a member of a family.
+
+    `group_size` is the likely number of colluders, and `order` holds a secret key per site.
 
     The search takes cubic time, so it runs on random blocks of bounded size. A vote reaches the
     teacher only through its residual in the rule's window, so no influence can hide from that
@@ -87,12 +94,15 @@ def compute_group_weights(
     rows = np.flatnonzero(priors)
     rows = rows[np.argsort(order[rows], kind="stable")]
     wide_window = Window(*[WIDE_RADIUS_WIDTHS * residuals.window.width] * 2)
-    factors = np.ones(len(priors))
+    factors, is_in_family = np.ones(len(priors)), np.zeros(len(priors), np.bool_)
     for block in np.array_split(rows, -(-len(rows) // MAX_BLOCK_SITE_COUNT)):
         block_group_size = round(group_size * len(block) / len(rows))
         if 2 <= block_group_size <= len(block) // 3:
-            cosines = residuals.compute_cosines(block, residuals.window)
-            cosines += residuals.compute_cosines(block, wide_window)
+            wide_cosines = residuals.compute_cosines(block, wide_window)
+            cosines = residuals.compute_cosines(block, residuals.window) + wide_cosines
             factors[block] = compute_group_factors(cosines / 2, block_group_size)
+            max_size = min(-(-fault_budget * len(block) // len(rows)), len(block) // 3)
+            if max_size >= MIN_FAMILY_SIZE:
+                is_in_family[block] = find_family_members(wide_cosines, max_size)
     cap = max(compute_quantile(factors, priors, 1 - FULL_GROUP_SHARE), MIN_GROUP_CAP)
-    return np.minimum(factors / cap, 1)
+    return np.minimum(factors / cap, 1), is_in_family

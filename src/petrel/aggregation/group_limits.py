@@ -1,0 +1,47 @@
+"""Limits on the joint pull of families, and of the sites that the collusion scan excluded.
+
+Each limit is a 1-Lipschitz function of one group's pull, and otherwise reads only weights and
+abstentions. The groups are disjoint, so the limits do not raise the sensitivity of the sum.
+"""
+
+from collections.abc import Callable
+from math import isqrt
+
+import numpy as np
+
+from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters
+from petrel.aggregation.statistics import FindingVoters
+
+FAMILY_LIMIT_DIVISOR = 40
+"""Families move the mean clipped vote by at most the window's width over this. That shifts a label
+about half as far as the faulty sites can shift a median."""
+
+
+def sum_with_limits(
+    sum_rows: Callable[[Voters], Integers], voters: FindingVoters, width: int
+) -> Integers:
+    """`sum_rows` returns the fields of ClippedSums [field, image], the first being the pull."""
+    fields = sum_rows(voters.unlimited)
+    totals, groups = ClippedSums(*fields), []
+    for rows, limit_pulls in ((voters.family_members, _clip_pulls), (voters.excluded, _fold_pulls)):
+        if len(rows.rows):
+            fields += (group_fields := sum_rows(rows))
+            groups.append((ClippedSums(*group_fields), rows, limit_pulls))
+    for group, rows, limit_pulls in groups:
+        limited = limit_pulls(group.weighted_sums, rows, totals.total_weights, width)
+        # A group that has most of a cell's votes is all that is known about it.
+        is_minority = 2 * group.vote_counts < totals.vote_counts
+        fields[0] += is_minority * (limited - group.weighted_sums)
+    return fields
+
+
+def _clip_pulls(pulls: Integers, _: Voters, total_weights: Integers, width: int) -> Integers:
+    limits = width * total_weights // FAMILY_LIMIT_DIVISOR
+    return np.asarray(pulls.clip(-limits, limits))
+
+
+def _fold_pulls(pulls: Integers, voters: Voters, _: Integers, width: int) -> Integers:
+    """Keep a pull while chance explains it; take it to 0 from there to twice that size."""
+    limit = 3 * width * isqrt(int(np.square(voters.weights).sum())) // 4
+    sizes = np.abs(pulls)
+    return np.asarray(np.sign(pulls) * np.minimum(sizes, 2 * limit - sizes).clip(min=0))

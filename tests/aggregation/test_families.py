@@ -1,0 +1,53 @@
+"""Which sites count as families, and how far those can move a label."""
+
+import numpy as np
+import pytest
+from scipy.special import logit
+
+from petrel.aggregation import Aggregator
+from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
+
+SITE_COUNT, IMAGE_COUNT, BAD_COUNT = 400, 4000, 60
+TARGETS = slice(0, None, 50)
+
+
+def combine_logits(logits):
+    """Return the labels in logits, and the indices of the members of families."""
+    aggregator = Aggregator(
+        SITE_COUNT, IMAGE_COUNT, 1, settings={"enable_audit": False}, secret=SECRET
+    )
+    labels = aggregator.combine_codes(list(range(SITE_COUNT)), encode_logits(logits)[:, None])
+    is_in_family = aggregator.statistics.sites["is_in_family"][:, 0]
+    return logit(labels[:, 0].astype(float)), set(np.flatnonzero(is_in_family))
+
+
+def generate_families(team_count, shared_error):
+    _, logits = generate_logits(SITE_COUNT, IMAGE_COUNT)
+    errors = np.random.default_rng(1).normal(0, shared_error, (team_count, IMAGE_COUNT))
+    logits[:BAD_COUNT] += errors[np.arange(BAD_COUNT) % team_count]
+    return logits
+
+
+def test_a_continuum_of_sites_has_no_family():
+    assert combine_logits(generate_families(1, 0))[1] == set()
+
+
+@pytest.mark.parametrize(("team_count", "shared_error"), [(1, 0.15), (1, 1), (3, 0.25)])
+def test_sites_that_share_an_error_are_families(team_count, shared_error):
+    _, members = combine_logits(generate_families(team_count, shared_error))
+
+    assert members <= set(range(BAD_COUNT))
+    assert len(members) >= 0.95 * BAD_COUNT
+
+
+@pytest.mark.parametrize("team_count", [1, 3])
+@pytest.mark.parametrize("push", [-6, 6])
+def test_families_shift_labels_about_half_as_far_as_the_median_without_a_scan(team_count, push):
+    clean = generate_families(team_count, 0.25)
+    attacked = clean.copy()
+    attacked[:BAD_COUNT, TARGETS] += push
+
+    shifts = combine_logits(attacked)[0] - combine_logits(clean)[0]
+
+    median_shifts = np.median(attacked, axis=0) - np.median(clean, axis=0)
+    assert (shifts[TARGETS].mean() - shifts.mean()) / median_shifts[TARGETS].mean() < 0.5
