@@ -6,7 +6,6 @@ It shares no code with `petrel.aggregation`. The caller passes in the statistics
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from fractions import Fraction
-from math import isqrt
 
 import numpy as np
 from numpy.typing import NDArray
@@ -130,9 +129,8 @@ class ReferenceFinding:
         is_minority = 2 * has_voted[is_limited].sum(axis=0) < counts
         pulls += np.where(is_minority, family_pulls.clip(-limits, limits), family_pulls)
 
-        limit = 3 * width * isqrt(int((self.weights[self.is_excluded] ** 2).sum())) // 4
         sizes = np.abs(excluded_pulls)
-        folded = np.sign(excluded_pulls) * np.minimum(sizes, 2 * limit - sizes).clip(0)
+        folded = np.sign(excluded_pulls) * np.minimum(sizes, 2 * (limits // 2) - sizes).clip(0)
         is_minority = 2 * has_voted[self.is_excluded].sum(axis=0) < counts
         pulls += np.where(is_minority, folded, excluded_pulls)
 

@@ -16,7 +16,8 @@ SITES_PER_RIDGE = 600
 MIN_FAMILY_SIZE = 4
 SIZE_DIVISORS = (1, 2, 4)
 MAX_CANDIDATE_COUNT = 96
-FIXED_SIZE_STEP_COUNT, FREE_SIZE_STEP_COUNT = 3, 3
+FIXED_SIZE_STEP_COUNT, FREE_SIZE_STEP_COUNT = 10, 3
+"""With 3 fixed steps, weak families lose their candidates to the honest sites' structure."""
 MAX_MEMBERS_PER_FAULT = 2
 
 

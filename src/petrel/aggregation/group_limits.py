@@ -5,7 +5,6 @@ abstentions. The groups are disjoint, so the limits do not raise the sensitivity
 """
 
 from collections.abc import Callable
-from math import isqrt
 
 import numpy as np
 
@@ -15,33 +14,35 @@ from petrel.aggregation.statistics import FindingVoters
 FAMILY_LIMIT_DIVISOR = 40
 """Families move the mean clipped vote by at most the window's width over this. That shifts a label
 about half as far as the faulty sites can shift a median."""
+EXCLUSION_LIMIT_DIVISOR = 80
+"""About twice the standard deviation that 90 independent votes of 600 give the mean."""
 
 
 def sum_with_limits(
     sum_rows: Callable[[Voters], Integers], voters: FindingVoters, width: int
 ) -> Integers:
     """`sum_rows` returns the fields of ClippedSums [field, image], the first being the pull."""
-    fields = sum_rows(voters.unlimited)
-    totals, groups = ClippedSums(*fields), []
+    fields, groups = sum_rows(voters.unlimited), []
     for rows, limit_pulls in ((voters.family_members, _clip_pulls), (voters.excluded, _fold_pulls)):
         if len(rows.rows):
-            fields += (group_fields := sum_rows(rows))
-            groups.append((ClippedSums(*group_fields), rows, limit_pulls))
-    for group, rows, limit_pulls in groups:
-        limited = limit_pulls(group.weighted_sums, rows, totals.total_weights, width)
+            group_fields = sum_rows(rows)
+            fields += group_fields
+            groups.append((ClippedSums(*group_fields), limit_pulls))
+    totals = ClippedSums(*fields)
+    for group, limit_pulls in groups:
+        limited = limit_pulls(group.weighted_sums, width * totals.total_weights)
         # A group that has most of a cell's votes is all that is known about it.
         is_minority = 2 * group.vote_counts < totals.vote_counts
         fields[0] += is_minority * (limited - group.weighted_sums)
     return fields
 
 
-def _clip_pulls(pulls: Integers, _: Voters, total_weights: Integers, width: int) -> Integers:
-    limits = width * total_weights // FAMILY_LIMIT_DIVISOR
+def _clip_pulls(pulls: Integers, pull_ranges: Integers) -> Integers:
+    limits = pull_ranges // FAMILY_LIMIT_DIVISOR
     return np.asarray(pulls.clip(-limits, limits))
 
 
-def _fold_pulls(pulls: Integers, voters: Voters, _: Integers, width: int) -> Integers:
-    """Keep a pull while chance explains it; take it to 0 from there to twice that size."""
-    limit = 3 * width * isqrt(int(np.square(voters.weights).sum())) // 4
-    sizes = np.abs(pulls)
-    return np.asarray(np.sign(pulls) * np.minimum(sizes, 2 * limit - sizes).clip(min=0))
+def _fold_pulls(pulls: Integers, pull_ranges: Integers) -> Integers:
+    """Keep a pull up to the limit, and take it to 0 from there to twice the limit."""
+    limits, sizes = pull_ranges // EXCLUSION_LIMIT_DIVISOR, np.abs(pulls)
+    return np.asarray(np.sign(pulls) * np.minimum(sizes, 2 * limits - sizes).clip(min=0))
