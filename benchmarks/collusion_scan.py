@@ -92,7 +92,7 @@ def sensitivity(name: str, shifts: tuple[float, ...], trial_count: int, seed: in
     fixed_selections = selector.selections
 
     def find_exclusions(tile: np.ndarray) -> set[int]:
-        selector.selections = fixed_selections
+        selector.selections = dict(fixed_selections)
         selector.add_tile(tile)
         return set(scan.select_exclusions(0, selector.selections[0]))
 

@@ -47,8 +47,8 @@ def _refine_candidates(similarities: Floats, max_size: int) -> tuple[Mask, Doubl
     is_member = np.eye(site_count, dtype=np.bool_)[:: -(-site_count // MAX_CANDIDATE_COUNT)]
     sizes = np.maximum(max_size // np.resize(SIZE_DIVISORS, len(is_member)), MIN_FAMILY_SIZE)
     for step in range(FIXED_SIZE_STEP_COUNT + FREE_SIZE_STEP_COUNT):
-        loadings = is_member.astype(np.float32) @ similarities
-        loadings = loadings - is_member.mean(axis=1, keepdims=True) * totals
+        loadings = (is_member.astype(np.float32) @ similarities).astype(np.float64)
+        loadings -= is_member.mean(axis=1, keepdims=True) * totals
         ordered = np.sort(loadings, axis=1)
         thresholds = ordered[np.arange(len(sizes)), -sizes - 1]
         if step >= FIXED_SIZE_STEP_COUNT:
