@@ -126,7 +126,9 @@ class GroupSearch:
         # A sum is 0 on the images on which all members abstain; they do not count.
         middles = (ordinary.shape[1] - 1 + (ordinary == 0).sum(axis=1)) // 2
         deviations = ordinary[np.arange(len(ordinary)), middles] / NormalDist().inv_cdf(0.75)
-        return np.asarray(extremes / np.where(deviations > 0, deviations, np.inf))
+        # Sites that answer yes or no agree on the median image, so chance sets a floor.
+        floors = MIN_ORDINARY_DEVIATION * np.sqrt(members.sum(axis=1).clip(min=1))
+        return np.asarray(extremes / np.maximum(deviations, floors))
 
     def _compute_cores(self, loadings: Floats) -> Floats:
         """Return the mean of each row's largest loadings, for half of the largest group."""
