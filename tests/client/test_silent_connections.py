@@ -79,14 +79,14 @@ def client(credentials, relay, monkeypatch):
         yield client
 
 
-def record_chunk_offsets(monkeypatch, on_request=lambda method: None):
+def record_chunk_offsets(monkeypatch, on_request=lambda request: None):
     """Return the list that gets the offset of every PATCH. A slow POST is rightly sent twice."""
     offsets, fetch_response = [], Endpoint.fetch_response
 
     def record_request(endpoint, method, path, **options):
         if method == "PATCH":
             offsets.append(int(options["headers"]["Upload-Offset"]))
-        on_request(method)
+        on_request(f"{method} {path}")
         return fetch_response(endpoint, method, path, **options)
 
     monkeypatch.setattr(Endpoint, "fetch_response", record_request)
@@ -96,8 +96,8 @@ def record_chunk_offsets(monkeypatch, on_request=lambda method: None):
 def test_upload_resumes_from_its_offset(client, relay, monkeypatch):
     monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 2000)
 
-    def silence_second_chunk(method):
-        if method == "PATCH" and offsets == [0, 2000]:
+    def silence_second_chunk(request):
+        if request.startswith("PATCH") and offsets == [0, 2000]:
             relay.silence_connections(after_byte_count=500)
 
     offsets = record_chunk_offsets(monkeypatch, silence_second_chunk)
@@ -108,20 +108,27 @@ def test_upload_resumes_from_its_offset(client, relay, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("silenced_method", "byte_count"),
-    [("GET", 0), ("POST", 0), ("PATCH", 0), ("PATCH", BODY_SIZE + 200)],
-    ids=["lookup", "creation", "body", "receipt"],
+    ("silenced_request", "byte_count"),
+    [
+        ("GET", 0),
+        ("POST /v1/teachers/seen", 0),
+        ("POST /v1/rounds", 0),
+        ("PATCH", 0),
+        ("PATCH", BODY_SIZE + 200),
+    ],
+    ids=["lookup", "seen version", "creation", "body", "receipt"],
 )
 def test_upload_is_saved_whichever_request_goes_silent(
-    network, client, relay, monkeypatch, silenced_method, byte_count
+    network, client, relay, monkeypatch, silenced_request, byte_count
 ):
-    def silence_once(method):
-        if method == silenced_method and not silenced_methods:
-            silenced_methods.append(method)
+    def silence_once(request):
+        if request.startswith(silenced_request) and not silenced_requests:
+            silenced_requests.append(request)
             relay.silence_connections(byte_count)
 
-    client.get_current_round()
-    silenced_methods = []
+    network.publish_round()
+    client.get_latest_teacher()
+    silenced_requests = []
     record_chunk_offsets(monkeypatch, silence_once)
     started_at = time.monotonic()
     assert client.upload_predictions(PREDICTIONS).round == network.get_round_number()

@@ -1,6 +1,7 @@
 """Checking that the newest version that this site saw is neither lost nor retracted."""
 
 import logging
+from functools import partial
 
 from petrel.client.errors import HistoryForkError, ProblemError
 from petrel.client.state import StateDirectory
@@ -57,10 +58,16 @@ class HistoryChecker:
         """Return whether the newest version seen is acknowledged as lost; see get_lost_version."""
         if (document := self._state.read_newest_document(cluster_id)) is None:
             return False
+        send = partial(
+            self._transport.send_once,
+            method="POST",
+            path="/v1/teachers/seen",
+            headers={"Content-Type": "application/json"},
+            body=bytes(document),
+            may_duplicate=True,
+        )
         try:
-            response = self._transport.send_request(
-                "POST", "/v1/teachers/seen", json=document, retry_seconds=retry_seconds
-            )
+            response = self._transport.call_with_retries(send, retry_seconds=retry_seconds)
         except ProblemError as error:
             if error.code in (ErrorCode.HISTORY_FORKED, ErrorCode.INVALID_SIGNATURE):
                 raise HistoryForkError(error.detail) from error
