@@ -66,8 +66,9 @@ class ReferenceFinding:
             released = self._release_support(centers, FIRST_RELEASE_PRECISION, 11)
             is_trusted |= is_unverified & is_first & (released >= 2432)
 
-        is_in_deadband = (centers - 8 * codes >= -16) & (centers - 8 * codes < 16) & ~is_first
-        codes = np.where(is_in_deadband, codes, _divide_rounding(centers, 8))
+        offsets = centers - 8 * codes
+        moves = np.where((offsets >= -16) & (offsets < 16), 0, 3 * _divide_rounding(offsets, 24))
+        codes = np.where(is_first, _divide_rounding(centers, 8), (codes + moves).clip(0, 254))
         tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
         state = (
             256 * codes + 8 * (centers - 8 * codes + 16) + 4 * (was_trusted | is_trusted) + tiers

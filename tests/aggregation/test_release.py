@@ -10,7 +10,7 @@ from load_suite.check import release_images
 
 from petrel.aggregation import combine_shard, convert_version_2_state, get_teacher_codes
 from petrel.aggregation.release import Tile
-from petrel.aggregation.state import get_centers
+from petrel.aggregation.state import Tier, get_centers, update_state
 from petrel.aggregation.statistics import MAX_WEIGHT
 from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
@@ -182,10 +182,22 @@ def test_first_release_finds_any_unanimous_code(code):
 
 
 @pytest.mark.parametrize(
-    ("code", "expected"), [(99, 100), (101, 100), (97, 97), (103, 103), (0, 96), (MAX_CODE, 108)]
+    ("code", "expected"), [(99, 100), (101, 100), (97, 97), (103, 103), (0, 97), (MAX_CODE, 109)]
 )
 def test_update_has_a_deadband_and_is_clipped_to_the_window(code, expected):
     assert get_labels(release_codes(600, code, release_codes(600, 100))) == (expected, expected)
+
+
+@pytest.mark.parametrize("parent_code", [0, 1, 2, 100, MAX_CODE - 2, MAX_CODE - 1, MAX_CODE])
+def test_code_moves_in_strides_and_stays_within_the_deadband(parent_code):
+    centers = np.arange(8 * MAX_CODE + 1, dtype=np.int32)
+    tiers, is_exact = np.full(len(centers), Tier.TRUSTED, np.uint8), np.ones(len(centers), bool)
+    parent = update_state(0 * centers.astype("u2"), 0 * centers + 8 * parent_code, tiers, is_exact)
+    state = update_state(parent, centers, tiers, ~is_exact)
+    codes = get_teacher_codes(state).astype(int)
+    assert np.array_equal(get_centers(state), centers)
+    assert np.abs(8 * codes - centers)[codes != parent_code].max() <= 12
+    assert (((codes - parent_code) % 3 == 0) | np.isin(codes, (0, MAX_CODE))).all()
 
 
 def test_excluded_sites_keep_their_votes_except_where_they_move_together():

@@ -78,6 +78,13 @@ def test_sections_of_consecutive_image_ranges_restore_the_codes(changed_share):
     assert np.array_equal(patched_codes, codes)
 
 
+@pytest.mark.parametrize("cell_count", [1, 2, 255, 256])
+def test_patch_restores_every_difference(cell_count):
+    codes, patched_codes = np.arange(256, dtype=np.uint8)[-cell_count:], np.zeros(cell_count, "u1")
+    apply_patch(patched_codes, encode_patch(codes, patched_codes))
+    assert np.array_equal(patched_codes, codes)
+
+
 @pytest.mark.parametrize("changed_share", [0.1, 0.2, 0.4])
 def test_patch_is_within_a_tenth_of_the_entropy(changed_share):
     assert compute_entropy_ratio(encode_patch, *generate_sparse_versions(changed_share)) < 1.1
@@ -92,8 +99,17 @@ def test_patch_is_within_a_tenth_of_the_entropy(changed_share):
         lambda patch: 2 * patch,
         lambda patch: encode_section(0, *np.zeros((2, 0), np.uint8)) + patch,
         lambda patch: encode_section(6553 * 20, *np.full((2, 600), 255, np.uint8)),
+        lambda patch: encode_section(6553 * 20, np.uint8([0xC0]), np.uint8([0x89])),
     ],
-    ids=["empty", "truncated", "no-magic-number", "too-long", "no-cells", "too-few-differences"],
+    ids=[
+        "empty",
+        "truncated",
+        "no-magic-number",
+        "too-long",
+        "no-cells",
+        "too-few-differences",
+        "no-large-difference",
+    ],
 )
 def test_malformed_patch_is_refused(damage):
     parent_codes, codes = generate_sparse_versions(0.1)

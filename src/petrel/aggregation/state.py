@@ -7,7 +7,8 @@
 | 2     | 1 if any version so far has published the cell as trusted           |
 | 0..1  | the Tier in this version                                            |
 
-The published code changes only when the offset no longer fits, which is a deadband of 2 codes.
+The published code changes only when the offset no longer fits, which is a deadband of 2 codes. It
+then moves by a multiple of 3 codes, which takes a quarter off a patch (journal/teacher-wait.md).
 A cell that was never released has state 0.
 """
 
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.levels import Mask
-from petrel.protocol.codes import NAN_CODE, Codes
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
 
 State = NDArray[np.uint16]
 
@@ -26,6 +27,7 @@ CENTER_BITS = 3
 """A center is in codes << CENTER_BITS."""
 
 _DEADBAND = 2 << CENTER_BITS
+_CODE_STRIDE = 3
 _CODE_SHIFT = 8
 _OFFSET_SHIFT = 3
 _TRUSTED_BEFORE_FLAG = 0b100
@@ -76,8 +78,10 @@ def update_state(parent: State, centers: Integers, tiers: Codes, is_exact: Mask)
     """Return the state with the new `centers` and `tiers`. `is_exact` cells have no deadband."""
     codes = (parent >> _CODE_SHIFT).astype(np.int32)
     offsets = centers - (codes << CENTER_BITS)
-    is_changed = is_exact | (offsets < -_DEADBAND) | (offsets >= _DEADBAND)
-    codes += is_changed * (round_centers(centers) - codes)
+    is_changed = (offsets < -_DEADBAND) | (offsets >= _DEADBAND)
+    stride = _CODE_STRIDE << CENTER_BITS
+    codes += is_changed * ((offsets + stride // 2) // stride * _CODE_STRIDE)
+    codes = np.where(is_exact, round_centers(centers), codes.clip(0, MAX_CODE))
     flags = parent & _TRUSTED_BEFORE_FLAG | tiers
     flags |= (tiers == Tier.TRUSTED.value) * np.uint16(_TRUSTED_BEFORE_FLAG)
     state: State = _pack_fields(codes, centers, flags) * (

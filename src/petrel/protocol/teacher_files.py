@@ -8,7 +8,9 @@
 
 A patch is a Zstandard stream of *sections*, which cover consecutive cells. A section is
 SECTION_HEADER and two byte arrays: one bit per cell, most significant first, that is set if the
-cell changes, and the differences of those cells modulo 256.
+cell changes, and the differences of those cells. A difference from -8 to 7 is a nibble, plus
+NIBBLE_BIAS; the first half of them, rounded up, are the low nibbles, and the rest the high ones.
+Any other difference has the nibble of 0, and follows as a byte, modulo 256.
 """
 
 import io
@@ -36,12 +38,7 @@ _FAST_PARSER: dict[int, int] = {
     zstd.CompressionParameter.min_match: 7,
     zstd.CompressionParameter.hash_log: 6,
 }
-# Only this one prices matches. It takes 15 times as long, so it gets only a patch's differences.
-_OPTIMAL_PARSER = _FAST_PARSER | {
-    zstd.CompressionParameter.strategy: zstd.Strategy.btopt,
-    zstd.CompressionParameter.chain_log: 6,
-    zstd.CompressionParameter.target_length: 64,
-}
+NIBBLE_BIAS = 8
 
 
 def build_labels_header(image_count: int, finding_count: int) -> bytes:
@@ -76,32 +73,23 @@ def encode_patch(codes: Codes, base_codes: Codes) -> bytes:
     differences = (codes - base_codes).reshape(-1)
     is_changed = differences != 0
     changes = differences.take(np.flatnonzero(is_changed))
-    return encode_section(codes.size, np.packbits(is_changed), changes, _OPTIMAL_PARSER)
+    return encode_section(codes.size, np.packbits(is_changed), *_pack_differences(changes))
 
 
 def apply_patch(codes: Codes, patch: bytes | memoryview) -> None:
     """Change the C-contiguous `codes` in place; raise VerificationError if `patch` is malformed."""
-    for cell_range, bitmap, changes in read_sections(patch, codes.size):
+    for cell_range, bitmap, packed in read_sections(patch, codes.size):
         cells = codes.reshape(-1, copy=False)[cell_range]
         indices = np.flatnonzero(np.unpackbits(bitmap)[: len(cells)].view(np.bool_))
-        if len(indices) != len(changes):
-            raise VerificationError(
-                f"the section at cell {cell_range.start} has {len(changes)} differences; "
-                f"expected {len(indices)}"
-            )
-        cells[indices] = cells.take(indices) + changes
+        cells[indices] = cells.take(indices) + _unpack_differences(packed, len(indices))
 
 
-def encode_section(
-    cell_count: int,
-    first_array: Codes,
-    second_array: Codes,
-    second_parser: dict[int, int] = _FAST_PARSER,
-) -> bytes:
-    """Each array gets its own frame, and so its own Huffman table."""
-    header = SECTION_HEADER.pack(cell_count, first_array.size, second_array.size)
-    first_frame = zstd.compress(header + first_array.tobytes(), options=_FAST_PARSER)
-    return first_frame + zstd.compress(second_array.tobytes(), options=second_parser)
+def encode_section(cell_count: int, first_array: Codes, *second_parts: Codes) -> bytes:
+    """The second array joins `second_parts`. Each gets its own frame, and so its Huffman table."""
+    second_size = sum(part.size for part in second_parts)
+    header = SECTION_HEADER.pack(cell_count, first_array.size, second_size)
+    contents = [header + first_array.tobytes(), *(part.tobytes() for part in second_parts)]
+    return b"".join(zstd.compress(part, options=_FAST_PARSER) for part in contents if part)
 
 
 def read_sections(
@@ -113,7 +101,7 @@ def read_sections(
     try:
         while header := reader.read(SECTION_HEADER.size):
             section_cell_count, *lengths = SECTION_HEADER.unpack(header)
-            if not max(*lengths, 1) <= section_cell_count <= cell_count - start:
+            if not max(max(lengths) // 2, 1) <= section_cell_count <= cell_count - start:
                 raise VerificationError(
                     f"a section has {section_cell_count} cells and arrays of {lengths} bytes; "
                     f"{cell_count - start} cells remain"
@@ -125,3 +113,22 @@ def read_sections(
         raise VerificationError(f"the section at cell {start} is corrupt: {error}") from error
     if start != cell_count:
         raise VerificationError(f"the sections cover {start} cells; expected {cell_count}")
+
+
+def _pack_differences(differences: Codes) -> tuple[Codes, Codes]:
+    """Huffman codes spend whole bits on a byte, which wastes less if it has two differences."""
+    nibbles = np.append(differences, np.zeros(len(differences) % 2, np.uint8)) + NIBBLE_BIAS
+    large_indices = np.flatnonzero(nibbles > 0x0F)
+    nibbles[large_indices] = NIBBLE_BIAS
+    first_half, second_half = nibbles.reshape(2, -1)
+    return np.asarray(first_half | second_half << 4, np.uint8), differences[large_indices]
+
+
+def _unpack_differences(packed: Codes, count: int) -> Codes:
+    pairs, large_differences = np.split(packed, [(count + 1) // 2])
+    differences = np.concatenate([pairs & 0x0F, pairs >> 4])[:count] - NIBBLE_BIAS
+    large_indices = np.flatnonzero(differences == 0)
+    if (len(differences), len(large_differences)) != (count, len(large_indices)):
+        raise VerificationError(f"a section's {len(packed)} bytes are not {count} differences")
+    differences[large_indices] = large_differences
+    return differences
