@@ -101,7 +101,7 @@ def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
         assert registry.can_start_handshake() != is_busy
 
 
-@pytest.mark.parametrize(("site_count", "expected_limit"), [(200, 512), (1667, 3334)])
+@pytest.mark.parametrize(("site_count", "expected_limit"), [(200, 2048), (1667, 3334)])
 def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_limit):
     registry = ConnectionRegistry(CpuScheduler(0), lambda: site_count)
     connections = [Mock() for _ in range(expected_limit + 1)]

@@ -15,14 +15,14 @@ ANONYMOUS = ""
 HANDSHAKE_CPU_FRACTION = 0.15
 # Sites wait behind a flood of new connections, so a short one is served, not queued.
 HANDSHAKE_BURST_SECONDS = 3.0
-# Each holds 256 KiB or more. If all stall, their eviction still admits 170 handshakes per second.
-MIN_ANONYMOUS_LIMIT = 512
+# Each holds up to 128 KiB. If all stall, their eviction still admits 680 handshakes per second.
+MIN_ANONYMOUS_LIMIT = 2048
 # Two round trips of a slow link. A younger connection is never evicted for a new one.
 AUTHENTICATION_GRACE_SECONDS = 3.0
 # An upload or download, and a liveness probe or a retry.
 RESERVED_COUNT_PER_CLIENT = 2
 SHARED_COUNT = 128
-# The TLS buffers of a connection that has moved bulk data stay at about 1 MiB until it closes.
+# A connection that moves bulk data buffers up to 1 MiB.
 RESERVED_BULK_COUNT_PER_CLIENT = 1
 SHARED_BULK_COUNT = 32
 MAX_SUSPECT_ADDRESS_COUNT = 16384
