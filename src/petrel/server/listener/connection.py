@@ -127,9 +127,12 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def assign_client(self, client: str) -> None:
         self._client = client
+        is_excess = not self._registry.has_connection_slot(client)
         self._registry.assign_client(self, client)
-        is_refundable = client != ANONYMOUS and self._handshake.charged_seconds
-        if is_refundable and self.get_account().consume_free_handshake():
+        account, handshake_seconds = self.get_account(), self._handshake.charged_seconds
+        if client != ANONYMOUS and handshake_seconds and account.consume_free_handshake():
+            if is_excess and not account.is_in_debt:
+                account.charge(handshake_seconds)
             self._handshake.refund()
             self._registry.clear_suspicion(self.address)
 

@@ -84,6 +84,9 @@ class ConnectionRegistry:
             if evicted := self._authenticated.add_member(client, connection):
                 evicted.abort()
 
+    def has_connection_slot(self, client: str) -> bool:
+        return self._authenticated.has_free_slot(client)
+
     def require_bulk_slot(self, connection: Registered, client: str) -> None:
         if connection in self.connections and (
             evicted := self._bulk.add_member(client, connection)
