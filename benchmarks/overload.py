@@ -16,6 +16,7 @@ import tempfile
 import time
 from collections import Counter
 from contextlib import contextmanager, nullcontext
+from itertools import product
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -92,7 +93,10 @@ class Experiment:
     def _misbehave(self, round_number: int, status_counts: Counter):
         context, processes = multiprocessing.get_context("spawn"), {}
         try:
-            for address in self._cluster.addresses:
+            # Reopening idle sockets fills a process, and would delay its TLS connections.
+            for address, idle_count in product(
+                self._cluster.addresses, (0, self._options.descriptors)
+            ):
                 plan = TrafficPlan(
                     address.public_port,
                     self._cluster.admin_credentials.ca_certificate,
@@ -101,7 +105,7 @@ class Experiment:
                     round_number,
                     self._options.images,
                     self._options.findings,
-                    idle_connection_count=self._options.descriptors,
+                    idle_connection_count=idle_count,
                 )
                 pipe, child_pipe = context.Pipe()
                 process = context.Process(target=send_traffic, args=(plan, child_pipe))

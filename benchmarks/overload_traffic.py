@@ -1,4 +1,4 @@
-"""The misbehaving clients of overload.py. One process loads one node of its local cluster."""
+"""The misbehaving clients of overload.py. Two processes load each node of its local cluster."""
 
 import asyncio
 import base64
@@ -44,6 +44,7 @@ class TrafficPlan:
     image_count: int
     finding_count: int
     idle_connection_count: int
+    """If it is positive, the process holds that many idle sockets and does nothing else."""
 
 
 class Traffic:
@@ -60,6 +61,8 @@ class Traffic:
         self._noise_body = CODES_MAGIC + b"\1" * plan.finding_count + noise
 
     def list_behaviours(self):
+        if self._plan.idle_connection_count:
+            return [self.hold_idle_connection] * self._plan.idle_connection_count
         behaviours = [partial(self.send_one_byte_chunks, None)] * CHUNKED_CONNECTION_COUNT
         # A receipt ends a site's uploads, so each site has one of these.
         upload_behaviours = cycle(
@@ -84,8 +87,7 @@ class Traffic:
             ]
         behaviours += [self.expect_continue_with_unknown_token] * CHUNKED_CONNECTION_COUNT
         behaviours += [self.hold_silent_tls_connection] * SILENT_TLS_CONNECTION_COUNT
-        behaviours += [self.send_unfinished_head] * HEADER_CONNECTION_COUNT
-        return behaviours + [self.hold_idle_connection] * self._plan.idle_connection_count
+        return behaviours + [self.send_unfinished_head] * HEADER_CONNECTION_COUNT
 
     async def send_one_byte_chunks(self, token):
         headers = {**self._get_upload_headers(), "Transfer-Encoding": "chunked"}
