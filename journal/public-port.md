@@ -106,3 +106,62 @@ and their probes on each node are the suspect.
 
 Three further pairs on a quiet machine, at commit c72b7b6, gave ratios of 1.58, 1.42 and 1.77, and 791,
 750 and 775 MiB. So the single pair at 1.50 was a good one, and both goals are still missed.
+
+## A third pass: memory
+
+The event loop's TLS transport allocates 256 KiB per connection and reads that much ahead of a paused
+protocol. `listener/tls.py` now drives two `MemoryBIO`s itself, with shared read buffers. It also
+replaced the timed `SSLObject` and its context variable.
+
+The benchmark gained all-abstaining and random bodies, stalled uploads, silent TLS connections, invalid
+`.npy` headers, `Expect` with an unknown token, `HEAD` with a range and `bytes=-0`. Outages, clocks
+and etcd's quota are not a client's to cause. Pairs on a quiet 32-core machine, two benchmarks at a
+time; the output of one run in three was lost in the last state, except with the lead.
+
+| State | Images | Lead, s | Ratio | Peak MiB |
+|---|---|---|---|---|
+| Own TLS, one misbehaving process per node | 100,000 | 0 | 0.99, 1.10, 1.08 | 209 |
+| | 100,000 | 5 | 2.19, 1.71, 2.35 | 268 |
+| 2,048 anonymous connections, excess handshakes charged, two processes | 100,000 | 0 | 1.91, 1.86 | 331 |
+| | 100,000 | 5 | 2.32, 2.72, 2.72 | 395 |
+| | 500,000 | 0 | 1.88, 2.66 | 475 |
+
+- **The first row is false.** Reopening idle sockets filled the misbehaving process, and it got about
+  30 responses in the whole burst. The earlier passes had the same single process, so their ratios
+  are not comparable with the last three rows. The idle sockets now have a process of their own.
+- 512 stalled handshakes limit a node to 170 new ones per second, and up to 38 honest attempts timed
+  out. With 2,048 none did. The gain of charging excess handshakes was not separated.
+- **Memory meets its goal; time does not.** At 500,000 images the median receipt takes 1.45 and 1.49
+  times as long, and a tail of uploads sets the ratio. At the descriptor limit, a new connection
+  waited 2 s in the kernel's accept queue, which the idle sockets nearly fill.
+
+5,001 sites from one address with 4,000 images peaked at 424 MiB during the burst, against 935 to
+1,008. That was one client process on a machine with a load of 70: 165 s, and 9,833 timeouts. Eight
+processes took 72 s at a load of 40, and the whole round, with its publication and the default cache,
+peaked at 1,081 MiB. Neither time was repeated on a quiet machine.
+
+## A burst beyond the buffers
+
+5,000 sites did not finish on the reference cluster (`reference-cluster.md`). **Wrong guess: 555
+uploads per node suffice to show it.** With three equal nodes on loopback, the median receipt came at
+0.55 of the burst. The holders must be slower than the gateway. Input was then never the limit, so
+every upload read a batch, spilled it and waited for a transfer; all became overdue, and each got one
+batch in turn.
+
+Now an upload keeps its input slots while it waits for a transfer, overdue requests get an eighth of
+the grants, and bodies past 96 wait unread. After 60 s, a gateway with a surplus also refuses a `PUT`.
+The SDK waits up to 10 minutes for a queued chunk, and probes it less often as it ages.
+
+555 `PUT`s of 8 MB at one two-core gateway, whose two peers share one core with three busy loops. One
+run each, and the changes together. The machine's load was about 30 and then 70, and the peers'
+core was not reserved, so the bursts' lengths are not comparable.
+
+| | Before | After |
+|---|---|---|
+| The gateway's receipts per 10 s | 38, 81, 25, 44, 32, 250, 85 | 58, 71, 80, 62, 52, 84, 13, and 135 moved |
+| Median receipt / burst, s | 55 / 62 | 47 / 113 |
+| Node CPU, core-s | 90 | 87 |
+| Peak MiB | 1,000 | 384 |
+
+The moved uploads went to the two starved peers, whose queues were empty, and took the last 50 s. So a
+short queue does not prove that a node is faster.

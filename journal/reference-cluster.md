@@ -28,7 +28,7 @@ stopped. Its sites never moved to another node, because it answered their probes
 
 The cause is not established. By reading, 555 uploads per gateway exceed the buffer budget, so each
 batch spills to disk, and every upload reaches the 10 s limit on waiting, which turns shortest
-remaining first into round robin. Admitting only as many bodies as the budget holds is untried.
+remaining first into round robin. It was later reproduced on loopback and fixed (`public-port.md`).
 
 ## Untried
 

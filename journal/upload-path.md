@@ -62,7 +62,7 @@ a destroyed machine was not measured there.
 ## Order
 
 Slow senders go first, then the shortest remainder. A request that has waited 10 s precedes both, so
-that proxies see traffic. A turn covers only bytes that have arrived, so a stalled sender holds none.
+that proxies see traffic (now 30 s, and a bounded share: `public-port.md`). A turn covers only bytes that have arrived, so a stalled sender holds none.
 
 **Ordering the transfers to peers is not enough.** When the event loop is the bottleneck, it reads
 every connection in each iteration and the transfer budget never fills. So the loop also admits a
