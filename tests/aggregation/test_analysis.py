@@ -17,7 +17,7 @@ from petrel.aggregation import (
     merge_analyses,
 )
 from petrel.aggregation.groups import _invert_positive_definite
-from petrel.aggregation.reference_labels import compute_prevalence_range
+from petrel.aggregation.reference_labels import compute_max_prevalence
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE
 from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
 
@@ -263,8 +263,8 @@ def test_reference_labels_do_not_let_accurate_colluders_set_a_provisional_level(
     assert with_labels.mean() == pytest.approx(without_labels.mean(), rel=0.1)
 
 
-@pytest.mark.parametrize(("level", "gain"), [(3, 0.3), (3, 0.1), (-8, 1)])
-def test_reference_labels_settle_a_dispute_about_the_level(level, gain):
+@pytest.mark.parametrize(("level", "gain"), [(3, 0.3), (3, 0.1), (5, 1)])
+def test_reference_labels_refute_colluders_who_overstate_a_provisional_finding(level, gain):
     truth, logits = generate_accurate_colluders(level, gain)
 
     without_labels, _ = combine_sparse_finding(logits)
@@ -275,29 +275,30 @@ def test_reference_labels_settle_a_dispute_about_the_level(level, gain):
     assert spearmanr(with_labels, truth).statistic > 0.85
 
 
+def test_clear_negatives_do_not_let_colluders_overstate_a_rare_provisional_finding():
+    signal, logits = generate_logits(140, 4000)
+    logits[90:] -= 5
+    labels = np.full((4000, 1), np.nan)
+    labels[np.argsort(signal)[:1000]] = 0
+
+    teacher, _ = combine_sparse_finding(logits, reference_labels=labels)
+
+    assert np.isnan(teacher).all()
+
+
 @pytest.mark.parametrize("prevalence", [0.002, 0.05, 0.3, 0.9])
 @pytest.mark.parametrize("separation", [-2, 0, 2, 6])
-def test_prevalence_range_holds_for_scores_of_any_quality(prevalence, separation):
-    """The bounds are statistical, so they get a margin; a dispute starts at 3.5 logits."""
-    rng, labels = np.random.default_rng(1), np.arange(1100) < 100
-    sample_scores, reference_scores = (
+def test_bound_on_the_prevalence_holds_for_scores_of_any_quality(prevalence, separation):
+    """The bound is statistical, so it gets a margin of a tenth."""
+    rng = np.random.default_rng(1)
+    sample_scores, positive_scores = (
         np.rint(rng.normal(100 * separation * is_positive, 100)).astype(np.int32)
-        for is_positive in (np.arange(2000) < 2000 * prevalence, labels)
+        for is_positive in (np.arange(2000) < 2000 * prevalence, np.ones(100))
     )
 
-    lower, upper = compute_prevalence_range(sample_scores, reference_scores, labels)
+    bound = compute_max_prevalence(sample_scores, positive_scores)
 
-    assert logit(lower) - 0.25 < logit(prevalence) < logit(upper) + 0.25
-    assert separation < 6 or upper - lower < 0.12
-
-
-@pytest.mark.filterwarnings("error")
-def test_prevalence_range_needs_labels_of_a_class_to_bound_its_share():
-    scores = np.arange(2000, dtype=np.int32)
-
-    assert compute_prevalence_range(scores, scores[:0], np.ones(0, bool)) == (0, 1)
-    assert compute_prevalence_range(scores, scores[-50:], np.ones(50, bool))[0] == 0
-    assert compute_prevalence_range(scores, scores[:50], np.zeros(50, bool))[1] == 1
+    assert 0.9 * prevalence < bound <= (1.3 * prevalence + 0.01 if separation == 6 else 1)
 
 
 def generate_logits_with_uninformed_sites(informed_count, uninformed_count):

@@ -19,7 +19,7 @@ from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables, build_tables
 from petrel.aggregation.reference_labels import (
-    compute_prevalence_range,
+    compute_max_prevalence,
     compute_reference_weights,
     find_inverted_sites,
 )
@@ -230,20 +230,19 @@ def _calibrate_sites(
         priors,
         rejected_weights,
         _apply_calibration(inputs, sample, calibration, priors).centers,
-        _estimate_prevalence(sample, scores, priors),
+        _bound_prevalence(sample, scores, priors),
     )
 
 
-def _estimate_prevalence(
+def _bound_prevalence(
     sample: FindingSample, scores: StandardScores, priors: NDArray[np.int64]
-) -> tuple[float, float]:
-    """Return the bounds that the reference labels give."""
+) -> float:
+    """Return the upper bound that the reference labels give."""
     if sample.reference_votes is None or sample.reference_labels is None:
-        return 0, 1
-    return compute_prevalence_range(
-        scores.locate_consensus(sample.votes, priors),
-        scores.locate_consensus(sample.reference_votes, priors),
-        sample.reference_labels,
+        return 1
+    reference_scores = scores.locate_consensus(sample.reference_votes, priors)
+    return compute_max_prevalence(
+        scores.locate_consensus(sample.votes, priors), reference_scores[sample.reference_labels]
     )
 
 

@@ -28,6 +28,9 @@ MIN_MEAN_PROBABILITY = 2e-4
 MAX_UNINFORMED_DEVIATION_LOGITS = 0.25
 """Nor did any site with such a mean whose logits deviate by less than this."""
 MAX_LEVEL_RANGE_CODES = 3.5 * CODES_PER_LOGIT
+MAX_BIAS_CODES = 2.5 * CODES_PER_LOGIT
+"""Reference labels refute a site's level only this far above the prevalence: an honest site that
+upweights its positives overstates a rare finding tenfold."""
 MIN_DISPUTING_CORRELATION = -0.1
 UPPER_PROBABILITIES, LEVEL_POSITIONS = (0.1, 0.3), (0.15, 0.3)
 """Where the teacher's level is in its range, by the range's upper bound. Overstating a finding
@@ -50,46 +53,37 @@ def shrink_calibration(
     priors: NDArray[np.int64],
     rejected_weights: NDArray[np.int64],
     centers: Integers,
-    prevalence_range: tuple[float, float],
+    max_prevalence: float,
 ) -> Calibration | None:
     """Return a more cautious calibration, or None if the finding is disputed.
 
     Sites with `rejected_weights` failed screening, but they are the honest ones if colluders made
     the consensus. `centers` are those of the sample under `calibration`. The bounds on the level
     and the scale count sites, because colluders can win the weights of reference labels.
-    `prevalence_range` only settles a dispute about the level, since untypical labels distort it.
     """
     weights = priors + rejected_weights * (mean_probabilities > MIN_MEAN_PROBABILITY)
     unit_weights = np.sign(weights)
-    voter_count = int(np.count_nonzero(weights))
+    voter_count = int(unit_weights.sum())
     honest_count = max(inputs.settings.min_contributors, voter_count - inputs.fault_budgets[0])
-    share = min(honest_count / voter_count, 1) / 2
-
-    def compute_range(values: Doubles, weights: NDArray[np.int64]) -> list[float]:
-        return [compute_quantile(values, weights, rank) for rank in (share, 1 - share)]
-
-    probabilities = get_decoding_table()[:NAN_CODE].astype(np.float64)
-    site_levels = probabilities.searchsorted(mean_probabilities).clip(max=MAX_CODE)
-    min_level, max_level = compute_range(site_levels.astype(np.float64), unit_weights)
-    if max_level - min_level > MAX_LEVEL_RANGE_CODES and prevalence_range[0] <= prevalence_range[1]:
-        level_limits = probabilities.searchsorted(prevalence_range).clip(max=MAX_CODE)
-        min_level, max_level = np.clip((min_level, max_level), *level_limits).tolist()
-    min_correlation, max_correlation = compute_range(fit.correlations, weights)
-    if max_level - min_level > MAX_LEVEL_RANGE_CODES or min_correlation < MIN_DISPUTING_CORRELATION:
+    level_range = _bound_level(mean_probabilities, unit_weights, honest_count, max_prevalence)
+    min_correlation, max_correlation = _bound_median(fit.correlations, weights, honest_count)
+    if level_range is None or min_correlation < MIN_DISPUTING_CORRELATION:
         return None
 
     codes = centers / (1 << CENTER_BITS)
-    min_scale, _ = compute_range(fit.scales, unit_weights)
+    min_scale, _ = _bound_median(fit.scales, unit_weights, honest_count)
     max_deviation = min_scale * fit.consensus.std() * CODES_PER_LOGIT
     deviation = max(codes.std(), 1)
     agreement = min_correlation / max(max_correlation, FULL_CORRELATION)
     min_deviation = MIN_TEACHER_DEVIATION_LOGITS * CODES_PER_LOGIT
     factor = min(max(agreement * min(max_deviation, deviation), min_deviation) / deviation, 1)
+    probabilities = get_decoding_table()[:NAN_CODE].astype(np.float64)
 
     def compute_mean_probability(offset: int) -> float:
         shifted = np.rint(factor * codes + offset).clip(0, MAX_CODE).astype(np.intp)
         return float(probabilities[shifted].mean())
 
+    min_level, max_level = level_range
     position = np.interp(probabilities[round(max_level)], UPPER_PROBABILITIES, LEVEL_POSITIONS)
     target = probabilities[round(min_level + position * (max_level - min_level))]
     offsets = range(-MAX_CODE, MAX_CODE)
@@ -100,3 +94,31 @@ def shrink_calibration(
         offsets=factor * calibration.offsets + offset,
         deviation=factor * calibration.deviation,
     )
+
+
+def _bound_level(
+    mean_probabilities: Doubles,
+    unit_weights: NDArray[np.int64],
+    honest_count: int,
+    max_prevalence: float,
+) -> tuple[float, float] | None:
+    """Return the range of the honest sites' median level in codes, or None if it is too wide.
+
+    `max_prevalence` is used only to settle a dispute, because untypically clear positives lower it.
+    """
+    table = get_decoding_table()[:MAX_CODE].astype(np.float64)
+    levels = table.searchsorted(mean_probabilities).astype(np.float64)
+    min_level, max_level = _bound_median(levels, unit_weights, honest_count)
+    limit = table.searchsorted(max_prevalence)
+    unrefuted_weights = unit_weights * (levels <= limit + MAX_BIAS_CODES)
+    if max_level - min_level > MAX_LEVEL_RANGE_CODES and unrefuted_weights.any():
+        min_level, max_level = _bound_median(
+            levels.clip(max=limit), unrefuted_weights, honest_count
+        )
+    return (min_level, max_level) if max_level - min_level <= MAX_LEVEL_RANGE_CODES else None
+
+
+def _bound_median(values: Doubles, weights: NDArray[np.int64], honest_count: int) -> list[float]:
+    """Return the lowest and the highest median of any `honest_count` of the sites with weight."""
+    share = min(honest_count / int(np.count_nonzero(weights)), 1) / 2
+    return [compute_quantile(values, weights, rank) for rank in (share, 1 - share)]

@@ -52,22 +52,15 @@ def find_inverted_sites(scores: Codes, labels: Mask) -> Mask:
     return _compute_z_scores(centered * has_voted, labels - labels.mean()) < INVERTED_Z_SCORE
 
 
-def compute_prevalence_range(
-    sample_scores: Integers, reference_scores: Integers, labels: Mask
-) -> tuple[float, float]:
-    """Return a lower and an upper bound on the share of positives among the sampled images.
+def compute_max_prevalence(sample_scores: Integers, positive_scores: Integers) -> float:
+    """Return an upper bound on the share of positives among the sampled images.
 
-    They hold up to sampling error for any scores [image], if the labelled images are typical of
-    their classes. Scores that separate the classes give a narrow range.
+    For every threshold t, P(score >= t) >= prevalence * P(score >= t | positive). That holds for
+    any scores [image], if the labelled positives are typical. The negatives would give a lower
+    bound, but its sampling error alone can overstate a rare finding fiftyfold.
     """
-    max_negative_share = _compute_max_class_share(-sample_scores, -reference_scores[~labels])
-    return 1 - max_negative_share, _compute_max_class_share(sample_scores, reference_scores[labels])
-
-
-def _compute_max_class_share(sample_scores: Integers, class_scores: Integers) -> float:
-    """For every threshold t, P(score >= t) >= P(class) * P(score >= t | class)."""
-    _, max_shares = _compute_tail_shares(sample_scores, class_scores)
-    min_recalls, _ = _compute_tail_shares(class_scores, class_scores)
+    _, max_shares = _compute_tail_shares(sample_scores, positive_scores)
+    min_recalls, _ = _compute_tail_shares(positive_scores, positive_scores)
     return float((max_shares / min_recalls).min(initial=1))
 
 
