@@ -8,13 +8,19 @@ from math import sqrt
 
 import numpy as np
 
-from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.clipped_sums import ClippedSums, Integers, compute_clipped_sums
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import Tile
-from petrel.aggregation.state import CENTER_BITS, State, get_centers, select_released_cells
+from petrel.aggregation.state import (
+    CENTER_BITS,
+    State,
+    get_centers,
+    round_centers,
+    select_released_cells,
+)
 from petrel.aggregation.statistics import FindingParameters
-from petrel.aggregation.windows import UNIT_STEP, Window
+from petrel.aggregation.windows import UNIT_STEP, Window, get_bounds
 from petrel.protocol.codes import CODES_PER_LOGIT
 from petrel.protocol.noise_schedule import SIGMA
 
@@ -30,6 +36,8 @@ MIN_STEP = UNIT_STEP // 8
 MAX_RESTING_STEP = UNIT_STEP * 9 // 16
 """Keeps an attack on such images below half of its effect on a median, in the one round before the
 collusion scan stops it. The limit rises only with a move that faulty sites cannot cause."""
+INSIDE_SHARE = 0.45
+"""The usual share of the votes in the window. With more, the same step moves a center further."""
 MAX_FAULTY_DISTANCE = 0.7
 """How far faulty sites can move the consensus, mainly through its calibration, in deviations."""
 MAX_STEP = UNIT_STEP * 3 // 2
@@ -68,5 +76,15 @@ def choose_parameters(
     noise_power = np.square(SIGMA / sensitivities[is_updated]).mean()
     step = round(FULL_STEP * signal_power / (signal_power + noise_power))
     excess = max(squared_distance / (deviation**2 + 1) - MAX_FAULTY_DISTANCE**2, 0)
-    max_step = round(MAX_RESTING_STEP * (1 + 3 * excess))
+    resting_step = MAX_RESTING_STEP / max(
+        _compute_inside_share(sample, centers, window) / INSIDE_SHARE, 1
+    )
+    max_step = round(resting_step * (1 + 3 * excess))
     return FindingParameters(window, min(max(step, MIN_STEP), max_step, MAX_STEP), precision)
+
+
+def _compute_inside_share(sample: Tile, centers: Integers, window: Window) -> float:
+    votes, tables, voters = sample.votes[:, 0], sample.tables[:, 0], sample.statistics.voters[0]
+    bounds = get_bounds(round_centers(centers), *window)
+    sums = ClippedSums(*compute_clipped_sums(votes, tables, voters.counted, *bounds).sum(axis=1))
+    return float(1 - (sums.below_counts + sums.above_counts) / sums.vote_counts)
