@@ -1,15 +1,16 @@
-"""One site's requests on asyncio, with the endpoint order and the timeouts of the SDK.
+"""One site's requests on asyncio, under the SDK's retry loop.
 
 The SDK blocks and holds each teacher in memory, so one process cannot run hundreds of its clients
 at full size.
 """
 
 import asyncio
-import random
+import copy
+import math
 import ssl
-import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from typing import TypeVar
 
@@ -17,15 +18,10 @@ import aiohttp
 import msgspec
 
 from load_suite.bodies import Body
-from petrel.client.errors import ProblemError
+from petrel.client.endpoint import Endpoint, run_in_background
+from petrel.client.errors import ProblemError, TransportError
 from petrel.client.teacher_wait import POLL_COUNT, POLL_SECONDS, PREFERRED_NODE_GRACE_SECONDS
-from petrel.client.transport import (
-    MAX_BACKOFF_SECONDS,
-    MAX_STALL_SECONDS,
-    MIN_STALL_SECONDS,
-    UPLOAD_PROBE_FACTOR,
-    order_endpoints,
-)
+from petrel.client.transport import UPLOAD_PROBE_FACTOR, Transport
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode, Problem
 from petrel.protocol.messages import IDEMPOTENCY_KEY_HEADER, PROXY_SET_HEADER, Manifest, Receipt
@@ -41,9 +37,8 @@ class SiteClient:
         self, credentials: Credentials, tls_context: ssl.SSLContext, failure_counts: Counter[str]
     ) -> None:
         self._public_keys = credentials.signing_public_keys
-        self._urls = order_endpoints(credentials)
+        self._transport = Transport(credentials, retry_seconds=math.inf)
         self._failure_counts = failure_counts
-        self._stall_seconds = MIN_STALL_SECONDS
         self._progress_count = 0
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=tls_context),
@@ -90,19 +85,21 @@ class SiteClient:
                 return await _read_body(response)
 
         reply = await self._call_with_retries(
-            partial(self._call_with_probes, send_body), self._urls
+            partial(self._call_with_probes, send_body), self._transport
         )
         return decode_signed(reply, Receipt, self._public_keys)
 
     async def wait_for_manifest(self, parent_version: int) -> Manifest:
         """Poll two nodes until a version exceeds `parent_version`; then prefer one that had it."""
-        orders = [self._urls[index:] + self._urls[:index] for index in range(POLL_COUNT)]
-        polls = [asyncio.create_task(self._poll_manifest(parent_version, urls)) for urls in orders]
+        transports = [copy.copy(self._transport) for _ in range(POLL_COUNT)]
+        for index, transport in enumerate(transports):
+            transport.endpoints = transport.endpoints[index:] + transport.endpoints[:index]
+        polls = [asyncio.create_task(self._poll_manifest(parent_version, t)) for t in transports]
         try:
             await asyncio.wait(polls, return_when=asyncio.FIRST_COMPLETED)
             await asyncio.wait(polls[:1], timeout=PREFERRED_NODE_GRACE_SECONDS)
             index = next(index for index, poll in enumerate(polls) if poll.done())
-            self._urls = orders[index]
+            self._transport = transports[index]
             return polls[index].result()
         finally:
             for poll in polls:
@@ -123,10 +120,10 @@ class SiteClient:
                     consume_chunk(offset, chunk)
                     offset += len(chunk)
 
-        await self._call_with_retries(read_remainder, self._urls)
+        await self._call_with_retries(read_remainder, self._transport)
         return offset
 
-    async def _poll_manifest(self, parent_version: int, urls: list[str]) -> Manifest:
+    async def _poll_manifest(self, parent_version: int, transport: Transport) -> Manifest:
         async def poll_node(url: str) -> Manifest | None:
             async with self._session.get(
                 f"{url}/v1/teachers/latest",
@@ -138,43 +135,45 @@ class SiteClient:
                 return decode_signed(await _read_body(response), Manifest, self._public_keys)
 
         while True:
-            manifest = await self._call_with_retries(poll_node, urls)
+            manifest = await self._call_with_retries(poll_node, transport)
             if manifest is not None and manifest.version > parent_version:
                 return manifest
 
     def _get_timeout(self, wait_seconds: float = 0) -> aiohttp.ClientTimeout:
-        seconds = self._stall_seconds
+        seconds = self._transport.stall_seconds
         return aiohttp.ClientTimeout(connect=seconds, sock_read=wait_seconds + seconds)
 
     async def _call_with_retries(
-        self, operation: Callable[[str], Awaitable[T]], urls: list[str]
+        self, operation: Callable[[str], Awaitable[T]], transport: Transport
     ) -> T:
-        """Call `operation` with the first of `urls`, which moves to the end after a failure."""
-        retry_times = dict.fromkeys(urls, 0.0)
-        attempt_counts: Counter[str] = Counter()
-        while True:
-            url = urls[0]
-            if (delay := retry_times[url] - time.monotonic()) > 0:
-                await asyncio.sleep(delay)
-            delay = min(0.1 * 2 ** min(attempt_counts[url], 10), MAX_BACKOFF_SECONDS)
-            try:
-                result = await operation(url)
-            except ProblemError as error:
-                if not error.is_retryable:
-                    raise
-                self._failure_counts[error.code.value] += 1
-                delay = max(delay, error.retry_after_seconds)
-            except TimeoutError:
-                self._failure_counts["timeout"] += 1
-                self._stall_seconds = min(1.5 * self._stall_seconds, MAX_STALL_SECONDS)
-            except (aiohttp.ClientError, OSError):
-                self._failure_counts["connection_error"] += 1
-            else:
-                self._stall_seconds = max(0.9 * self._stall_seconds, MIN_STALL_SECONDS)
-                return result
-            attempt_counts[url] += 1
-            retry_times[url] = time.monotonic() + delay * random.uniform(1, 1.25)
-            urls.append(urls.pop(0))
+        """Run the SDK's retry loop in a thread, and each attempt of `operation` in this task."""
+        attempts = asyncio.Queue[tuple[str, Future[T]]]()
+        loop, cancellation = asyncio.get_running_loop(), Future[T]()
+
+        def request_attempt(endpoint: Endpoint) -> T:
+            outcome = Future[T]()
+            loop.call_soon_threadsafe(attempts.put_nowait, (endpoint.url, outcome))
+            wait([outcome, cancellation], return_when=FIRST_COMPLETED)
+            return (outcome if outcome.done() else cancellation).result()
+
+        run_in_background(partial(transport.call_with_retries, request_attempt))
+        try:
+            while True:
+                url, outcome = await attempts.get()
+                try:
+                    outcome.set_result(await operation(url))
+                    return outcome.result()
+                except ProblemError as error:
+                    if not error.is_retryable:
+                        raise
+                    self._failure_counts[error.code.value] += 1
+                    outcome.set_exception(error)
+                except (aiohttp.ClientError, OSError) as error:
+                    is_timeout = isinstance(error, TimeoutError)
+                    self._failure_counts["timeout" if is_timeout else "connection_error"] += 1
+                    outcome.set_exception(TransportError(f"{url}: {error!r}"))
+        finally:
+            cancellation.set_exception(asyncio.CancelledError())
 
     async def _call_with_probes(self, operation: Callable[[str], Awaitable[T]], url: str) -> T:
         """Raise TimeoutError if the request stalls and the node ignores a liveness probe."""
@@ -193,12 +192,12 @@ class SiteClient:
     async def _monitor_liveness(self, url: str) -> None:
         while True:
             progress_count = self._progress_count
-            await asyncio.sleep(self._stall_seconds)
+            await asyncio.sleep(self._transport.stall_seconds)
             if self._progress_count > progress_count:
                 continue
             try:
                 async with (
-                    asyncio.timeout(UPLOAD_PROBE_FACTOR * self._stall_seconds),
+                    asyncio.timeout(UPLOAD_PROBE_FACTOR * self._transport.stall_seconds),
                     self._session.get(f"{url}/healthz") as response,
                 ):
                     await response.read()
