@@ -150,6 +150,15 @@ async def test_results_are_complete_despite_a_failing_and_a_stalled_node():
     assert len(cancelled_tasks) == 2
 
 
+async def test_owners_are_asked_first_even_if_every_node_has_the_inputs():
+    async def run_task(node, task):
+        return node
+
+    placement = create_placement(3)
+    results = await dispatch_tasks(range(8), [0, 1, 2], placement, 8, run_task, lambda *_: True)
+    assert results == {task: task % 3 for task in range(8)}
+
+
 @pytest.mark.parametrize(("nodes", "detail"), [([0, 1], "node 1 failed"), ([], "no node")])
 async def test_last_error_is_raised_when_no_node_remains(nodes, detail):
     async def run_task(node, task):

@@ -109,6 +109,8 @@ class TaskScheduler:
         return min(overdue, default=None)
 
     def _steal_waiting_task(self, node_index: int) -> int | None:
+        if not self._finished_counts[node_index]:
+            return None  # Their owners may not have been asked yet.
         for queue in sorted(self._queues.values(), key=len, reverse=True):
             for task in reversed(queue):
                 if self._has_inputs(node_index, task):
