@@ -5,13 +5,16 @@ that makes them a family here. So does an honest shared backbone. Membership is 
 evidence of misconduct: it changes no weight, and only limits the families' pull on one cell.
 """
 
+from math import sqrt
+
 import numpy as np
 
 from petrel.aggregation.groups import whiten_cosines
 from petrel.aggregation.levels import Doubles, Floats, Mask
 
-MIN_SEPARATION = 7
-"""In standard deviations of the other sites. A continuum of sites rarely exceeds 6."""
+MIN_SEPARATION, SMALL_NETWORK_MARGIN = 5.5, 40
+"""In standard deviations of the other sites: 7.1 with 600 sites, and 10.7 with 60. Among few sites,
+chance separates groups further, and a limit on an honest family costs more."""
 SITES_PER_RIDGE = 600
 MIN_FAMILY_SIZE = 4
 SIZE_DIVISORS = (1, 2, 4)
@@ -29,8 +32,9 @@ def find_family_members(cosines: Doubles, max_size: int) -> Mask:
     is_member, separations = _refine_candidates(whiten_cosines(cosines, SITES_PER_RIDGE), max_size)
     sizes = is_member.sum(axis=1)
     separations *= sizes >= max(MIN_FAMILY_SIZE, max_size // 8)
+    threshold = MIN_SEPARATION + SMALL_NETWORK_MARGIN / sqrt(len(cosines))
     is_selected = np.zeros(len(cosines), np.bool_)
-    for index in np.argsort(-separations, kind="stable")[: (separations > MIN_SEPARATION).sum()]:
+    for index in np.argsort(-separations, kind="stable")[: (separations > threshold).sum()]:
         union = is_selected | is_member[index]
         is_new = 3 * (is_selected & is_member[index]).sum() < sizes[index]
         if is_new and union.sum() <= MAX_MEMBERS_PER_FAULT * max_size:
