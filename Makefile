@@ -7,6 +7,7 @@ SLOW_TESTS := \
 	tests/admin/test_backup.py \
 	tests/admin/test_incidents.py \
 	tests/admin/test_key_rotation.py \
+	tests/admin/test_node_commands.py \
 	tests/admin/test_openapi.py \
 	tests/client/test_site_installation.py \
 	tests/metadata/test_start_rules_model.py \

@@ -20,6 +20,7 @@ import click
 
 from petrel.etcd.errors import EtcdError
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.rpc.node_list import NodeRegistry
 from petrel.server.config import NodeDirectory
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.injectors.partitions import isolate_nodes
@@ -32,10 +33,10 @@ SETTLING_SECONDS = 3
 
 
 async def move_leadership(directory: NodeDirectory, node_index: int) -> None:
-    nodes = directory.config.nodes
+    registry = NodeRegistry(directory.config.first_node_list, directory.path / "nodes.json")
     context = directory.peer_certificates.create_context(ssl.Purpose.SERVER_AUTH)
-    for index in range(len(nodes)):
-        admin = EtcdAdmin(nodes, index, context)
+    for index in registry.node_list.voters:
+        admin = EtcdAdmin(registry, index, context)
         with suppress(EtcdError):  # Only the leader accepts.
             await admin.transfer_leadership(node_index)
         await admin.close()

@@ -30,7 +30,7 @@ def start_five_node_script(script, directory, **variables):
     variables["PATH"] = COMMAND_PATH
     with reservation, (directory / "output.txt").open("w") as output:
         shell = subprocess.Popen(
-            ["bash", "-ec", script.replace("--nodes 5", f"--nodes 5 --base-port {base_port}")],
+            ["bash", "-ec", re.sub(r"--nodes \d", rf"\g<0> --base-port {base_port}", script)],
             cwd=directory,
             env=os.environ | variables,
             stdout=output,

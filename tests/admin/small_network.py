@@ -47,7 +47,7 @@ class SmallNetwork:
 
 
 @contextmanager
-def start_small_network(directory, node_count, settings=None):
+def start_small_network(directory, node_count, settings=None, **options):
     settings = SMALL_NETWORK_SETTINGS | (settings or {})
-    with LocalCluster(directory / "cluster", node_count, *SHAPE, settings) as cluster:
+    with LocalCluster(directory / "cluster", node_count, *SHAPE, settings, **options) as cluster:
         yield SmallNetwork(directory, cluster)

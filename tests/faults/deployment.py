@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from petrel.protocol.credentials import read_credentials
@@ -33,7 +33,7 @@ SETTINGS = {
 
 @dataclass(frozen=True)
 class Deployment:
-    """`site_tokens` is in order of enrolment."""
+    """`site_tokens` is in order of enrolment. `endpoints` is by node ID, and grows."""
 
     endpoints: list[str]
     ca_certificate: str
@@ -44,14 +44,15 @@ class Deployment:
     shape: tuple[int, int]
     settings: Settings
     cluster_secret: bytes
+    removed_nodes: set[int] = field(default_factory=set)
 
     @property
     def site_names(self) -> list[str]:
         return list(self.site_tokens)
 
     @property
-    def node_indices(self) -> range:
-        return range(len(self.endpoints))
+    def node_indices(self) -> list[int]:
+        return [index for index in range(len(self.endpoints)) if index not in self.removed_nodes]
 
 
 def run_petrel(python, *arguments):

@@ -81,6 +81,14 @@ class Fault(msgspec.Struct, tag=True):
     """The nodes are a minority that could exchange no packet with the other nodes."""
 
 
+class NodeChange(msgspec.Struct, tag=True):
+    """A command that succeeded. `action` is its name in the audit log."""
+
+    action: str
+    node_index: int
+    finished_at: float
+
+
 class Stall(msgspec.Struct, tag=True):
     """A condition that the cluster had to reach did not hold at its timeout."""
 
@@ -93,7 +101,7 @@ class FinalRound(msgspec.Struct, tag=True):
     round: int
 
 
-Event = Operation | Fault | Stall | FinalRound
+Event = Operation | Fault | NodeChange | Stall | FinalRound
 
 
 class History:

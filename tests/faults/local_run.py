@@ -21,11 +21,20 @@ BASE_PORT = 7000
 
 
 class LocalRun(RecordedRun):
-    def __init__(self, deployment, output_directory: Path, seed: int, nodes: list[Node]):
+    """`nodes` are the current ones; `create_node` takes the ID of a directory in the cluster's."""
+
+    def __init__(
+        self, deployment, output_directory: Path, seed: int, nodes: list[Node], create_node
+    ):
         super().__init__(deployment, output_directory, seed)
         self.nodes = nodes
-        self.fault_tolerance = (len(nodes) - 1) // 2
+        self.create_node = create_node
+        self.cluster_directory = output_directory / "cluster"
         self.random = random.Random(f"faults-{seed}")
+
+    @property
+    def fault_tolerance(self) -> int:
+        return (len(self.nodes) - 1) // 2
 
 
 def run_scenario(
@@ -48,10 +57,12 @@ def run_scenario(
         for path in cluster_directory.glob("node-*/node.toml"):
             path.write_text(f"cache_mib = {cache_mib}\n{path.read_text()}")
     library_path = compile_clock_library()
-    nodes = [
-        Node(cluster_directory / name, output_directory / f"{name}.log", library_path, patch_name)
-        for name in (f"node-{index}" for index in range(node_count))
-    ]
+
+    def create_node(index):
+        log_path = output_directory / f"node-{index}.log"
+        return Node(cluster_directory / f"node-{index}", log_path, library_path, patch_name)
+
+    nodes = list(map(create_node, range(node_count)))
     for node in nodes:
         node.python = python
         node.start()
@@ -60,7 +71,8 @@ def run_scenario(
     deployment = enrol_sites(admin_path, cluster_directory / "node-0", output_directory, python)
 
     async def execute():
-        return await LocalRun(deployment, output_directory, seed, nodes).execute(scenario)
+        run = LocalRun(deployment, output_directory, seed, nodes, create_node)
+        return await run.execute(scenario)
 
     report = asyncio.run(execute())
     print(report)

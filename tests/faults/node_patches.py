@@ -15,13 +15,17 @@ from petrel import aggregation
 from petrel.cli.main import main
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.metadata import attempts
 from petrel.protocol.errors import StorageFullError
 from petrel.rpc.peers import Peers
 from petrel.server.publishing import closed_round
 from petrel.storage.blob_store import BlobStore
+from tests.faults.testbed.isolation import RUNTIME_DIRECTORY
 
 FAILED_WRITE_COUNT = 50
+HOLD_POINT_PATH = RUNTIME_DIRECTORY / "hold-point"
+HELD_PATH = RUNTIME_DIRECTORY / "held-node"
 
 
 def replace_attribute(owner, name, replacement):
@@ -211,6 +215,31 @@ def lose_transaction_replies():
         raise EtcdError("etcd kv/txn failed: TimeoutError")
 
     replace_attribute(EtcdClient, "call", call)
+
+
+def hold_voter_changes():
+    """Not a defect: stall `before` or `after` a promotion or removal, as HOLD_POINT_PATH says.
+
+    The stalled node writes its index to HELD_PATH.
+    """
+    node_index = sys.argv[4].rpartition("-")[2]
+
+    async def hold_at(point):
+        with suppress(FileNotFoundError):
+            if HOLD_POINT_PATH.read_text() == point:
+                HELD_PATH.write_text(node_index)
+                await asyncio.Event().wait()
+
+    def wrap_request(original):
+        async def send_request(admin, member_id):
+            await hold_at("before")
+            await original(admin, member_id)
+            await hold_at("after")
+
+        return send_request
+
+    for name in ("promote_member", "remove_member"):
+        replace_attribute(EtcdAdmin, name, wrap_request(getattr(EtcdAdmin, name)))
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ from petrel.protocol.errors import UnavailableError
 from petrel.provisioning.certificates import Authority
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc.addresses import PeerCertificates
+from petrel.rpc.node_list import NodeRegistry, create_node_list
 from petrel.simulation.local_cluster import reserve_ports
 
 RECEIPT_PREFIX = "/receipts/"
@@ -32,6 +33,10 @@ def create_peer_certificates(directory):
     for path, content in zip(paths, contents, strict=True):
         path.write_bytes(content)
     return PeerCertificates(*paths)
+
+
+def create_registry(addresses, directory):
+    return NodeRegistry(create_node_list(addresses), directory / "nodes.json")
 
 
 class MemberCluster:
@@ -77,6 +82,9 @@ class MemberCluster:
     def get_etcd_path(self, index):
         return self.path / f"data-{index}" / "etcd"
 
+    def create_registry(self, index):
+        return create_registry(self.nodes, self.get_etcd_path(index))
+
     def find_etcd_process(self, index):
         argument = f"--data-dir={self.get_etcd_path(index)}"
         for process in psutil.Process().children():
@@ -90,7 +98,7 @@ class MemberCluster:
             self.supervisors[index] = MemberSupervisor(
                 "test",
                 index,
-                self.nodes,
+                self.create_registry(index),
                 "127.0.0.1",
                 self.certificates,
                 self.get_etcd_path(index).parent,
@@ -201,7 +209,7 @@ class MemberCluster:
             await retry_request(check_node)
 
     async def list_members(self, index):
-        admin = EtcdAdmin(self.nodes, index, self._context)
+        admin = EtcdAdmin(self.create_registry(index), index, self._context)
         try:
             await retry_request(admin.commit_barrier)
             return await retry_request(admin.list_members)

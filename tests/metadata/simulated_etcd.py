@@ -96,6 +96,9 @@ class IntactMember:
 
     is_serving = True
 
+    def describe_outage(self):
+        return "the member does not serve"
+
     async def confirm_data(self):
         pass
 

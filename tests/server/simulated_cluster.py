@@ -60,9 +60,8 @@ class ServingSupervisor(IntactMember):
 class SimulatedPeers(Peers):
     """Delays and loses requests and replies. A cut-off node reaches only itself."""
 
-    def __init__(self, cluster, directory):
-        config = directory.config
-        super().__init__(config.node_index, config.nodes, directory.peer_certificates)
+    def __init__(self, cluster, directory, registry):
+        super().__init__(directory.config.node_index, registry, directory.peer_certificates)
         self._cluster = cluster
 
     async def exchange(self, node_index, method, request, payload=()):
@@ -118,6 +117,6 @@ class SimulatedCluster:
             loops += [run_loop(step, node.store, node.peers) for step in steps]
         return list(map(group.create_task, loops))
 
-    def _connect(self, directory, data_path, get_membership):
+    def _connect(self, directory, data_path, registry):
         etcd = UnreliableClient(self.etcd, self.generator)
-        return SimulatedPeers(self, directory), ServingSupervisor(), etcd
+        return SimulatedPeers(self, directory, registry), ServingSupervisor(), etcd

@@ -25,7 +25,7 @@ from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, Empty, Me
 from petrel.rpc.peers import Peers
 from petrel.rpc.transport import PeerTimeoutError, call_once
 from petrel.simulation.local_cluster import reserve_ports
-from tests.metadata.member_cluster import create_peer_certificates
+from tests.metadata.member_cluster import create_peer_certificates, create_registry
 
 TIMEOUT_SECONDS = 120
 BULK_METHOD = Method(99, Empty, Empty, 1, is_bulk=True)
@@ -35,6 +35,11 @@ SO_ATTACH_FILTER = 26
 @pytest.fixture
 def certificates(tmp_path):
     return create_peer_certificates(tmp_path)
+
+
+def create_peers(node_index, addresses, certificates):
+    registry = create_registry(addresses, certificates.key_path.parent / str(node_index))
+    return Peers(node_index, registry, certificates)
 
 
 def create_status(node_index, **fields):
@@ -52,7 +57,7 @@ async def run_two_nodes(certificates, interval_seconds=0.2, statuses=None):
     """Yield the nodes once each reaches the other. A test may change `statuses`."""
     base_port, reservation = reserve_ports(2)
     addresses = plan_addresses(["localhost"] * 2, base_port)
-    nodes = [Peers(index, addresses, certificates) for index in range(2)]
+    nodes = [create_peers(index, addresses, certificates) for index in range(2)]
     statuses = statuses or [create_status(index) for index in range(2)]
     with reservation:
         async with asyncio.timeout(TIMEOUT_SECONDS), asyncio.TaskGroup() as group:
@@ -72,7 +77,7 @@ async def test_connections_without_a_certificate_are_bounded_and_displace_no_pee
 ):
     monkeypatch.setattr("petrel.rpc.acceptor.HANDSHAKE_TIMEOUT_SECONDS", 2 * TIMEOUT_SECONDS)
     async with run_two_nodes(certificates) as nodes:
-        address, source = nodes[0].addresses[0], ("127.0.0.2", 0)
+        address, source = nodes[0].registry.node_list.addresses[0], ("127.0.0.2", 0)
         streams = [
             await asyncio.open_connection("127.0.0.1", address.peer_port, local_addr=source)
             for _ in range(3 * MAX_HANDSHAKE_COUNT)
@@ -197,7 +202,7 @@ UNREADY, SLOW, FULL = {"is_ready": False}, {"has_slow_disk": True}, {"usable_byt
 def test_coordinator_is_the_healthiest_node_with_the_lowest_index(
     certificates, conditions, expected_index
 ):
-    view = Peers(2, plan_addresses(["localhost"] * 3, 7000), certificates)
+    view = create_peers(2, plan_addresses(["localhost"] * 3, 7000), certificates)
     view.statuses = {
         index: create_status(index, **fields)
         for index, fields in enumerate(conditions)

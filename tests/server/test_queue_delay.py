@@ -17,7 +17,7 @@ def test_maximum_forgets_old_values_but_not_the_smaller_ones_after_them():
 
 
 async def test_waiting_socket_is_reported_before_it_has_a_session():
-    monitor = ScheduleMonitor(Mock(), {}, lambda: True, Mock())
+    monitor = ScheduleMonitor(Mock(), {}, lambda: True)
     registry = Mock(bulk_count=0, connections=(), parked_since={})
     registry.can_start_handshake.return_value = False
     waits = asyncio.Queue()

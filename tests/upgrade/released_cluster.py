@@ -54,8 +54,10 @@ def check_labels(labels):
 class ReleasedCluster(LocalCluster):
     """One more site is enrolled than uploads, so a round closes only by command."""
 
-    def __init__(self, directory, release_python, settings):
-        super().__init__(directory, NODE_COUNT, *SHAPE, SETTINGS | settings, python=release_python)
+    def __init__(self, directory, release_python, settings, **options):
+        super().__init__(
+            directory, NODE_COUNT, *SHAPE, SETTINGS | settings, python=release_python, **options
+        )
         self.release_python = release_python
 
     def enrol_sites(self):

@@ -157,3 +157,31 @@ def test_upgrade_node_by_node_loses_nothing_and_names_the_remaining_nodes(tmp_pa
         refusal = cluster.run_command(sys.executable, token_path, *revocation, check=False)
         assert "cluster_key_required" in refusal.stderr
         cluster.run_command(sys.executable, cluster.admin_credentials_path, *revocation)
+
+
+def test_nodes_of_an_upgraded_cluster_can_be_moved(tmp_path, release_python):
+    """The open round's uploads, the directories and the credentials are the release's."""
+    with ReleasedCluster(tmp_path / "cluster", release_python, {}, spare_node_count=1) as cluster:
+        cluster.enrol_sites()
+        receipts = cluster.upload_sites(1)
+        cluster.end_round(1, "close")
+        cluster.wait_for_labels(1)
+        receipts |= cluster.upload_sites(2)
+        for node_index in range(NODE_COUNT):
+            cluster.kill_node(node_index)
+        for node_index in range(NODE_COUNT):
+            cluster.upgrade_node(node_index)
+        cluster.wait_until_ready()
+
+        admin = cluster.admin_credentials_path
+        cluster.run_command(sys.executable, admin, "node", "add", cluster.directory)
+        cluster.start_node(NODE_COUNT)
+        cluster.wait_until_ready([NODE_COUNT])
+        cluster.end_round(2, "close")
+        cluster.run_command(sys.executable, admin, "node", "remove", 0)
+        cluster.kill_node(0)
+        cluster.upload_sites(3)
+        cluster.end_round(3, "close")
+        for python in (release_python, sys.executable):
+            check_labels(download_with_command(cluster, python, 3))
+        check_receipts(cluster, receipts)

@@ -17,6 +17,7 @@ from petrel.cli.privacy import describe_expected_privacy
 from petrel.client.operator import OperatorClient
 from petrel.metadata.enrolment import MAX_SITE_COUNT
 from petrel.placement.membership import get_fault_tolerance
+from petrel.protocol.node_messages import MAX_NODE_COUNT
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
 from petrel.protocol.settings import Settings, override_settings
 from petrel.provisioning import (
@@ -49,7 +50,7 @@ def cluster() -> None:
 @click.option(
     "--nodes",
     "node_count",
-    type=click.IntRange(1, node_addresses.MAX_NODE_COUNT),
+    type=click.IntRange(1, MAX_NODE_COUNT),
     help="Number of nodes, all on this machine.",
 )
 @click.option("--hosts", metavar="H1,H2,...", help="The name by which peers reach each node.")
@@ -176,7 +177,7 @@ def initialize_cluster(
 @cluster.command("up")
 @click.argument("directory", type=DIRECTORY)
 def run_cluster(directory: Path) -> None:
-    """Run every node as its own process, until interrupted or until all have exited."""
+    """Run every current node as its own process, until interrupted or until all have exited."""
     nodes = [NodeDirectory(path) for path in cluster_directory.list_node_paths(directory)]
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: sys.exit(0))

@@ -16,7 +16,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "demo": ("demo:demo", "Run a local cluster with simulated sites, and write a report."),
     "simulate": ("simulate:simulate", "Run simulated sites against a cluster."),
     "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),
-    "node": ("node:node", "Run one node, or declare silent nodes lost."),
+    "node": ("node:node", "Run, add or remove a node, or declare silent nodes lost."),
     "site": ("site:site", "Enrol, list, schedule, suspend and revoke sites."),
     "reference-labels": (
         "reference_labels:reference_labels",

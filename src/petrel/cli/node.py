@@ -1,16 +1,21 @@
-"""`petrel node`: commands that run on one node's machine."""
+"""`petrel node`, and its commands that run on one node's machine."""
 
 import asyncio
 from pathlib import Path
 
 import click
 
+from petrel.cli.node_changes import add_node, remove_node
 from petrel.server.config import NodeDirectory
 
 
 @click.group()
 def node() -> None:
-    """Run one node, or declare silent nodes lost."""
+    """Run, add or remove a node, or declare silent nodes lost."""
+
+
+node.add_command(add_node)
+node.add_command(remove_node)
 
 
 @node.command("run")

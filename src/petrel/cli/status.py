@@ -51,7 +51,7 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
             f"acknowledge-fork --help`\n{_format_nodes(status.nodes)}"
         )
     sections = [
-        _format_nodes(status.nodes),
+        _format_nodes(status.nodes) + _format_node_changes(status),
         _format_rounds(status),
         _format_teacher(status),
         _format_findings(status.findings),
@@ -81,15 +81,15 @@ def _describe_readiness(client: OperatorClient) -> str:
     """Ask each node for itself, which needs no quorum."""
     endpoints = {endpoint.url: endpoint for endpoint in client.transport.endpoints}
     rows = []
-    for index, url in enumerate(client.credentials.endpoints):
+    for url in client.transport.endpoint_store.list_endpoints():
         try:
             client.transport.send_once(endpoints[url.rstrip("/")], "GET", "/readyz")
-            rows.append((index, url, "ready"))
+            rows.append((url, "ready"))
         except ProblemError as error:
-            rows.append((index, url, error.detail))
+            rows.append((url, error.detail))
         except TransportError:
-            rows.append((index, url, "unreachable"))
-    return format_table(["Node", "Endpoint", "State"], rows)
+            rows.append((url, "unreachable"))
+    return format_table(["Endpoint", "State"], rows)
 
 
 def _format_nodes(nodes: list[NodeReport]) -> str:
@@ -108,6 +108,13 @@ def _format_nodes(nodes: list[NodeReport]) -> str:
     ]
     headers = ["Node", "Endpoint", "State", "Release", "Version", "Repairs", "Disk free", "Detail"]
     return format_table(headers, rows)
+
+
+def _format_node_changes(status: ClusterStatus) -> str:
+    if not status.pending_node_steps:
+        return ""
+    summary = f"The nodes are changing; until that is complete, {status.fault_tolerance} may fail."
+    return "\n".join(["", summary, *status.pending_node_steps])
 
 
 def _format_rounds(status: ClusterStatus) -> str:

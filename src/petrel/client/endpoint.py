@@ -18,6 +18,7 @@ from petrel.client.errors import ProblemError, TransportError
 from petrel.client.proxies import build_proxy_headers, create_proxy_context, get_proxy_url
 from petrel.protocol.credentials import CredentialsError
 from petrel.protocol.errors import ErrorCode, Problem
+from petrel.protocol.node_messages import ENDPOINTS_HEADER
 
 T = TypeVar("T")
 Body = bytes | Iterable[memoryview] | None
@@ -75,7 +76,7 @@ def run_in_background(function: Callable[[], T]) -> Future[T]:
 
 
 class Endpoint:
-    """The connection pool of one node. `retry_at` and `failure_count` belong to Transport."""
+    """The connection pool of one node. Transport owns `retry_at`, `failure_count`, `is_retired`."""
 
     def __init__(self, url: str, token: str, tls_context: ssl.SSLContext) -> None:
         try:
@@ -90,6 +91,9 @@ class Endpoint:
         self.proxy_url = get_proxy_url(self.address)
         self.retry_at = 0.0
         self.failure_count = 0
+        self.is_retired = False
+        self.list_version = 0
+        """The version of the endpoint list that the node last announced."""
         self._token = token
         self._last_used_at = 0.0
         self._pool = _create_pool(self.proxy_url, tls_context)
@@ -128,6 +132,8 @@ class Endpoint:
                 preload_content=False,
             )
             with response:
+                if (version := response.headers.get(ENDPOINTS_HEADER, "")).isdecimal():
+                    self.list_version = int(version)
                 if response.status >= 300:
                     raise self._build_error(response)
                 yield response

@@ -25,6 +25,7 @@ from petrel.protocol.cluster_key import (
 from petrel.protocol.credentials import Credentials, generate_token, hash_token, read_credentials
 from petrel.protocol.errors import InvalidInputError
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
+from petrel.protocol.node_messages import MembershipReport, NewNode, NodeRemoval
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
 
 T = TypeVar("T")
@@ -74,7 +75,9 @@ class OperatorClient:
     def create_credentials(self, name: str, token: str | None = None) -> Credentials:
         """Return credentials for this cluster, which work once their token is enrolled."""
         token = token or generate_token()
-        return replace(self.credentials, name=name, token=token, preferred_endpoint_index=None)
+        endpoints = self.transport.endpoint_store.list_endpoints()
+        credentials = replace(self.credentials, endpoints=endpoints, preferred_endpoint_index=None)
+        return replace(credentials, name=name, token=token)
 
     def get_proxy_set(self) -> ProxySetInfo:
         return self.transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
@@ -109,6 +112,17 @@ class OperatorClient:
 
     def get_status(self) -> messages.ClusterStatus:
         return self._get("status", messages.ClusterStatus)
+
+    def get_membership(self) -> MembershipReport:
+        return self._get("nodes", MembershipReport)
+
+    def add_node(self, node: NewNode) -> MembershipReport:
+        """Register a node; `petrel node add` also creates its directory."""
+        return self._post("nodes", node, MembershipReport)
+
+    def remove_node(self, node_id: int) -> MembershipReport:
+        """Start to drain and remove a node. `get_membership` shows when that is done."""
+        return self._post("nodes/remove", NodeRemoval(node_id), MembershipReport)
 
     def add_sites(
         self,

@@ -2,6 +2,7 @@
 
     v1/tokens/<token hash>.json                 the site and proxy set last reported for a token
     v1/signing-keys/<CA hash>.json              the successors of the credentials' signing key
+    v1/endpoints/<authority hash>.json          the newest endpoint list, once nodes have changed
     v1/proxy-sets/<id>                          cached image IDs
     v1/clusters/<id>/newest.json                the newest manifest seen, as it was served
     v1/clusters/<id>/<version>.codes            the cached teacher
@@ -52,6 +53,9 @@ class StateDirectory:
 
     def get_token_path(self, token: str) -> Path:
         return self.root / "tokens" / f"{_hash_name(token)}.json"
+
+    def get_endpoint_list_path(self, ca_certificate: str) -> Path:
+        return self.root / "endpoints" / f"{_hash_name(ca_certificate)}.json"
 
     def get_proxy_set_path(self, proxy_set_id: str) -> Path:
         return self.root / "proxy-sets" / _hash_name(proxy_set_id)

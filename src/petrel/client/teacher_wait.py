@@ -164,6 +164,7 @@ class ManifestWaiter:
             self._record_failure(endpoint, error)
             return None
         self._errors.pop(endpoint, None)
+        self._transport.follow_endpoint_list(endpoint)
         self._reporter = OutageReporter()
         endpoint.failure_count = self._failure_counts[endpoint] = 0
         self._after_version = max(self._after_version or 0, manifest.version if manifest else 0)

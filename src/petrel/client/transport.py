@@ -5,21 +5,24 @@ import random
 import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
+from msgspec.structs import replace
 
 from petrel.client.endpoint import Body, Endpoint, Response, create_tls_context, run_in_background
+from petrel.client.endpoint_list import EndpointStore
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.outages import OutageReporter
 from petrel.client.state import StateDirectory
 from petrel.client.verifier import DocumentVerifier
 from petrel.protocol.credentials import Credentials, hash_token
-from petrel.protocol.errors import ErrorCode
+from petrel.protocol.errors import ErrorCode, PetrelError
+from petrel.protocol.node_messages import EndpointList
 from petrel.protocol.signing_keys import SigningKey
 
 T = TypeVar("T")
@@ -77,10 +80,10 @@ class Transport:
         self.credentials = credentials
         self.retry_seconds = retry_seconds
         self.tls_context = create_tls_context(credentials.ca_certificate, ca_file)
-        self.endpoints = [
-            Endpoint(url, credentials.token, self.tls_context)
-            for url in order_endpoints(credentials)
-        ]
+        self.endpoint_store = EndpointStore(credentials, state or StateDirectory())
+        self.endpoints: list[Endpoint] = []
+        self._is_following = False
+        self._update_endpoints()
         self.verifier = DocumentVerifier(credentials, self._fetch_signing_keys, state)
         self.stall_seconds = MIN_STALL_SECONDS
         """The silence after which a node is suspected. It grows while the network is slow."""
@@ -229,7 +232,8 @@ class Transport:
     def record_success(self, endpoint: Endpoint) -> None:
         """Prefer `endpoint`, which has an open connection, for the next request."""
         endpoint.failure_count, endpoint.retry_at = 0, 0.0
-        self.endpoints = sorted(self.endpoints, key=lambda other: other is not endpoint)
+        self._sort_endpoints(lambda other: other is not endpoint)
+        self.follow_endpoint_list(endpoint)
 
     def record_failure(self, endpoint: Endpoint, error: ProblemError | TransportError) -> None:
         """Demote `endpoint`, and delay its next use."""
@@ -245,9 +249,39 @@ class Transport:
             delayed_endpoint.retry_at = time.monotonic() + delay * random.uniform(1, 1.25)
         endpoint.failure_count += 1
         self.demote_endpoint(endpoint)
+        if isinstance(error, ProblemError):
+            self.follow_endpoint_list(endpoint)
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
-        self.endpoints = sorted(self.endpoints, key=lambda other: other is endpoint)
+        self._sort_endpoints(lambda other: other is endpoint)
+
+    def follow_endpoint_list(self, endpoint: Endpoint) -> None:
+        """Fetch the list if `endpoint` announced a newer one. Its next answer repeats a failure."""
+        if endpoint.list_version > self.endpoint_store.version and not self._is_following:
+            self._is_following = True
+            with suppress(PetrelError):
+                response = self.send_once(endpoint, "GET", "/v1/endpoints")
+                self.verifier.add_successors(response.decode(EndpointList).signing_keys)
+                self.endpoint_store.record_list(
+                    self.verifier.verify_document(response.body, EndpointList, 0)
+                )
+                self._update_endpoints()
+            self._is_following, endpoint.list_version = False, 0
+
+    def _update_endpoints(self) -> None:
+        """A retired endpoint stays, as the last choice, because it may have a pending request."""
+        credentials = replace(self.credentials, endpoints=self.endpoint_store.list_endpoints())
+        previous = {endpoint.url: endpoint for endpoint in self.endpoints}
+        current = []
+        for url in order_endpoints(credentials):
+            known = previous.pop(url.rstrip("/"), None)
+            current.append(known or Endpoint(url, credentials.token, self.tls_context))
+        self.endpoints = [*current, *previous.values()]
+        for endpoint in self.endpoints:
+            endpoint.is_retired = endpoint.url in previous
+
+    def _sort_endpoints(self, is_later: Callable[[Endpoint], bool]) -> None:
+        self.endpoints = sorted(self.endpoints, key=lambda each: (each.is_retired, is_later(each)))
 
     def _fetch_signing_keys(self, retry_seconds: float | None) -> list[SigningKey]:
         response = self.send_request("GET", "/v1/signing-keys", retry_seconds=retry_seconds)

@@ -37,7 +37,7 @@ class DocumentVerifier:
         round_number = decode_document(body, document_type).round
         with suppress(VerificationError):
             return decode_signed(body, document_type, self._select_keys(round_number))
-        self._add_successors(self._fetch_successors(retry_seconds))
+        self.add_successors(self._fetch_successors(retry_seconds))
         return decode_signed(body, document_type, self._select_keys(round_number))
 
     def _select_keys(self, round_number: int) -> list[str]:
@@ -50,7 +50,7 @@ class DocumentVerifier:
             self._known = self._state.read_record(path, _KnownKeys) or _KnownKeys()
         return self._known.successors if self._known else []
 
-    def _add_successors(self, served: list[SigningKey]) -> None:
+    def add_successors(self, served: list[SigningKey]) -> None:
         authority, known = self._credentials.ca_certificate, self._load_successors()
         added = [key for key in served if key not in known and is_endorsed(key, authority)]
         self._known = _KnownKeys([*known, *added])

@@ -47,6 +47,8 @@ class SupervisedMember(Protocol):
     @property
     def is_serving(self) -> bool: ...
 
+    def describe_outage(self) -> str: ...
+
     async def confirm_data(self) -> None:
         """Return if enough other members have the same keys; raise EtcdError."""
 
@@ -85,7 +87,7 @@ class MetadataStore:
     async def read_snapshot(self) -> Snapshot:
         """Return a snapshot with every write committed before this call; raise UnavailableError."""
         if not self._member.is_serving:
-            raise UnavailableError("this node has not joined the metadata quorum")
+            raise UnavailableError(self._member.describe_outage())
         try:
             async with asyncio.timeout(READ_TIMEOUT_SECONDS):
                 self._read_requested.set()

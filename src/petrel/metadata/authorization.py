@@ -16,6 +16,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state, read_newest_round
@@ -30,6 +31,7 @@ PROTECTED_TABLES: dict[str, Table[Any]] = {
     "the proxy set": records.CLUSTER,
     "the reference labels": records.NEXT_REFERENCE_LABELS,
     "the record of lost histories": records.LOST_HISTORIES,
+    "the nodes": NODE_LIST,
 }
 """Once an upload has been saved, every write to these needs the key."""
 

@@ -234,7 +234,7 @@ def _require_closed_round(transaction: Transaction, round_number: int) -> Round:
 def require_copies(
     transaction: Transaction, acknowledgements: Acknowledgements, membership: Membership
 ) -> None:
-    holders = select_current_nodes(transaction, acknowledgements).intersection(membership.node_ids)
+    holders = membership.select_members(select_current_nodes(transaction, acknowledgements))
     if len(holders) < membership.copy_count:
         raise NotDurableError(
             f"{len(holders)} nodes hold the data; expected at least {membership.copy_count}"

@@ -28,6 +28,17 @@ class Cluster(Struct, frozen=True):
     finding_count: int
 
 
+class MembershipChange(Struct, frozen=True):
+    """`fault_tolerance` is the least of all memberships since the last complete one."""
+
+    fault_tolerance: int
+
+
+class BlobConfirmation(Struct, frozen=True):
+    membership_version: int
+    epoch: int
+
+
 class Principal(Struct, frozen=True):
     """The holder of a token. Revoking or rotating a token deletes its record."""
 
@@ -80,7 +91,8 @@ ROUND_TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
 class Round(Struct, frozen=True):
     """The fields up to `algorithm_version`, and from `membership` on, are fixed when it opens.
 
-    Only the period and the window of `settings` may change, before the window and any receipt.
+    Only the period and the window of `settings` may change, before the window and any receipt,
+    and `membership` while there is neither an attempt nor a receipt.
     """
 
     number: int
@@ -261,6 +273,10 @@ CLUSTER = Table("cluster", Cluster)
 SETTINGS = Table("settings", Settings)
 MEMBERSHIP = Table("membership", Membership)
 """The nodes of the next round, which also store the blobs that outlive rounds."""
+MEMBERSHIP_CHANGE = Table("membership-change", MembershipChange)
+"""Present until all data survives any minority of MEMBERSHIP."""
+BLOB_CONFIRMATIONS = Table("blob-confirmations", BlobConfirmation)
+"""By node index, during a change: the node had every blob in that storage epoch."""
 TOKENS = Table("tokens", Principal)
 """By the token's SHA-256."""
 SITES = Table("sites", Site)

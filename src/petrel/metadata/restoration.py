@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from petrel.etcd.client import KeyChange
+from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
@@ -24,7 +25,14 @@ from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
 
 BACKUP_PURPOSE = "backup"
 RESTORE_ACTOR = "restore"
-NODE_TABLES: list[Table[Any]] = [records.MEMBERSHIP, records.EPOCHS, records.ATTEMPTS]
+NODE_TABLES: list[Table[Any]] = [
+    NODE_LIST,
+    records.MEMBERSHIP,
+    records.MEMBERSHIP_CHANGE,
+    records.BLOB_CONFIRMATIONS,
+    records.EPOCHS,
+    records.ATTEMPTS,
+]
 """These describe nodes and their fragments, which a restore replaces."""
 MIN_ROUND_SECONDS = 0.1
 """No round is shorter. It bounds the rounds of a cluster without a period."""

@@ -1,5 +1,7 @@
 """The set of nodes that store a round's data."""
 
+from collections.abc import Collection, Iterable
+
 from msgspec import Struct
 
 
@@ -30,7 +32,11 @@ class Membership(Struct, frozen=True):
         """The number of copies of which one survives the loss of any minority."""
         return self.fault_tolerance + 1
 
+    def select_members(self, node_ids: Iterable[int]) -> set[int]:
+        """During a change, nodes that serve need not be members. Their copies do not count."""
+        return set(node_ids).intersection(self.node_ids)
 
-def create_first_membership(node_count: int) -> Membership:
-    """The nodes of `petrel cluster init` have their indices in node.toml as IDs."""
-    return Membership(1, tuple(range(node_count)))
+
+def create_first_membership(node_count: int, removed_nodes: Collection[int] = ()) -> Membership:
+    """The founders have their indices in node.toml as IDs. Only a restore has `removed_nodes`."""
+    return Membership(1, tuple(i for i in range(node_count) if i not in removed_nodes))

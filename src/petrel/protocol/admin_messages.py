@@ -310,6 +310,7 @@ class ClusterStatus(Struct, frozen=True):
     findings: list[FindingReport]
     fork: Fork | None = None
     pause: Pause | None = None
+    pending_node_steps: list[str] = []
 
 
 class SiteCategories(Struct, frozen=True):

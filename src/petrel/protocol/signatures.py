@@ -1,4 +1,4 @@
-"""Ed25519 signatures of receipts, manifests and the current round.
+"""Ed25519 signatures of receipts, manifests, the current round and the endpoint list.
 
 The signed message is the document's type name, a newline, and its JSON with sorted keys, no
 whitespace, ASCII escapes and no unsigned fields. Keys and signatures are hexadecimal.
@@ -15,8 +15,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest, Receipt, RoundInfo
+from petrel.protocol.node_messages import EndpointList
 
-Signed = TypeVar("Signed", Receipt, Manifest, RoundInfo)
+Signed = TypeVar("Signed", Receipt, Manifest, RoundInfo, EndpointList)
 
 UNSIGNED_FIELDS = frozenset({"signature", "round_state", "teacher_version"})
 

@@ -4,6 +4,7 @@ admin.toml          the first operator's credentials
 authorities/        the site-facing and the peer certificate authority; no node needs their keys
                     (peer.key is also the cluster key of petrel.protocol.cluster_key)
 node-0/, ...        the node directories of petrel.server.config
+node-I/removed      marks the directory of a node that `petrel node remove` has removed
 """
 
 import secrets
@@ -37,6 +38,7 @@ from petrel.server import config
 from petrel.server.config import ConfigError, NodeConfig, NodeDirectory, NodeSecrets, ProxySetConfig
 
 ADMIN_CREDENTIALS_FILE = "admin.toml"
+REMOVED_FILE = "removed"
 
 
 @dataclass(frozen=True)
@@ -69,8 +71,9 @@ def get_node_path(cluster_path: Path, node_index: int) -> Path:
 
 
 def list_node_paths(cluster_path: Path) -> list[Path]:
-    """Return the node directories in index order; raise ConfigError if there is none."""
+    """Return the current nodes' directories in index order; raise ConfigError if there is none."""
     paths = [path.parent for path in cluster_path.glob(f"node-*/{config.CONFIG_FILE}")]
+    paths = [path for path in paths if not (path / REMOVED_FILE).exists()]
     if not paths:
         raise ConfigError(f"{cluster_path} has no node directory; run `petrel cluster init` first")
     return sorted(paths, key=lambda path: (len(path.name), path.name))
@@ -164,7 +167,7 @@ def create_cluster_directory(
                 )
                 files = common_files | authorities.issue_node_files(node_index, address)
                 files[config.CONFIG_FILE] = msgspec.toml.encode(node_config)
-                _write_directory(get_node_path(staging_path, node_index), files)
+                write_directory(get_node_path(staging_path, node_index), files)
             _write_authorities(staging_path / AUTHORITY_DIRECTORY, authorities)
             write_credentials(staging_path / ADMIN_CREDENTIALS_FILE, credentials)
             for staged_path in sorted(staging_path.iterdir()):
@@ -180,10 +183,10 @@ def _write_authorities(path: Path, authorities: ClusterAuthorities) -> None:
     for name, authority in (("public", authorities.public), ("peer", authorities.peer)):
         files[f"{name}.crt"] = authority.certified_key.certificate
         files[f"{name}.key"] = authority.certified_key.private_key
-    _write_directory(path, files)
+    write_directory(path, files)
 
 
-def _write_directory(path: Path, files: dict[str, bytes]) -> None:
+def write_directory(path: Path, files: dict[str, bytes]) -> None:
     path.mkdir(mode=0o700)
     for name, content in files.items():
         write_private_file(path / name, content)

@@ -5,13 +5,13 @@ import re
 from collections.abc import Sequence
 from urllib.parse import urlsplit
 
+from petrel.protocol.node_messages import MAX_NODE_COUNT
 from petrel.rpc.addresses import NodeAddress
 from petrel.server.config import ConfigError
 
 LOOPBACK_HOST = "127.0.0.1"
 DEFAULT_BASE_PORT = 8400
 PORTS_PER_NODE = 10
-MAX_NODE_COUNT = 99
 MAX_PORT = 65535
 
 _HOST = r"[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?"
@@ -45,22 +45,24 @@ def plan_addresses(
         if not match or int(match["port"] or 0) > MAX_PORT:
             raise ConfigError(f"endpoint {endpoint!r} is invalid; expected https://HOST[:PORT]")
         addresses.append(NodeAddress(endpoint, host, site_port, port + 1, port + 2, port + 3))
-    sockets = {
-        (node.host, port)
-        for node in addresses
-        for port in (node.public_port, node.peer_port, node.etcd_client_port, node.etcd_peer_port)
-    }
+    sockets = {socket for node in addresses for socket in node.sockets}
     if len(sockets) < 4 * len(addresses):
         raise ConfigError(f"public port {public_port} would be bound twice on one host")
     return addresses
 
 
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 def get_default_bind_host(host: str) -> str:
     """A node with a loopback address listens only there; any other on every interface."""
-    try:
-        return host if ipaddress.ip_address(host).is_loopback else "0.0.0.0"
-    except ValueError:
-        return LOOPBACK_HOST if host == "localhost" else "0.0.0.0"
+    if not is_loopback(host):
+        return "0.0.0.0"
+    return LOOPBACK_HOST if host == "localhost" else host
 
 
 def get_endpoint_host(address: NodeAddress) -> str:

@@ -15,7 +15,7 @@ from petrel.metadata import records, restoration
 from petrel.metadata.restoration import ExportedMetadata, RestorePlan
 from petrel.placement.membership import get_fault_tolerance
 from petrel.protocol.errors import IncompatibleError
-from petrel.provisioning import cluster_directory, key_files
+from petrel.provisioning import cluster_directory, key_files, node_changes
 from petrel.server import config
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.storage.blob_store import parse_blob_name
@@ -48,6 +48,7 @@ class Restore:
             )
             # The lost history's nodes may still exist. They must never reach these.
             cluster_directory.replace_peer_authority(self.cluster_path)
+            node_changes.reset_node_list(self.cluster_path)
             for path in node_paths:
                 node_config = msgspec.structs.replace(
                     NodeDirectory(path).config, restore_id=restore_id

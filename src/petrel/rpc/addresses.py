@@ -20,6 +20,11 @@ class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     etcd_peer_port: int
 
     @property
+    def sockets(self) -> set[tuple[str, int]]:
+        ports = (self.public_port, self.peer_port, self.etcd_client_port, self.etcd_peer_port)
+        return {(self.host, port) for port in ports}
+
+    @property
     def etcd_client_url(self) -> str:
         return f"https://{self.host}:{self.etcd_client_port}"
 

@@ -8,6 +8,8 @@ from typing import Generic, TypeVar
 
 from msgspec import Struct
 
+from petrel.rpc.node_list import NodeList
+
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
 
@@ -40,10 +42,12 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     has_slow_disk: bool = False
     is_diverged: bool = False
     waiting_upload_count: int = 0
+    node_list_version: int = 1
 
     def is_equivalent(self, other: "NodeStatus") -> bool:
         """Whether only the free space and the queue differ, and neither disk or both are full."""
-        return self._get_flags() == other._get_flags()
+        has_same_list = self.node_list_version == other.node_list_version
+        return has_same_list and self._get_flags() == other._get_flags()
 
     def _get_flags(self) -> tuple[bool, ...]:
         is_full = self.usable_bytes == 0
@@ -52,3 +56,5 @@ class NodeStatus(Struct, frozen=True, array_like=True):
 
 EXCHANGE_STATUS = Method(2, NodeStatus, NodeStatus, 2)
 PROBE_BULK_CONNECTION = Method(3, Empty, Empty, 10, is_bulk=True)
+EXCHANGE_NODE_LIST = Method(58, NodeList, NodeList, 2)
+"""Both nodes keep the newer list."""

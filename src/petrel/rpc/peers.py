@@ -1,21 +1,29 @@
 """This node's view of its peers. The view affects scheduling, not safety.
 
 Each pair of nodes exchanges statuses once per interval, whichever asks first, and at once after
-a change.
+a change. Two nodes whose statuses name different node lists then exchange those.
 """
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
 import structlog
 
-from petrel.protocol.errors import ApiError
+from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc import handshake
-from petrel.rpc.addresses import NodeAddress, PeerCertificates
+from petrel.rpc.addresses import PeerCertificates
 from petrel.rpc.failure_detector import FailureDetector
-from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, NodeStatus
+from petrel.rpc.methods import (
+    EXCHANGE_NODE_LIST,
+    EXCHANGE_STATUS,
+    PROBE_BULK_CONNECTION,
+    NodeStatus,
+)
+from petrel.rpc.node_list import NodeList, NodeRegistry
+from petrel.rpc.tasks import spawn_task
 from petrel.rpc.transport import PeerTransport
 
 SAMPLE_INTERVAL_SECONDS = 0.25
@@ -31,19 +39,20 @@ logger = structlog.get_logger()
 
 class Peers(PeerTransport):
     def __init__(
-        self, node_index: int, addresses: list[NodeAddress], certificates: PeerCertificates
+        self, node_index: int, registry: NodeRegistry, certificates: PeerCertificates
     ) -> None:
-        super().__init__(node_index, addresses, certificates)
+        super().__init__(node_index, registry, certificates)
         self.statuses: dict[int, NodeStatus] = {}
         """The last status of each reachable node."""
         self._contact_times: dict[int, float] = {}
         self._subscribers: set[asyncio.Event] = set()
         self._suspended_until: dict[int, float] = {}
         self._interval_seconds = SAMPLE_INTERVAL_SECONDS
-        self._min_interval_seconds = len(addresses) / MAX_STATUS_REQUESTS_PER_SECOND
-        self._exchange_requests = {
-            index: asyncio.Event() for index in range(len(addresses)) if index != node_index
-        }
+        self._exchange_requests = defaultdict[int, asyncio.Event](asyncio.Event)
+
+    @property
+    def _min_interval_seconds(self) -> float:
+        return len(self.registry.node_list.present_nodes) / MAX_STATUS_REQUESTS_PER_SECOND
 
     async def run(
         self,
@@ -60,12 +69,14 @@ class Peers(PeerTransport):
             return self.statuses[self.node_index]
 
         self.register_call(EXCHANGE_STATUS, answer_status)
+        self.register_call(EXCHANGE_NODE_LIST, self._adopt_node_list)
         self.register_call(PROBE_BULK_CONNECTION, lambda request: asyncio.sleep(0, request))
         self._record_status(get_status())
         server = self.start_server(bind_host)
         try:
-            monitors = map(self._monitor_node, self._exchange_requests)
-            await asyncio.gather(self._sample_status(get_status, get_interval_seconds), *monitors)
+            await asyncio.gather(
+                self._sample_status(get_status, get_interval_seconds), self._monitor_nodes()
+            )
         finally:
             server.close()
 
@@ -83,7 +94,8 @@ class Peers(PeerTransport):
         logged_reason = None
         while not self.list_operational_nodes():
             reason = handshake.describe_pending_upgrade(self.protocol_versions)
-            if reason is None and len(self.protocol_versions) == len(self.addresses):
+            has_tried_all = self.registry.node_list.present_nodes <= self.protocol_versions.keys()
+            if reason is None and has_tried_all:
                 return
             if reason not in (None, logged_reason):
                 logger.warning("upgrade pending", reason=reason)
@@ -127,6 +139,33 @@ class Peers(PeerTransport):
                     event.set()
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
 
+    async def _monitor_nodes(self) -> None:
+        """Run one monitor for each other node of the current list."""
+        monitors: dict[int, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                node_list = self.registry.node_list
+                for index in node_list.present_nodes - {self.node_index, *monitors}:
+                    monitors[index] = group.create_task(self._monitor_node(index))
+                for index in monitors.keys() - node_list.present_nodes:
+                    monitors.pop(index).cancel()
+                    self.statuses.pop(index, None)
+                    self.protocol_versions.pop(index, None)
+                self._notify_subscribers()
+                await self.registry.wait_for_change(node_list)
+
+    async def _adopt_node_list(self, node_list: NodeList) -> NodeList:
+        try:
+            await self.registry.adopt_list(node_list)
+        except OSError as error:
+            raise UnavailableError(f"cannot store the node list: {error}") from error
+        return self.registry.node_list
+
+    async def _exchange_node_lists(self, node_index: int) -> None:
+        with suppress(ApiError):
+            reply = await self.call(node_index, EXCHANGE_NODE_LIST, self.registry.node_list)
+            await self._adopt_node_list(reply)
+
     async def _monitor_node(self, node_index: int) -> None:
         while True:
             with suppress(ApiError, OSError), ExitStack() as cleanup:
@@ -160,6 +199,8 @@ class Peers(PeerTransport):
             status = await detector.exchange_status(
                 self.statuses[self.node_index], lambda: self._contact_times.get(node_index, 0)
             )
+            if status.node_list_version != self.registry.node_list.version:
+                spawn_task(self._exchange_node_lists(node_index))
             if status.node_index != node_index:
                 logger.error("wrong peer", expected=node_index, actual=status.node_index)
                 return

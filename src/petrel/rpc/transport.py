@@ -14,6 +14,7 @@ from petrel.rpc.acceptor import PeerAcceptor
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.connection import Connection, Dispatcher, Payload
 from petrel.rpc.methods import Method, Reply, Request
+from petrel.rpc.node_list import NodeRegistry
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 
@@ -28,10 +29,10 @@ class PeerTransport:
     """Node `node_index` is its own peer; calls to it skip the network."""
 
     def __init__(
-        self, node_index: int, addresses: list[NodeAddress], certificates: PeerCertificates
+        self, node_index: int, registry: NodeRegistry, certificates: PeerCertificates
     ) -> None:
         self.node_index = node_index
-        self.addresses = addresses
+        self.registry = registry
         self.protocol_versions: dict[int, int | None] = {node_index: handshake.PROTOCOL_VERSION}
         """The result of the last connection to each node; None if it failed."""
         self._client_context = handshake.create_client_context(certificates)
@@ -89,7 +90,7 @@ class PeerTransport:
 
     def start_server(self, bind_host: str) -> PeerAcceptor:
         return PeerAcceptor(
-            (bind_host, self.addresses[self.node_index].peer_port),
+            (bind_host, self.registry.node_list.addresses[self.node_index].peer_port),
             self._server_context,
             lambda: Connection(self._dispatch_request),
         )
@@ -98,10 +99,11 @@ class PeerTransport:
         self, node_index: int, cleanup: ExitStack
     ) -> tuple[Connection, Connection]:
         """Return the control and the bulk connection, which `cleanup` closes. Raises OSError."""
+        address = self.registry.node_list.addresses[node_index]
         for is_bulk in (True, False):
             try:
                 connection = await _open_connection(
-                    self.addresses[node_index], self._client_context, self._dispatch_request
+                    address, self._client_context, self._dispatch_request
                 )
             except OSError:
                 self.protocol_versions[node_index] = None

@@ -24,6 +24,7 @@ from petrel.placement.membership import Membership, create_first_membership
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.settings import Settings
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
+from petrel.rpc.node_list import NodeList, create_node_list
 
 CONFIG_FILE = "node.toml"
 SECRETS_FILE = "secrets.toml"
@@ -57,6 +58,10 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     admin_token_sha256: str
     proxy_set: ProxySetConfig
     nodes: list[NodeAddress]
+    """By ID. The node list in etcd supersedes these and the next two fields."""
+    removed_nodes: list[int] = []
+    node_list_version: int = 1
+    """0 for a node of `petrel node add`, which has yet to join."""
     etcd_binary: str | None = None
     tls_group: str = "prime256v1"
     """The public port's key exchange. An empty name leaves the choice to the system and the client,
@@ -67,8 +72,15 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     """The SHA-256 of the RestorePlan from which this history started, if any."""
 
     @property
+    def first_node_list(self) -> NodeList:
+        if self.node_list_version:
+            return create_node_list(self.nodes, self.removed_nodes, self.node_list_version)
+        others = create_node_list(self.nodes[:-1], self.removed_nodes)
+        return msgspec.structs.replace(others.add_node(self.nodes[-1]), version=0)
+
+    @property
     def first_membership(self) -> Membership:
-        return create_first_membership(len(self.nodes))
+        return create_first_membership(len(self.nodes), self.removed_nodes)
 
 
 class KeyPair(msgspec.Struct, frozen=True, dict=True):

@@ -143,6 +143,7 @@ class NodeHealth:
             self._supervisor.has_slow_disk,
             self._supervisor.is_diverged,
             self._count_waiting_uploads(),
+            self._peers.registry.node_list.version,
         )
 
 

@@ -15,17 +15,20 @@ import uvloop
 from threadpoolctl import threadpool_limits
 
 from petrel.etcd.compaction import compact_history
+from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Table
 from petrel.metadata import migrations
 from petrel.metadata.records import (
     ARCHIVE,
     ATTEMPTS,
+    BLOB_CONFIRMATIONS,
     CLUSTER,
     EPOCHS,
     FIRST_KEPT_VERSION,
     FORK,
     KEYS,
     LATEST_VERSION,
+    MEMBERSHIP,
     PAUSE,
     ROUNDS,
     SCREENING,
@@ -191,6 +194,8 @@ def list_steps(services: Services) -> list[Loop]:
     uploading: list[Table[Any]] = [ROUNDS, ATTEMPTS, UPLOADS]
     publishing: list[Table[Any]] = [ROUNDS, STATISTICS, LATEST_VERSION, FORK, PAUSE]
     scheduling: list[Table[Any]] = [ROUNDS, UPLOADS, SITES, SETTINGS, SCREENING, PAUSE]
+    changes = services.membership_changes
+    changing: list[Table[Any]] = [NODE_LIST, MEMBERSHIP, BLOB_CONFIRMATIONS, ROUNDS, EPOCHS]
     return [
         Loop(health.check_quorum, pause_seconds=0.5, idle_seconds=0, needs_cluster=False),
         Loop(migrate_if_coordinating, [CLUSTER], needs_cluster=False),
@@ -212,6 +217,9 @@ def list_steps(services: Services) -> list[Loop]:
         Loop(services.worker.start_own_tasks, publishing),
         Loop(coordinator.scan_published_rounds, [ROUNDS], 0.5, has_fragments),
         Loop(coordinator.archive_finished_rounds, [ROUNDS], 0.5),
+        Loop(changes.store_node_list, [NODE_LIST]),
+        Loop(changes.advance_change, changing, 0.1, changes.is_pending, 1),
+        Loop(changes.confirm_blobs, changing, 0.1),
         Loop(compact_if_coordinating, uploading, 5),
         Loop(services.attempt_budget.record_attempts, [ATTEMPTS], 0.1),
         Loop(services.gateway.expire_attempts, uploading, 1, has_sessions),

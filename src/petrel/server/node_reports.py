@@ -20,7 +20,6 @@ class NodeReporter:
     def __init__(
         self, directory: NodeDirectory, peers: Peers, health: NodeHealth, data_path: Path
     ) -> None:
-        self._addresses = directory.config.nodes
         self._peers = peers
         self._health = health
         self._data_path = data_path
@@ -33,9 +32,8 @@ class NodeReporter:
         """Read at the start, because a renewed file is not in use before the next one."""
 
     async def collect_reports(self) -> list[NodeReport]:
-        return await asyncio.gather(
-            *map(self._fetch_report, self._health.get_membership().node_ids)
-        )
+        node_indices = sorted(self._peers.registry.node_list.present_nodes)
+        return await asyncio.gather(*map(self._fetch_report, node_indices))
 
     async def describe_own_node(self) -> NodeReport:
         health, index = self._health, self._peers.node_index
@@ -44,7 +42,7 @@ class NodeReporter:
         reason = health.get_unready_reason()
         return NodeReport(
             index,
-            self._addresses[index].endpoint,
+            self._peers.registry.node_list.addresses[index].endpoint,
             "not_ready" if reason else "ready",
             reason or "",
             health.stored_version,
@@ -60,5 +58,5 @@ class NodeReporter:
         try:
             return await self._peers.call(index, methods.DESCRIBE_NODE, methods.Empty())
         except ApiError as error:
-            endpoint = self._addresses[index].endpoint
+            endpoint = self._peers.registry.node_list.addresses[index].endpoint
             return NodeReport(index, endpoint, "unreachable", error.detail)

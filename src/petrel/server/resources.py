@@ -49,7 +49,9 @@ class ResourceBudget:
 def detect_budget(config: NodeConfig, root: Path = Path("/")) -> ResourceBudget:
     """Nodes with one peer host share its machine, or its control group, equally."""
     own_host = config.nodes[config.node_index].host
-    sharing_count = sum(node.host == own_host for node in config.nodes)
+    sharing_count = sum(
+        config.nodes[i].host == own_host for i in config.first_node_list.present_nodes
+    )
     shared_cores = min([os.cpu_count() or 1, *_read_core_limits(root)])
     core_count = min(len(os.sched_getaffinity(0)), math.ceil(shared_cores / sharing_count))
     memory_bytes = min([psutil.virtual_memory().total, *_read_memory_limits(root)]) // sharing_count

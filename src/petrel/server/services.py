@@ -10,6 +10,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import records
 from petrel.placement.membership import Membership
+from petrel.rpc.node_list import NodeRegistry
 from petrel.rpc.peers import Peers
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.receipts import Receipts
@@ -26,6 +27,7 @@ from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.standby import StandbyPreparer
 from petrel.server.health import NodeHealth, join_cluster
+from petrel.server.membership_changes import MembershipChanges
 from petrel.server.migration import Migration
 from petrel.server.node_reports import NodeReporter
 from petrel.server.publishing.coordinator import Coordinator
@@ -50,19 +52,19 @@ from petrel.storage.data_directory import DataDirectory
 from petrel.storage.encryption import Keyring
 
 Connections = tuple[Peers, MemberSupervisor, EtcdClient]
-Connector = Callable[[NodeDirectory, Path, Callable[[], Membership]], Connections]
+Connector = Callable[[NodeDirectory, Path, NodeRegistry], Connections]
 
 
 def create_connections(
-    directory: NodeDirectory, data_path: Path, get_membership: Callable[[], Membership]
+    directory: NodeDirectory, data_path: Path, registry: NodeRegistry
 ) -> Connections:
     """Return all that reaches another process. A simulation replaces this function."""
     config, certificates = directory.config, directory.peer_certificates
-    peers = Peers(config.node_index, config.nodes, certificates)
+    peers = Peers(config.node_index, registry, certificates)
     supervisor = MemberSupervisor(
         config.cluster_id,
         config.node_index,
-        config.nodes,
+        registry,
         config.bind_host,
         certificates,
         data_path,
@@ -73,7 +75,7 @@ def create_connections(
     etcd = EtcdClient(
         config.nodes[config.node_index].etcd_client_url,
         certificates.create_context(ssl.Purpose.SERVER_AUTH),
-        is_single_voter=lambda: get_membership().node_count == 1,
+        is_single_voter=lambda: registry.node_list.may_have_single_voter,
     )
     return peers, supervisor, etcd
 
@@ -89,7 +91,8 @@ class Services:
         self.budget = budget = detect_budget(config)
         set_cpu_thread_count(budget.core_count)
         self.data = data = DataDirectory(data_path, config.restore_id)
-        self.peers, self.supervisor, self.etcd = connect(directory, data_path, self.get_membership)
+        registry = NodeRegistry(config.first_node_list, data_path / "etcd" / "nodes.json")
+        self.peers, self.supervisor, self.etcd = connect(directory, data_path, registry)
         peers = self.peers
         self.quota = QuotaMonitor(self.etcd)
         self.store = store = MetadataStore(self.etcd, self.supervisor)
@@ -160,7 +163,10 @@ class Services:
         )
         self.node_reporter = NodeReporter(directory, peers, self.health, data_path)
         self.schedule_monitor: ScheduleMonitor = ScheduleMonitor(
-            peers, self.gateway.sessions, self.health.accepts_uploads, self.get_membership
+            peers, self.gateway.sessions, self.health.accepts_uploads
+        )
+        self.membership_changes = MembershipChanges(
+            peers, store, self.blob_reconciler, epoch, self.schedule_monitor.get_time
         )
         scheduler = Scheduler(store, self.schedule_monitor, planner, reader)
         self.coordinator = Coordinator(peers, store, scheduler, publisher, scanner, archive)

@@ -44,12 +44,16 @@ class LocalCluster:
         settings: Mapping[str, Any] | None = None,
         proxy_set_path: Path | None = None,
         python: str | Path = sys.executable,
+        spare_node_count: int = 0,
     ) -> None:
-        """`proxy_set_path` replaces the synthetic set; `python` runs `cluster init` and nodes."""
+        """`proxy_set_path` replaces the synthetic set; `python` runs `cluster init` and nodes.
+
+        `spare_node_count` reserves the ports of nodes that `petrel node add` creates later.
+        """
         self.directory = Path(directory)
         self.node_count = node_count
         self.python = str(python)
-        self.base_port, self._exit_stack = reserve_ports(node_count)
+        self.base_port, self._exit_stack = reserve_ports(node_count + spare_node_count)
         options = [f"--nodes={node_count}", f"--base-port={self.base_port}"]
         if proxy_set_path:
             options.append(f"--proxy-set={proxy_set_path}")
@@ -62,7 +66,9 @@ class LocalCluster:
         if result.returncode:
             self._exit_stack.close()
             raise ClusterStartError(f"petrel cluster init failed: {result.stderr}")
-        self.addresses = plan_addresses([LOOPBACK_HOST] * node_count, self.base_port)
+        self.addresses = plan_addresses(
+            [LOOPBACK_HOST] * (node_count + spare_node_count), self.base_port
+        )
         self.admin_credentials_path = self.directory / ADMIN_CREDENTIALS_FILE
         self.admin_credentials = read_credentials(self.admin_credentials_path)
         self.operator = self._exit_stack.enter_context(

@@ -2,7 +2,15 @@
 
 from functools import partial
 
-from tests.faults.checker import audit_log, counting, partitions, receipts, responses, versions
+from tests.faults.checker import (
+    audit_log,
+    counting,
+    membership,
+    partitions,
+    receipts,
+    responses,
+    versions,
+)
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.checker.oracle import recompute_teachers
 from tests.faults.deployment import Deployment
@@ -25,6 +33,8 @@ CHECKS = [
     audit_log.check_publication_records,
     counting.check_vote_counts,
     counting.check_noise,
+    membership.check_removed_nodes,
+    membership.check_change_records,
     partitions.check_isolated_nodes,
     partitions.check_progress,
 ]

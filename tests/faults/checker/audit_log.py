@@ -5,18 +5,21 @@ import json
 from tests.faults.checker.evidence import Evidence, Violation
 
 
-def check_publication_records(evidence: Evidence):
-    """The log has each publication once and in order. A run reads its pages once, at the end."""
+def list_audit_entries(evidence: Evidence) -> list[dict] | None:
+    """A run reads the pages once, at the end. Return None unless it read them all."""
     reads = [op for op in evidence.history.get_operations("read_audit_log") if op.is_successful]
     pages = [json.loads(operation.response) for operation in reads]
     if not pages or pages[-1]["next_page"] is not None:
+        return None
+    return [entry for page in pages for entry in page["entries"]]
+
+
+def check_publication_records(evidence: Evidence):
+    """The log has each publication once and in order."""
+    if (entries := list_audit_entries(evidence)) is None:
         return
-    records = [
-        entry["details"]
-        for page in pages
-        for entry in page["entries"]
-        if entry["action"] == "teacher.publish"
-    ]
+    reads = [op for op in evidence.history.get_operations("read_audit_log") if op.is_successful]
+    records = [entry["details"] for entry in entries if entry["action"] == "teacher.publish"]
     required_versions = [
         manifest.version
         for operation, manifest in evidence.manifest_responses

@@ -21,27 +21,31 @@ def create_network(node_count: int):
         Path(f"/proc/sys/net/ipv4/conf/{interface}/rp_filter").write_text("0")
     _run_ip(["link set lo up"])
     for index in range(node_count):
-        router = f"10.200.{index}.1"
-        _run_ip(
-            [
-                f"netns add node-{index}",
-                f"link add veth{index} type veth peer name eth0 netns node-{index}",
-                f"address add {router}/24 dev veth{index}",
-                f"link set veth{index} up",
-            ]
-        )
-        _run_ip(
-            [
-                "link set lo up",
-                f"address add {get_host(index)}/24 dev eth0",
-                "link set eth0 up",
-                f"route add default via {router}",
-                # Lets a rule precede local delivery.
-                "rule add priority 100 table local",
-                "rule delete priority 0",
-            ],
-            index,
-        )
+        add_host(index)
+
+
+def add_host(index: int):
+    router = f"10.200.{index}.1"
+    _run_ip(
+        [
+            f"netns add node-{index}",
+            f"link add veth{index} type veth peer name eth0 netns node-{index}",
+            f"address add {router}/24 dev veth{index}",
+            f"link set veth{index} up",
+        ]
+    )
+    _run_ip(
+        [
+            "link set lo up",
+            f"address add {get_host(index)}/24 dev eth0",
+            "link set eth0 up",
+            f"route add default via {router}",
+            # Lets a rule precede local delivery.
+            "rule add priority 100 table local",
+            "rule delete priority 0",
+        ],
+        index,
+    )
 
 
 def drop_packets(links):

@@ -5,24 +5,28 @@ import ssl
 from base64 import b64decode, b64encode
 from collections.abc import Collection
 from ipaddress import IPv4Address
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
 
+from petrel.etcd.checksums import is_damaged
 from petrel.etcd.client import EtcdClient, EtcdError, create_session, encode_key
 from petrel.etcd.conditions import send_transactions
 from petrel.etcd.errors import EtcdFailure
+from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.supervisor.messages import KeyHash
 from petrel.etcd.supervisor.replacement_rules import Member, ReplacementRecord
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.rpc.addresses import NodeAddress
+from petrel.rpc.node_list import NodeList, NodeRegistry
 
 BARRIER_KEY = encode_key("/membership/barrier")
 RECORD_KEY = "/membership/replacement"
 DETACHED_TIMELINE_KEY = encode_key("/membership/detached-timeline")
 HASH_TIMEOUT_SECONDS = 10.0
 PROBE_TIMEOUT_SECONDS = 1.0
+
+Record = TypeVar("Record")
 
 
 class Barrier(NamedTuple):
@@ -35,11 +39,12 @@ class Barrier(NamedTuple):
 class EtcdAdmin:
     """A connection to the member of one node."""
 
-    def __init__(self, nodes: list[NodeAddress], node_index: int, context: ssl.SSLContext) -> None:
-        self._nodes = nodes
-        self._peer_url = nodes[node_index].etcd_peer_url
+    def __init__(self, registry: NodeRegistry, node_index: int, context: ssl.SSLContext) -> None:
+        address = registry.node_list.addresses[node_index]
+        self._registry = registry
+        self._peer_url = address.etcd_peer_url
         self._peer_session = create_session(context)
-        self._client = EtcdClient(nodes[node_index].etcd_client_url, context)
+        self._client = EtcdClient(address.etcd_client_url, context)
 
     async def close(self) -> None:
         await self._client.close()
@@ -72,7 +77,8 @@ class EtcdAdmin:
     async def list_members(self) -> list[Member]:
         """The list is the member's local one: as recent as its last linearizable request."""
         response = await self._client.call("cluster/member/list", {})
-        node_indices = {node.etcd_peer_url: index for index, node in enumerate(self._nodes)}
+        node_list = self._registry.node_list
+        node_indices = {node_list.addresses[i].etcd_peer_url: i for i in node_list.present_nodes}
         return [
             Member(int(m["ID"]), node_indices.get(m["peerURLs"][0]), m.get("isLearner", False))
             for m in response["members"]
@@ -80,16 +86,22 @@ class EtcdAdmin:
 
     async def read_record(self) -> tuple[ReplacementRecord, int]:
         """Return the replacement record and its revision."""
-        response = await self._client.call("kv/range", {"key": encode_key(RECORD_KEY)})
-        for entry in response.get("kvs", []):
-            record = msgspec.json.decode(b64decode(entry["value"]), type=ReplacementRecord)
-            return record, int(entry["mod_revision"])
-        return ReplacementRecord(), 0
+        return await self._read_key(RECORD_KEY, ReplacementRecord())
 
-    async def swap_record(self, revision: int, record: ReplacementRecord) -> bool:
+    async def read_node_list(self) -> tuple[NodeList, int]:
+        """Return the node list and its revision."""
+        return await self._read_key(NODE_LIST.prefix, self._registry.first_list)
+
+    async def swap_record(
+        self, revisions: tuple[int, int], record: ReplacementRecord, node_list: NodeList | None
+    ) -> bool:
+        """Write if the record and the node list still have `revisions`."""
+        conditions = {RECORD_KEY: revisions[0], NODE_LIST.prefix: revisions[1]}
         transaction = Transaction(
-            Snapshot(), {RECORD_KEY: revision}, writes={RECORD_KEY: msgspec.json.encode(record)}
+            Snapshot(), conditions, writes={RECORD_KEY: msgspec.json.encode(record)}
         )
+        if node_list is not None:
+            transaction.put(NODE_LIST, "", node_list)
         (outcome,) = await send_transactions(self._client, [transaction])
         return outcome.is_committed
 
@@ -123,7 +135,8 @@ class EtcdAdmin:
 
     async def add_learner(self, node_index: int) -> tuple[int, int]:
         """Return the IDs of the cluster and of the new member."""
-        request = {"peerURLs": [self._nodes[node_index].etcd_peer_url], "isLearner": True}
+        url = self._registry.node_list.addresses[node_index].etcd_peer_url
+        request = {"peerURLs": [url], "isLearner": True}
         response = await self._client.call("cluster/member/add", request)
         return int(response["header"]["cluster_id"]), int(response["member"]["ID"])
 
@@ -158,6 +171,14 @@ class EtcdAdmin:
         except EtcdError:
             return False
         return True
+
+    async def _read_key(self, key: str, default: Record) -> tuple[Record, int]:
+        response = await self._client.call("kv/range", {"key": encode_key(key)})
+        for entry in response.get("kvs", []):
+            if is_damaged(key, value := b64decode(entry["value"])):
+                raise EtcdError(f"the record {key} fails its checksum")
+            return msgspec.json.decode(value, type=type(default)), int(entry["mod_revision"])
+        return default, 0
 
     async def _call_peer_port(self, path: str, request: object, timeout_seconds: float) -> Any:
         if self._peer_session.closed:

@@ -14,7 +14,8 @@ from pathlib import Path
 import structlog
 
 from petrel.etcd import quota
-from petrel.rpc.addresses import NodeAddress, PeerCertificates
+from petrel.rpc.addresses import PeerCertificates
+from petrel.rpc.node_list import NodeRegistry
 
 MAX_LOGGED_LINE_COUNT = 20
 RETAINED_LINE_COUNT = 200
@@ -40,7 +41,7 @@ class EtcdOptions:
 
     cluster_id: str
     node_index: int
-    nodes: list[NodeAddress]
+    registry: NodeRegistry
     bind_host: str
     certificates: PeerCertificates
 
@@ -52,7 +53,7 @@ class EtcdOptions:
         `peer_urls` and `is_new_cluster` matter only with an empty directory. With neither, etcd
         refuses such a directory.
         """
-        node = self.nodes[self.node_index]
+        node = self.registry.node_list.addresses[self.node_index]
         # etcd binds to IP addresses only.
         bind_address = str(socket.getaddrinfo(self.bind_host, None)[0][4][0])
         if ":" in bind_address:

@@ -10,7 +10,7 @@ from petrel.etcd.supervisor import timelines, wal
 from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
 from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
 from petrel.etcd.supervisor.messages import ConfirmRecovery, RecoveryReport, StartMember
-from petrel.etcd.supervisor.start_rules import StartGate
+from petrel.etcd.supervisor.start_rules import StartGate, has_current_voters
 from petrel.etcd.supervisor.timelines import History, LogEnd
 
 logger = structlog.get_logger()
@@ -86,7 +86,8 @@ class LocalMember:
             if not self._is_barrier_valid(generation):
                 return
             tail = await self._read_usable_tail()
-            if tail is None:
+            node_list = self._options.registry.node_list
+            if tail is None or not has_current_voters(tail.commit_index, node_list):
                 self.needs_replacement = True
                 return
             if tail.state.current_term < min_term:
@@ -113,7 +114,7 @@ class LocalMember:
             return self.process
 
     async def record_commit(self, process: EtcdProcess, member_id: int) -> None:
-        """Record that `process` has applied a commit as the voter `member_id`."""
+        """Record that `process` has applied a commit as the member `member_id`."""
         async with self._lock:
             if process is self.process and not process.has_exited:
                 await asyncio.to_thread(self.directory.record_first_commit, member_id)
@@ -131,7 +132,8 @@ class LocalMember:
     async def confirm_recovery(self, request: ConfirmRecovery) -> bool:
         async with self._lock:
             gate = self.gate.confirm_recovery(request.recovery_id)
-            if gate is None:
+            node_list = self._options.registry.node_list
+            if gate is None or node_list.version != request.node_list_version:
                 return False
             self.gate = gate
             self.recovery_count += 1
@@ -197,12 +199,14 @@ class LocalMember:
         assert not self.is_running
         if self._is_closed:
             return
-        peer_urls = [node.etcd_peer_url for node in self._options.nodes] if is_new_cluster else []
+        node_list = self._options.registry.node_list
+        founders = sorted(node_list.voters) if is_new_cluster else []
+        peer_urls = [node_list.addresses[index].etcd_peer_url for index in founders]
         arguments = await asyncio.to_thread(
             self._options.format_arguments, self.directory.path, peer_urls, is_new_cluster
         )
         self.process = await EtcdProcess.start(
-            self._binary, arguments, self._lock_descriptor, len(self._options.nodes)
+            self._binary, arguments, self._lock_descriptor, len(node_list.voters)
         )
         self.gate = self.gate.record_start()
         logger.info("etcd started", process_id=self.process.process_id)

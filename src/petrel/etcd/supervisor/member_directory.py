@@ -1,7 +1,8 @@
 """What a member keeps on disk.
 
 etcd/lock          held by the node and by its etcd process
-etcd/voter.json    present only if member/ belongs to a voter
+etcd/voter.json    present only if member/ belongs to a voter, or to a new node that is to be one
+etcd/nodes.json    the newest node list that the node knows, once that has changed
 etcd/history.json  the timelines that the node knows
 etcd/diverged      present only if member/ holds commits that the cluster lacks; it has the reason
 etcd/probe         synced at intervals, to time the disk

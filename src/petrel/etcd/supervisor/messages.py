@@ -1,7 +1,7 @@
 """The peer methods of the supervisors. A node declines a request by raising UnavailableError."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Set
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from contextlib import aclosing, suppress
 from typing import Any
 
@@ -11,6 +11,7 @@ from petrel.etcd.supervisor.start_rules import LogState
 from petrel.etcd.supervisor.timelines import History, select_history
 from petrel.protocol.errors import ApiError
 from petrel.rpc.methods import Empty, Method, Reply, Request
+from petrel.rpc.node_list import NodeList, NodeRegistry
 
 TIMEOUT_SECONDS = 2.0
 CANDIDACY_TIMEOUT_SECONDS = 1.0
@@ -40,12 +41,14 @@ class RecoveryReport(msgspec.Struct):
 class ConfirmRecovery(msgspec.Struct):
     """Returns whether the member is still stopped, in this recovery, and has not diverged.
 
-    `history` leads to `last_term`, the term of the highest log's last entry.
+    The node must also know no other node list than the recovery's. `history` leads to
+    `last_term`, the term of the highest log's last entry.
     """
 
     recovery_id: str
     history: History
     last_term: int
+    node_list_version: int
 
 
 class StartMember(msgspec.Struct):
@@ -79,6 +82,8 @@ JOIN_RECOVERY = Method(54, str, RecoveryReport, TIMEOUT_SECONDS)
 """Takes a recovery ID, and stops the member. Declined if the member has a leader."""
 CONFIRM_RECOVERY = Method(55, ConfirmRecovery, bool, TIMEOUT_SECONDS)
 START_MEMBER = Method(56, StartMember, bool, TIMEOUT_SECONDS)
+SYNC_NODE_LIST = Method(57, NodeList, bool, TIMEOUT_SECONDS)
+"""Replies, once the node has synced this list or a later one, whether its member serves."""
 
 PeerCall = Callable[[int, Method[Any, Any], Any], Awaitable[Any]]
 """Calls a node's handler of a method, or raises ApiError within a few seconds."""
@@ -87,12 +92,22 @@ PeerCall = Callable[[int, Method[Any, Any], Any], Awaitable[Any]]
 class SupervisorPeers:
     """Sends requests to any node, this one included."""
 
-    def __init__(self, node_index: int, voters: Set[int], call: PeerCall) -> None:
+    def __init__(self, node_index: int, registry: NodeRegistry, call: PeerCall) -> None:
         self.node_index = node_index
-        self.voters = voters
-        self.node_count = len(voters)
-        self.other_indices = sorted(voters - {node_index})
+        self.registry = registry
         self._call = call
+
+    @property
+    def voters(self) -> frozenset[int]:
+        return self.registry.node_list.voters
+
+    @property
+    def node_count(self) -> int:
+        return len(self.voters)
+
+    @property
+    def other_indices(self) -> list[int]:
+        return sorted(self.voters - {self.node_index})
 
     async def send_request(
         self, node_index: int, method: Method[Request, Reply], request: Request

@@ -81,7 +81,13 @@ class MemberMonitor:
 
     async def run(self) -> None:
         """Return once the process has ended."""
-        checks = (self._track_leader, self._verify_data, self._detect_stall, self._guard_timeline)
+        checks = (
+            self._track_leader,
+            self._verify_data,
+            self._detect_stall,
+            self._guard_timeline,
+            self._guard_node_list,
+        )
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(retry_after_resource_errors(check)) for check in checks]
             await self.process.wait()
@@ -144,6 +150,22 @@ class MemberMonitor:
         await self._guard.wait_for_newer_timeline()
         await self.process.kill()
 
+    async def _guard_node_list(self) -> None:
+        """Stop the member of a removed node, and one whose history lacks a change of the voters."""
+        registry = self._peers.registry
+        while self._peers.node_index in (node_list := registry.node_list).present_nodes:
+            if node_list is not registry.first_list:
+                try:
+                    stored, _ = await self._admin.read_node_list()
+                except EtcdError:
+                    await asyncio.sleep(LEADERLESS_PROBE_INTERVAL_SECONDS)
+                    continue
+                if stored.version < node_list.version and stored.voters != node_list.voters:
+                    logger.warning("etcd voters outdated", version=stored.version)
+                    break
+            await registry.wait_for_change(node_list)
+        await self.process.kill()
+
     async def _verify_data(self) -> None:
         """etcd's database has no checksums, so compare its content with the other members'."""
         delay_seconds = STARTUP_POLL_INTERVAL_SECONDS
@@ -167,8 +189,10 @@ class MemberMonitor:
     async def _repeat_comparisons(self) -> None:
         """Restart a member that no answering peer confirms: it then serves only after a match."""
         inconclusive_count = 0
-        while other_indices := self._peers.other_indices:
+        while True:
             await asyncio.sleep(HASH_INTERVAL_SECONDS)
+            if not (other_indices := self._peers.other_indices):
+                continue
             with contextlib.suppress(EtcdError, OSError):
                 if not self._member.directory.has_voter_log():
                     await self._reject_data("the etcd files were deleted")

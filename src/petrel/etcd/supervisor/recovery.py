@@ -30,12 +30,14 @@ from petrel.etcd.supervisor.timelines import (
     get_timeline_number,
     select_history,
 )
-from petrel.rpc.addresses import NodeAddress
+from petrel.rpc.node_list import NodeList
 
 GRACE_PERIOD_SECONDS = 10.0
 RETRY_DELAY_SECONDS = 2.0
 MAX_BACKOFF_FACTOR = 8
 FIRST_MEMBER_POLL_COUNT = 100
+NODE_LIST_DELAY_SECONDS = 1.0
+"""Lets nodes that an old disk does not know reach it with their node list, before it recovers."""
 
 logger = structlog.get_logger()
 
@@ -69,13 +71,9 @@ class RecoveryCoordinator:
     """Any stopped node may coordinate. Timers only keep recoveries rare and apart."""
 
     def __init__(
-        self,
-        nodes: list[NodeAddress],
-        member: LocalMember,
-        peers: SupervisorPeers,
-        get_admin: Callable[[int], EtcdAdmin],
+        self, member: LocalMember, peers: SupervisorPeers, get_admin: Callable[[int], EtcdAdmin]
     ) -> None:
-        self._nodes = nodes
+        self._created_at = time.monotonic()
         self._member = member
         self._peers = peers
         self._get_admin = get_admin
@@ -84,14 +82,19 @@ class RecoveryCoordinator:
     def reset_timer(self) -> None:
         self._possible_since = None
 
-    async def recover_if_due(self, statuses: dict[int, SupervisorStatus]) -> MemberStatus:
-        """`statuses` includes this node and shows no leader."""
-        voters = self._peers.voters
+    async def recover_if_due(
+        self, node_list: NodeList, statuses: dict[int, SupervisorStatus]
+    ) -> MemberStatus:
+        """`statuses` are of the voters of `node_list`, include this node and show no leader."""
+        voters = node_list.voters
         lost_nodes = set[int]().union(*(status.lost_nodes for status in statuses.values()))
         if blocking_reason := get_blocking_reason(voters, statuses, lost_nodes):
             self.reset_timer()
             return blocking_reason
         now = time.monotonic()
+        is_first_start = all(status.can_bootstrap for status in statuses.values())
+        if not is_first_start and now < self._created_at + NODE_LIST_DELAY_SECONDS:
+            return MemberStatus(MemberState.CONTACTING_PEERS)
         if self._possible_since is None:
             self._possible_since = now
         backoff_factor = min(2 ** max(0, self._member.recovery_count - 1), MAX_BACKOFF_FACTOR)
@@ -105,12 +108,14 @@ class RecoveryCoordinator:
         rank = sum(index < self._peers.node_index for index in coordinators)
         is_first = rank == 0 or waited_seconds > (1 + rank) * GRACE_PERIOD_SECONDS * backoff_factor
         if is_first and now > self._member.last_report_time + RETRY_DELAY_SECONDS * backoff_factor:
-            await self._recover(list(statuses), lost_nodes)
+            await self._recover(node_list, list(statuses), lost_nodes)
         return MemberStatus(MemberState.COMPARING_LOGS)
 
-    async def _recover(self, node_indices: list[int], lost_nodes: set[int]) -> None:
+    async def _recover(
+        self, node_list: NodeList, node_indices: list[int], lost_nodes: set[int]
+    ) -> None:
         recovery_id = secrets.token_hex(16)
-        peers = self._peers
+        peers, voters, pending_node = self._peers, node_list.voters, node_list.pending_node
         reports = await peers.collect_replies(node_indices, messages.JOIN_RECOVERY, recovery_id)
         if len(reports) < len(node_indices):
             return
@@ -118,16 +123,16 @@ class RecoveryCoordinator:
         ranking = rank_logs(logs)
         base = (logs[ranking[0]] if ranking else None) or LogState(0, 0, 0)
         history = select_history((reports[i].history for i in ranking), base.last_term) or {}
-        confirmation = ConfirmRecovery(recovery_id, history, base.last_term)
-        is_first_start = {i for i in reports if reports[i].can_bootstrap} == peers.voters
-        plan = plan_recovery(peers.voters, logs, lost_nodes)
+        confirmation = ConfirmRecovery(recovery_id, history, base.last_term, node_list.version)
+        is_first_start = {i for i in reports if reports[i].can_bootstrap} == voters
+        plan = plan_recovery(voters, logs, lost_nodes, pending_node)
         if plan is None and is_first_start:
             term = max(log.current_term if log else 0 for log in logs.values()) + 1
             plan = RecoveryPlan(tuple(logs), term)
         if plan is None:
             return
         if number := get_timeline_number(plan.term):
-            unreachable_nodes = tuple(list_unreachable_nodes(peers.voters, reports.keys(), set()))
+            unreachable_nodes = tuple(list_unreachable_nodes(voters, reports.keys(), set()))
             timeline = Timeline(recovery_id, base.last_term, base.last_index, unreachable_nodes)
             history = history | {number: timeline}
         confirmations = await peers.collect_replies(
@@ -144,7 +149,9 @@ class RecoveryCoordinator:
                 StartMember(recovery_id, logs[index], plan.term, history),
             )
 
-        pending_indices = sorted(plan.node_indices, key=lambda i: self._nodes[i].etcd_peer_url)
+        pending_indices = sorted(
+            plan.node_indices, key=lambda i: node_list.addresses[i].etcd_peer_url
+        )
         if is_first_start:
             # A founding member asks its peers, in URL order, until one answers, and loses a
             # second on each that is also starting. With 27 nodes that would take 27 seconds.

@@ -1,4 +1,4 @@
-"""Giving a node whose etcd data is gone a new member ID, through a peer's member."""
+"""Giving a node without etcd data a new member ID, through a peer's member."""
 
 import asyncio
 import time
@@ -8,13 +8,13 @@ import structlog
 
 from petrel.etcd.client import EtcdError
 from petrel.etcd.errors import EtcdFailure
-from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
 from petrel.etcd.supervisor.local_member import LocalMember
+from petrel.etcd.supervisor.member_requests import read_cluster, send_step
 from petrel.etcd.supervisor.messages import SupervisorPeers
-from petrel.etcd.supervisor.replacement_rules import Action, plan_replacement_step
-from petrel.rpc.methods import Empty
+from petrel.etcd.supervisor.replacement_rules import Action
+from petrel.etcd.supervisor.voter_rules import plan_join_step
 
 POLL_INTERVAL_SECONDS = 0.1
 # A learner may have to receive the whole database.
@@ -26,10 +26,13 @@ logger = structlog.get_logger()
 class Replacement:
     """One attempt. The next attempt of any node removes a stale learner and record."""
 
-    def __init__(self, member: LocalMember, peers: SupervisorPeers, generation: int) -> None:
+    def __init__(
+        self, member: LocalMember, peers: SupervisorPeers, own_admin: EtcdAdmin, generation: int
+    ) -> None:
         """`generation` is that of the barrier after which the data was discarded."""
         self._member = member
         self._peers = peers
+        self._own_admin = own_admin
         self._generation = generation
         self._member_id: int | None = None
         self._process: EtcdProcess | None = None
@@ -64,34 +67,35 @@ class Replacement:
     async def _run_step(self, admin: EtcdAdmin) -> bool:
         """Return whether more steps follow."""
         node_index = self._peers.node_index
-        record, revision = await admin.read_record()
-        members = await admin.list_members()
-        owner = None
-        if record.owner_index is not None and record.owner_index != node_index:
-            owner = await self._peers.send_request(record.owner_index, messages.GET_STATUS, Empty())
-        is_owner_active = owner is not None and owner.is_replacing
-        step = plan_replacement_step(
-            self._peers.node_count, node_index, self._member_id, record, members, is_owner_active
-        )
-        if step.action not in (Action.WAIT, Action.PROMOTE):
-            logger.info("etcd replacement", action=step.action.name, member_id=step.member_id)
-        match step.action, step.member_id, step.record:
-            case Action.WAIT, _, _:
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            case Action.WRITE_RECORD | Action.FINISH, _, new_record if new_record is not None:
-                is_written = await admin.swap_record(revision, new_record)
-                self._is_finished = is_written and step.action is Action.FINISH
-            case Action.REMOVE, int(member_id), _:
-                await admin.remove_member(member_id)
-            case Action.DETACH, int(member_id), _:
-                await admin.detach_member(member_id)
-            case Action.PROMOTE, int(member_id), _:
-                await admin.promote_member(member_id)
-            case Action.ADD_LEARNER, _, _:
-                cluster_id, self._member_id = await admin.add_learner(node_index)
-                self._process = await self._member.start_learner(
-                    self._generation, cluster_id, self._member_id
-                )
-            case _:
-                return False
+        reading = await read_cluster(admin, self._peers)
+        step = plan_join_step(reading.view, node_index, self._member_id)
+        if step.action is Action.ABORT:
+            return False
+        is_first_promotion = step.node_list is not None and step.action is Action.WRITE_RECORD
+        if step.action is Action.ADD_LEARNER:
+            cluster_id, self._member_id = await admin.add_learner(node_index)
+            logger.info("etcd replacement", action=step.action.name, member_id=self._member_id)
+            self._process = await self._member.start_learner(
+                self._generation, cluster_id, self._member_id
+            )
+        elif step.action is Action.WAIT or (is_first_promotion and not await self._mark_log(admin)):
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        else:
+            self._is_finished = await send_step(admin, self._peers, reading, step)
         return not self._is_finished
+
+    async def _mark_log(self, admin: EtcdAdmin) -> bool:
+        """Return whether the learner has caught up. A recovery can then start it.
+
+        A recovery needs that from the moment at which a new node is pending: its vote may be one
+        of a larger quorum.
+        """
+        assert self._process is not None and self._member_id is not None
+        commit_index = await admin.get_commit_index()
+        try:
+            if await self._own_admin.get_commit_index() < commit_index:
+                return False
+        except EtcdError:
+            return False
+        await self._member.record_commit(self._process, self._member_id)
+        return True

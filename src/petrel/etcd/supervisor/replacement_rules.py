@@ -11,6 +11,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from petrel.rpc.node_list import NodeList
+
 
 class Member(NamedTuple):
     """`node_index` is None for a detached voter, which keeps its vote count but has no address."""
@@ -40,11 +42,46 @@ class Action(Enum):
 
 
 class Step(NamedTuple):
-    """WRITE_RECORD and FINISH write `record`, on condition that it is unchanged since the read."""
+    """WRITE_RECORD and FINISH write `record` and any `node_list`, if neither has changed."""
 
     action: Action
     member_id: int | None = None
     record: ReplacementRecord | None = None
+    node_list: NodeList | None = None
+
+
+def authorize_removal(owner_index: int, member: Member) -> Step:
+    return Step(Action.WRITE_RECORD, record=ReplacementRecord(owner_index, member.member_id))
+
+
+def plan_voter_removal(owner_index: int, node_index: int, voters: list[Member]) -> Step:
+    """Remove the node's voter, or else a detached one. Only an outdated read shows neither."""
+    for index in (node_index, None):
+        for voter in voters:
+            if voter.node_index == index:
+                return authorize_removal(owner_index, voter)
+    return Step(Action.WAIT)
+
+
+def plan_ownership_step(
+    node_index: int,
+    new_member_id: int | None,
+    record: ReplacementRecord,
+    members: list[Member],
+    is_owner_active: bool,
+) -> Step | None:
+    """Return None once the node owns the record, and no earlier owner's request can succeed."""
+    if record.owner_index != node_index and is_owner_active:
+        # Helping would slow the owner down: Raft drops a change while another is pending.
+        return Step(Action.WAIT)
+    if any(member.member_id == record.removal_id for member in members):
+        return Step(Action.REMOVE, record.removal_id)
+    if record.owner_index != node_index:
+        return Step(Action.WRITE_RECORD, record=ReplacementRecord(node_index))
+    for member in members:
+        if member.is_learner and member.member_id != new_member_id:
+            return authorize_removal(node_index, member)
+    return None
 
 
 def plan_replacement_step(
@@ -63,27 +100,15 @@ def plan_replacement_step(
     members_by_id = {member.member_id: member for member in members}
     if new_member_id is not None and new_member_id not in members_by_id:
         return Step(Action.ABORT)
-    if record.owner_index != node_index and is_owner_active:
-        # Helping would slow the owner down: Raft drops a change while another is pending.
-        return Step(Action.WAIT)
-    if record.removal_id in members_by_id:
-        return Step(Action.REMOVE, record.removal_id)
-    if record.owner_index != node_index:
-        return Step(Action.WRITE_RECORD, record=ReplacementRecord(node_index))
+    if step := plan_ownership_step(node_index, new_member_id, record, members, is_owner_active):
+        return step
     if new_member_id is not None and not members_by_id[new_member_id].is_learner:
         # The write also defeats any pending authorization to remove this member as a learner.
         return Step(Action.FINISH, record=ReplacementRecord())
-
-    def authorize_removal(member: Member) -> Step:
-        return Step(Action.WRITE_RECORD, record=ReplacementRecord(node_index, member.member_id))
-
-    for member in members:
-        if member.is_learner and member.member_id != new_member_id:
-            return authorize_removal(member)
     voters = [member for member in members if not member.is_learner]
     old_voter = next((voter for voter in voters if voter.node_index == node_index), None)
     if len(voters) >= node_count:
-        return authorize_removal(old_voter or next(v for v in voters if v.node_index is None))
+        return plan_voter_removal(node_index, node_index, voters)
     if old_voter is not None:
         # Another node failed between its removal and its promotion. The old voter has to stay in
         # the count, and gives up only its address.

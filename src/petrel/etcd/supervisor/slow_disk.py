@@ -60,7 +60,9 @@ class SlowDiskDetector:
     async def run(self, admin: EtcdAdmin) -> None:
         """`admin` is the local member."""
         peers = self._peers
-        while peers.other_indices:
+        while True:
+            while not peers.other_indices:
+                await peers.registry.wait_for_change(peers.registry.node_list)
             is_fast = max(self._samples) <= MIN_SLOW_SYNC_SECONDS
             await asyncio.sleep(
                 FAST_DISK_PROBE_INTERVAL_SECONDS if is_fast else PROBE_INTERVAL_SECONDS

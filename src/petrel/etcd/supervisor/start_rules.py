@@ -9,6 +9,7 @@ from collections.abc import Mapping, Set
 from typing import NamedTuple
 
 from petrel.etcd.supervisor.timelines import get_first_term, get_timeline_number
+from petrel.rpc.node_list import NodeList
 
 # More than the candidacies that can fail in a row while one leader keeps its quorum.
 TERMS_PER_LOG_INDEX = 100
@@ -85,6 +86,15 @@ def get_restart_term(barrier_term: int, barrier_index: int, may_have_candidate: 
     return max(barrier_term + 1, first_term + TERMS_PER_LOG_INDEX * barrier_index)
 
 
+def has_current_voters(commit_index: int, node_list: NodeList) -> bool:
+    """Whether a log has every completed change of the voters.
+
+    A member counts votes by the voters in its own log. With older ones, a few members that a
+    barrier has passed could still be a quorum among themselves.
+    """
+    return commit_index >= node_list.log_index
+
+
 def rank_logs(logs: Mapping[int, LogState | None]) -> list[int]:
     """Return the nodes that have a log, from the highest log to the lowest."""
     present_logs = {index: log for index, log in logs.items() if log is not None}
@@ -92,15 +102,26 @@ def rank_logs(logs: Mapping[int, LogState | None]) -> list[int]:
 
 
 def plan_recovery(
-    voters: Set[int], logs: Mapping[int, LogState | None], lost_nodes: Set[int]
+    voters: Set[int],
+    logs: Mapping[int, LogState | None],
+    lost_nodes: Set[int],
+    pending_node: int | None = None,
 ) -> RecoveryPlan | None:
     """Choose the members to start, or return None to wait. `logs` has one entry per reporter.
 
     Of the quorum that acknowledged a commit, f disks may have forgotten it, so a single silent node
     may be its only holder. With every report, a holder has the highest log. Each member of a bare
     quorum is needed for an election, so the leader's log is at least as high as that one.
+
+    `pending_node` is one of `voters`, but may be none in etcd. A bare quorum of the others starts,
+    and it adds the one vote by which its quorum may be larger. If it has no log, it is one of the
+    f faulty disks, so the two highest logs are complete and any node may add that vote.
     """
     ranking, quorum_size = rank_logs(logs), get_quorum_size(len(voters))
+    if pending_node in ranking:
+        ranking.remove(pending_node)
+        if len(ranking) >= (position := get_quorum_size(len(voters) - 1)):
+            ranking.insert(position, pending_node)
     if list_unreachable_nodes(voters, logs.keys(), lost_nodes) or len(ranking) < quorum_size:
         return None
     highest_term = max(log.current_term for log in logs.values() if log)

@@ -12,7 +12,6 @@ from petrel.etcd.supervisor.recovery import RecoveryCoordinator
 from petrel.etcd.supervisor.replacement import Replacement
 from petrel.etcd.supervisor.start_rules import get_restart_term
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
-from petrel.rpc.addresses import NodeAddress
 from petrel.rpc.methods import Empty
 
 DAMAGE_RETRY_SECONDS = 30.0
@@ -23,7 +22,6 @@ MIN_FREE_BYTES = 160 * 2**20
 class MemberStarter:
     def __init__(
         self,
-        nodes: list[NodeAddress],
         member: LocalMember,
         peers: messages.SupervisorPeers,
         get_admin: Callable[[int], EtcdAdmin],
@@ -34,7 +32,7 @@ class MemberStarter:
         self._peers = peers
         self._get_admin = get_admin
         self._set_status = set_status
-        self._recovery = RecoveryCoordinator(nodes, member, peers, get_admin)
+        self._recovery = RecoveryCoordinator(member, peers, get_admin)
         self._used_peer_indices: set[int] = set()
         self._damage_retry_time: float | None = None
 
@@ -47,7 +45,7 @@ class MemberStarter:
         """Raises EtcdError or OSError; it can then be repeated."""
         member, recovery = self._member, self._recovery
         # A barrier counts only if the member was stopped, at this generation, before it began.
-        generation = member.gate.generation
+        generation, node_list = member.gate.generation, self._peers.registry.node_list
         statuses, peer_index = await self._select_peer(lambda status: status.has_leader)
         member.lost_nodes -= statuses.keys()
         if not member.gate.is_barrier_valid(generation) or member.is_running:
@@ -57,7 +55,12 @@ class MemberStarter:
             member.end_outage()
             await self._start_with_quorum(member, peer_index, generation)
             return
-        status = await recovery.recover_if_due(statuses)
+        if node_list is not self._peers.registry.node_list:
+            return
+        if self._peers.node_index not in statuses:
+            self._set_status(MemberStatus(MemberState.CONTACTING_PEERS))
+            return
+        status = await recovery.recover_if_due(node_list, statuses)
         self._set_status(replace(status, corruption_reason=member.corruption_reason))
         self._expire_damage(member)
 
@@ -76,6 +79,13 @@ class MemberStarter:
         self._damage_retry_time = None
         admin = self._get_admin(peer_index)
         term = (await admin.commit_barrier()).term
+        registry = self._peers.registry
+        await registry.adopt_list((await admin.read_node_list())[0])
+        if (pending_node := registry.node_list.pending_node) is not None:
+            self._set_status(MemberStatus(MemberState.WAITING_FOR_CHANGE, str(pending_node)))
+            return
+        if self._peers.node_index not in registry.node_list.present_nodes:
+            return
         history = await self._peers.fetch_history(peer_index, term)
         if history is None or not await member.adopt_history(generation, history, term):
             return
@@ -98,7 +108,9 @@ class MemberStarter:
         self._set_status(MemberStatus(MemberState.JOINING))
         self.is_replacing = True
         try:
-            await Replacement(member, self._peers, generation).run(self._find_serving_peer)
+            own_admin = self._get_admin(self._peers.node_index)
+            replacement = Replacement(member, self._peers, own_admin, generation)
+            await replacement.run(self._find_serving_peer)
         finally:
             self.is_replacing = False
 

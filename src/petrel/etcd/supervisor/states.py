@@ -18,6 +18,7 @@ class MemberState(Enum):
     WAITING_FOR_QUORUM = "There is no quorum: {}"
     WAITING_FOR_ELECTION = "The other etcd members are electing a leader"
     WAITING_FOR_BARRIER = "The etcd member waits for a write by the others: {}"
+    WAITING_FOR_CHANGE = "The etcd member waits until node {} has joined or left"
     COMPARING_LOGS = "The nodes are comparing their etcd logs"
     JOINING = "The node is joining the etcd cluster as a new member"
     STARTING = "The etcd member is starting"
@@ -29,6 +30,9 @@ class MemberState(Enum):
     CANNOT_START = "The etcd member cannot start: {}"
     CANNOT_RECORD_START = "The etcd member cannot record its start: {}"
     CANNOT_RECOVER = "The etcd member cannot take part in a recovery: {}"
+    REMOVED = (
+        "Node {} was removed from the cluster, and serves nothing. Stop it and erase its directory"
+    )
     DIVERGED = (
         "This node holds commits that the cluster lacks: {}. It keeps them and serves nothing; "
         "see 'Diverged nodes' in docs/recovery.md"

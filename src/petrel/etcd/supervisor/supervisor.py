@@ -23,13 +23,15 @@ from petrel.etcd.supervisor.resource_errors import retry_after_resource_errors
 from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from petrel.etcd.supervisor.starter import MemberStarter
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
+from petrel.etcd.supervisor.voter_changer import VoterChanger
 from petrel.protocol.errors import (
     ConflictError,
     InvalidInputError,
     UnavailableError,
 )
-from petrel.rpc.addresses import NodeAddress, PeerCertificates
+from petrel.rpc.addresses import PeerCertificates
 from petrel.rpc.methods import Empty, Method
+from petrel.rpc.node_list import NodeList, NodeRegistry
 
 POLL_INTERVAL_SECONDS = 0.1
 MAX_RESTART_DELAY_SECONDS = 5.0
@@ -47,7 +49,7 @@ class MemberSupervisor:
         self,
         cluster_id: str,
         node_index: int,
-        nodes: list[NodeAddress],
+        registry: NodeRegistry,
         bind_host: str,
         certificates: PeerCertificates,
         data_directory: Path,
@@ -68,14 +70,16 @@ class MemberSupervisor:
             messages.JOIN_RECOVERY: self._join_recovery,
             messages.CONFIRM_RECOVERY: LocalMember.confirm_recovery,
             messages.START_MEMBER: LocalMember.start_in_recovery,
+            messages.SYNC_NODE_LIST: self._sync_node_list,
         }
         self.handlers = {
             method: partial(self._handle_request, handler) for method, handler in handlers.items()
         }
-        self._options = EtcdOptions(cluster_id, node_index, nodes, bind_host, certificates)
+        self._options = EtcdOptions(cluster_id, node_index, registry, bind_host, certificates)
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
         self._etcd_binary = etcd_binary
-        self._peers = messages.SupervisorPeers(node_index, frozenset(range(len(nodes))), call_node)
+        self._peers = messages.SupervisorPeers(node_index, registry, call_node)
+        self._changer = VoterChanger(self._peers, self._get_admin, lambda: self.is_serving)
         self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self._admins: dict[int, EtcdAdmin] = {}
@@ -107,7 +111,19 @@ class MemberSupervisor:
         """Whether the member holds commits that the cluster lacks, and waits for an operator."""
         return self._member is not None and self._member.divergence is not None
 
+    @property
+    def is_removed(self) -> bool:
+        return self._peers.registry.node_list.states[self._peers.node_index] == "removed"
+
+    def describe_outage(self) -> str:
+        """Say why the member does not serve, without details for operators."""
+        if self.is_removed:
+            return f"node {self._peers.node_index} was removed from the cluster"
+        return "this node has not joined the metadata quorum"
+
     def get_status(self) -> MemberStatus:
+        if self.is_removed:
+            return MemberStatus(MemberState.REMOVED, str(self._peers.node_index))
         if self._member and self._member.divergence is not None:
             return MemberStatus(MemberState.DIVERGED, self._member.divergence)
         monitor = self._get_live_monitor()
@@ -155,6 +171,7 @@ class MemberSupervisor:
                 async with asyncio.TaskGroup() as group:
                     probe = partial(self._slow_disk.run, self._get_admin(self._peers.node_index))
                     group.create_task(retry_after_resource_errors(probe))
+                    group.create_task(self._changer.run())
                     await retry_after_resource_errors(partial(self._supervise, member))
             finally:
                 self._member = self._monitor = None
@@ -164,10 +181,10 @@ class MemberSupervisor:
 
     async def _supervise(self, member: LocalMember) -> None:
         self._starter = starter = MemberStarter(
-            self._options.nodes, member, self._peers, self._get_admin, self._set_status
+            member, self._peers, self._get_admin, self._set_status
         )
         monitored_process = None
-        while member.divergence is None:
+        while member.divergence is None and not self.is_removed:
             if member.process is not None and member.process is not monitored_process:
                 monitored_process = member.process
                 starter.record_exit(await self._monitor_process(member, monitored_process))
@@ -181,6 +198,9 @@ class MemberSupervisor:
                 await asyncio.sleep(1)
             if member.process is monitored_process:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        if self.is_removed:
+            await member.close()
+            self._set_status(self.get_status())
         await asyncio.Event().wait()
 
     async def _monitor_process(self, member: LocalMember, process: EtcdProcess) -> bool:
@@ -230,6 +250,10 @@ class MemberSupervisor:
     ) -> messages.RecoveryReport | None:
         return None if self.has_leader else await member.join_recovery(recovery_id)
 
+    async def _sync_node_list(self, _: LocalMember, node_list: NodeList) -> bool:
+        await self._peers.registry.adopt_list(node_list)
+        return self.is_serving
+
     async def _describe_member(self, member: LocalMember, _: Empty) -> SupervisorStatus:
         return SupervisorStatus(
             has_log=member.has_usable_log(),
@@ -237,7 +261,8 @@ class MemberSupervisor:
             is_running=member.is_running,
             has_leader=self.has_leader,
             is_serving=self.is_serving,
-            is_replacing=self._starter is not None and self._starter.is_replacing,
+            is_replacing=self._changer.is_active
+            or bool(self._starter and self._starter.is_replacing),
             is_diverged=self.is_diverged,
             lost_nodes=set(member.lost_nodes),
             sync_seconds=self._slow_disk.get_sync_seconds(),
@@ -250,7 +275,9 @@ class MemberSupervisor:
 
     def _get_admin(self, node_index: int) -> EtcdAdmin:
         if node_index not in self._admins:
-            self._admins[node_index] = EtcdAdmin(self._options.nodes, node_index, self._ssl_context)
+            self._admins[node_index] = EtcdAdmin(
+                self._peers.registry, node_index, self._ssl_context
+            )
         return self._admins[node_index]
 
     def _set_status(self, status: MemberStatus) -> None:

@@ -90,6 +90,16 @@ class BlobReconciler:
         if self.repair_backlog == 0:
             self._reconciled_state = state
 
+    async def ensure_referenced_blobs(self, snapshot: Snapshot) -> None:
+        """Return once each has a verified local copy. Raises ApiError."""
+        for name in await self.list_referenced_blobs(snapshot):
+            try:
+                await self._blobs.ensure_blob(name)
+            except ApiError:
+                # Copying a long history takes longer than an archive page stays current.
+                if name in await self.list_referenced_blobs(await self._store.read_snapshot()):
+                    raise
+
     async def scrub_blobs(self) -> None:
         """Verify every referenced blob once, newest first, at a limited rate."""
         for name in self._referenced:

@@ -39,12 +39,19 @@ class ReplicatedBlobs:
         self._local_writes: dict[asyncio.Future[Any], tuple[Collection[BlobKind], int]] = {}
 
     async def replicate_blob(
-        self, kind: BlobKind, round_number: int, content: bytes
+        self,
+        kind: BlobKind,
+        round_number: int,
+        content: bytes,
+        membership: Membership | None = None,
     ) -> tuple[BlobName, Acknowledgements]:
-        """Send a small blob to all nodes; return once f + 1 have synced it, or all have failed."""
+        """Send a small blob to all nodes, and return once f + 1 members have synced it.
+
+        Also return if too many have failed. `membership` is by default that of the next round.
+        """
         name = BlobName(kind, round_number, hashlib.sha256(content).hexdigest())
         return name, await self._collect_copies(
-            lambda node: self._peers.call(node, methods.WRITE_BLOB, name, [content])
+            lambda node: self._peers.call(node, methods.WRITE_BLOB, name, [content]), membership
         )
 
     async def distribute_blobs(self, names: list[BlobName]) -> Acknowledgements:
@@ -54,10 +61,15 @@ class ReplicatedBlobs:
         )
 
     async def _collect_copies(
-        self, store_copy: Callable[[int], Coroutine[Any, Any, int]]
+        self,
+        store_copy: Callable[[int], Coroutine[Any, Any, int]],
+        membership: Membership | None = None,
     ) -> Acknowledgements:
         writes = FanOut({node: store_copy(node) for node in self._peers.list_operational_nodes()})
-        await writes.wait_until(lambda: len(writes.results) >= self._get_membership().copy_count)
+        members = membership or self._get_membership()
+        await writes.wait_until(
+            lambda: len(members.select_members(writes.results)) >= members.copy_count
+        )
         return writes.results
 
     def track_local_write(

@@ -5,6 +5,7 @@ from cryptography import x509
 
 from petrel.server.http.access import Authorizer
 from petrel.server.http.admission import SCHEDULER, STORE, admit_request
+from petrel.server.http.endpoints import EndpointHandlers
 from petrel.server.http.openapi import encode_document
 from petrel.server.http.operator.actions import OperatorActions
 from petrel.server.http.operator.administration import AdministrationHandlers
@@ -16,6 +17,7 @@ from petrel.server.http.operator.forks import ForkHandlers
 from petrel.server.http.operator.history import HistoryHandlers
 from petrel.server.http.operator.incidents import IncidentHandlers
 from petrel.server.http.operator.metrics import MetricsHandlers
+from petrel.server.http.operator.nodes import NodeHandlers
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.operator.status import StatusHandlers
 from petrel.server.http.probes import DocumentHandlers, ProbeHandlers
@@ -36,7 +38,12 @@ def create_application(services: Services) -> web.Application:
     application[SCHEDULER] = CpuScheduler(free_response_bytes=services.gateway.max_body_size)
     authority_path = services.directory.peer_certificates.authority_path
     authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
-    router, groups = Router(Authorizer(services.store), authority), _create_handlers(services)
+    endpoints = EndpointHandlers(
+        services.directory.config.cluster_id, services.peers.registry, services.store, services.keys
+    )
+    application.on_response_prepare.append(endpoints.announce_version)
+    router = Router(Authorizer(services.store), authority)
+    groups = [*_create_handlers(services), endpoints]
     classes = [*map(type, groups), DocumentHandlers]
     operations = [route.operation for group in classes for route in get_routes(group).values()]
     for handlers in [*groups, DocumentHandlers(encode_document(operations))]:
@@ -72,6 +79,7 @@ def _create_handlers(services: Services) -> list[object]:
         BackupHandlers(store, services.blobs, services.blob_reconciler, keyring, actions),
         CredentialHandlers(store, services.keys, actions),
         IncidentHandlers(store, services.retractor, actions),
+        NodeHandlers(services.peers, store, services.membership_changes, actions),
         ForkHandlers(store, archive, rule, actions),
         MetricsHandlers(
             store, services.peers, services.quota, rule, reporter, services.slice_cache, get_time

@@ -45,7 +45,7 @@ class PublicListener:
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         # The SDK resumes no session, and the tickets would lengthen every handshake.
         self._tls_context.num_tickets = 0
-        store, node_count = application[STORE], len(directory.config.nodes)
+        store, node_count = application[STORE], directory.config.first_membership.node_count
         self._registry = ConnectionRegistry(
             application[SCHEDULER],
             lambda: store.snapshot.count_records(records.SITES) // node_count,

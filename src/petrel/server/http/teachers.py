@@ -2,13 +2,14 @@
 
 from contextlib import suppress
 from functools import partial
-from typing import Annotated
+from typing import Annotated, Any
 
 from aiohttp import web
 from msgspec import Meta
 
+from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Snapshot
+from petrel.etcd.transaction import Snapshot, Table
 from petrel.metadata import records
 from petrel.metadata.publication import (
     get_first_kept_version,
@@ -131,7 +132,13 @@ class TeacherHandlers:
         def is_published(snapshot: Snapshot) -> bool:
             return get_latest_version(snapshot) > after
 
-        await self._store.wait_until([records.LATEST_VERSION], is_published, timeout_seconds)
+        def is_answer_due(snapshot: Snapshot) -> bool:
+            """The answer after a change of the nodes moves the client off one that leaves."""
+            return is_published(snapshot) or snapshot.get_revision(NODE_LIST) != list_revision
+
+        list_revision = self._store.snapshot.get_revision(NODE_LIST)
+        tables: list[Table[Any]] = [records.LATEST_VERSION, NODE_LIST]
+        await self._store.wait_until(tables, is_answer_due, timeout_seconds)
         if not is_published(self._store.snapshot):
             await self._store.read_snapshot()
 

@@ -14,6 +14,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import publication, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import Version
+from petrel.placement.membership import Membership
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
@@ -148,19 +149,23 @@ class Publisher:
         self, number: int, statistics: SiteStatistics
     ) -> tuple[str, Acknowledgements]:
         content = self._keyring.seal(get_statistics_purpose(number), statistics.to_bytes())
-        name, acknowledgements = await self._blobs.replicate_blob("statistics", number, content)
+        membership = (await self._workspaces.open_workspace(number)).closed.round.membership
+        name, acknowledgements = await self._blobs.replicate_blob(
+            "statistics", number, content, membership
+        )
         return name.sha256, acknowledgements
 
     async def _build_teacher(
         self, workspace: RoundWorkspace, key: BuildKey, timer: StageTimer
     ) -> tuple[TeacherDigests, Acknowledgements]:
         """Return the digests of files that f + 1 nodes have assembled identically and synced."""
-        peers, copy_count = self._peers, workspace.closed.round.membership.copy_count
+        membership = workspace.closed.round.membership
+        peers, copy_count = self._peers, membership.copy_count
         shards = set(range(workspace.plan.geometry.shard_count))
         for attempt_index in range(MAX_SYNC_ATTEMPTS):
             await self._combine_shards(workspace, key, shards, should_resend=attempt_index > 0)
             timer.end_stage("shards")
-            outcomes = await self._sync_teacher(key, copy_count)
+            outcomes = await self._sync_teacher(key, membership)
             timer.end_stage("sync")
             if digests := find_agreement(outcomes, copy_count):
                 return digests, {i: o.epoch for i, o in outcomes.items() if o.digests == digests}
@@ -192,10 +197,12 @@ class Publisher:
             has_inputs=lambda node, index: index in cached.results.get(node, ()),
         )
 
-    async def _sync_teacher(self, key: BuildKey, copy_count: int) -> dict[int, SyncOutcome]:
-        nodes = self._peers.list_operational_nodes()
+    async def _sync_teacher(self, key: BuildKey, membership: Membership) -> dict[int, SyncOutcome]:
+        nodes = sorted(membership.select_members(self._peers.list_operational_nodes()))
         syncs = FanOut({i: self._peers.call(i, methods.SYNC_TEACHER, key) for i in nodes})
-        await syncs.wait_until(lambda: find_agreement(syncs.results, copy_count) is not None)
+        await syncs.wait_until(
+            lambda: find_agreement(syncs.results, membership.copy_count) is not None
+        )
         return syncs.results
 
     def _create_manifest(

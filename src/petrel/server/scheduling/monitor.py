@@ -7,7 +7,6 @@ from contextlib import suppress
 from datetime import UTC, datetime
 
 from petrel.metadata.schedule import ARRIVAL_GRACE, Observation
-from petrel.placement.membership import Membership
 from petrel.protocol.errors import UnavailableError
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
@@ -41,9 +40,7 @@ class ScheduleMonitor:
         peers: Peers,
         sessions: Mapping[str, UploadSession],
         is_serving: Callable[[], bool],
-        get_membership: Callable[[], Membership],
     ) -> None:
-        self._get_membership = get_membership
         self._peers = peers
         self._sessions = sessions
         self._is_serving = is_serving
@@ -77,9 +74,9 @@ class ScheduleMonitor:
     async def observe_cluster(self) -> Observation:
         """Ask every node. Raises UnavailableError unless a majority answers."""
         peers, started_at = self._peers, time.monotonic()
-        calls = FanOut({index: self._request_report(index) for index in peers.statuses})
-        node_count = self._get_membership().node_count
-        if not await calls.wait_until(lambda: len(calls.results) > node_count / 2):
+        voters = peers.registry.node_list.voters
+        calls = FanOut({index: self._request_report(index) for index in voters & {*peers.statuses}})
+        if not await calls.wait_until(lambda: len(calls.results) > len(voters) / 2):
             raise UnavailableError("fewer than a majority of the nodes report their clocks")
         await calls.wait_for_all(LATE_REPORT_SECONDS)
         self._reports, self._polled_at = dict(calls.results), started_at
@@ -91,7 +88,7 @@ class ScheduleMonitor:
 
     def _merge_reports(self, now: float) -> Observation:
         assert self._clock_offset is not None
-        silent_nodes = frozenset(self._get_membership().node_ids).difference(self._reports)
+        silent_nodes = self._peers.registry.node_list.voters.difference(self._reports)
         return merge_reports(
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )

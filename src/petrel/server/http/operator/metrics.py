@@ -15,6 +15,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records, rounds
 from petrel.metadata.membership import get_membership
+from petrel.metadata.nodes import get_fault_tolerance
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol.admin_messages import NodeReport
@@ -77,7 +78,9 @@ class MetricsHandlers:
         )
         membership = get_membership(self.store.snapshot)
         yield _create_gauge("nodes", "Nodes in the cluster.", membership.node_count)
-        yield _create_gauge("fault_tolerance", "Nodes that may fail.", membership.fault_tolerance)
+        yield _create_gauge(
+            "fault_tolerance", "Nodes that may fail.", get_fault_tolerance(self.store.snapshot)
+        )
         operational_count = len(peers.list_operational_nodes())
         yield _create_gauge("operational_nodes", "Serving nodes within reach.", operational_count)
         quota = self.quota

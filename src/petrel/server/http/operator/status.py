@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records, rounds
-from petrel.metadata.membership import get_membership
+from petrel.metadata.nodes import get_fault_tolerance
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.admin_messages import Ordinal, RoundReport
@@ -18,6 +18,7 @@ from petrel.server.config import NodeConfig
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.operator.nodes import list_pending_steps
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.node_reports import NodeReporter
 
@@ -45,7 +46,8 @@ class StatusHandlers:
         return messages.ClusterStatus(
             cluster_id=self.config.cluster_id,
             server_time=now,
-            fault_tolerance=get_membership(snapshot).fault_tolerance,
+            fault_tolerance=get_fault_tolerance(snapshot),
+            pending_node_steps=list_pending_steps(snapshot),
             nodes=nodes,
             round=reports.describe_round(snapshot, newest, rule),
             next_round_opens_at=None if newest.has_window_begun(now) else newest.window_start,

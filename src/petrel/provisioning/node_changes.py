@@ -1,0 +1,102 @@
+"""Keeping a cluster directory in step with the nodes that are added and removed."""
+
+import socket
+import tempfile
+from collections.abc import Collection, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from petrel.files.atomic_writes import replace_private_file
+from petrel.files.directories import sync_directory
+from petrel.provisioning import cluster_directory, node_addresses
+from petrel.provisioning.cluster_directory import REMOVED_FILE, get_node_path, list_node_paths
+from petrel.rpc.addresses import NodeAddress
+from petrel.server import config
+from petrel.server.config import ConfigError, NodeConfig, NodeDirectory
+
+SHARED_FILES = (config.SECRETS_FILE, config.SETTINGS_FILE, config.IMAGE_IDS_FILE)
+
+
+def plan_node_address(
+    addresses: Sequence[NodeAddress], host: str | None, endpoint: str | None
+) -> NodeAddress:
+    """Return the next node's address, with ports in the others' pattern. Raises ConfigError."""
+    first = addresses[0]
+    if host is None:
+        host = first.host if node_addresses.is_loopback(first.host) else socket.gethostname()
+    base_port = first.peer_port - 1
+    is_new_host = all(address.host != host for address in addresses)
+    if len(addresses) == 1 or not is_new_host or addresses[1].peer_port != first.peer_port:
+        base_port += node_addresses.PORTS_PER_NODE * len(addresses)
+    has_public_port = is_new_host and first.public_port != first.peer_port - 1
+    public_port = first.public_port if has_public_port else None
+    endpoints = [endpoint] if endpoint else []
+    return node_addresses.plan_addresses([host], base_port, public_port, endpoints)[0]
+
+
+def create_node_directory(
+    cluster_path: Path, addresses: Sequence[NodeAddress], removed_nodes: Collection[int]
+) -> Path:
+    """Atomically create the directory of the last node of `addresses`. Raises ConfigError."""
+    node_index, address = len(addresses) - 1, addresses[-1]
+    template = NodeDirectory(list_node_paths(cluster_path)[-1])
+    has_default_bind_host = template.config.bind_host == node_addresses.get_default_bind_host(
+        template.config.nodes[template.config.node_index].host
+    )
+    node_config = replace(
+        template.config,
+        node_index=node_index,
+        nodes=list(addresses),
+        removed_nodes=sorted(removed_nodes),
+        node_list_version=0,
+    )
+    if has_default_bind_host:
+        bind_host = node_addresses.get_default_bind_host(address.host)
+        node_config = replace(node_config, bind_host=bind_host)
+    files = cluster_directory.read_authorities(cluster_path).issue_node_files(node_index, address)
+    files[config.CONFIG_FILE] = msgspec.toml.encode(node_config)
+    path = get_node_path(cluster_path, node_index)
+    try:
+        files |= {name: (template.path / name).read_bytes() for name in SHARED_FILES}
+        with tempfile.TemporaryDirectory(prefix=".add-", dir=cluster_path) as staging_directory:
+            staged_path = Path(staging_directory) / path.name
+            cluster_directory.write_directory(staged_path, files)
+            staged_path.rename(path)
+        sync_directory(cluster_path)
+    except OSError as error:
+        raise ConfigError(f"cannot create the node directory {path}: {error}") from error
+    return path
+
+
+def mark_removed_nodes(cluster_path: Path, removed_nodes: Collection[int]) -> None:
+    """Exclude their directories from the commands on a cluster directory. Raises ConfigError."""
+    for path in (get_node_path(cluster_path, index) for index in removed_nodes):
+        if path.is_dir():
+            _replace_file(path / REMOVED_FILE, b"")
+
+
+def reset_node_list(cluster_path: Path) -> None:
+    """Make the current node directories the founders of a new history. Raises ConfigError."""
+    nodes = [NodeDirectory(path) for path in list_node_paths(cluster_path)]
+    paths = cluster_path.glob(f"node-*/{config.CONFIG_FILE}")
+    configs: list[NodeConfig] = [NodeDirectory(path.parent).config for path in paths]
+    addresses = max((each.nodes for each in configs), key=len)
+    removed_nodes = set(range(len(addresses))) - {node.config.node_index for node in nodes}
+    has_changed = bool(removed_nodes) or any(each.node_list_version != 1 for each in configs)
+    for node in nodes:
+        node_config = replace(
+            node.config,
+            nodes=addresses,
+            removed_nodes=sorted(removed_nodes),
+            node_list_version=2 if has_changed else 1,
+        )
+        _replace_file(node.path / config.CONFIG_FILE, msgspec.toml.encode(node_config))
+
+
+def _replace_file(path: Path, content: bytes) -> None:
+    try:
+        replace_private_file(path, content)
+    except OSError as error:
+        raise ConfigError(f"cannot write {path}: {error}") from error

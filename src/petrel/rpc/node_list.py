@@ -1,0 +1,142 @@
+"""The versioned list of a cluster's nodes, and this node's stored copy of it.
+
+etcd holds the list. Nodes also keep it on disk and pass it on, because they need it to find each
+other and to start etcd. Invariant: only a list that etcd has committed is passed on.
+"""
+
+import asyncio
+import zlib
+from collections.abc import Collection, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import structlog
+
+from petrel.files.atomic_writes import replace_atomically
+from petrel.files.directories import create_directory
+from petrel.protocol.node_messages import NodeState
+from petrel.rpc.addresses import NodeAddress
+
+NODE_TRANSITIONS: dict[NodeState, tuple[NodeState, ...]] = {
+    "joining": ("promoting", "removed"),
+    "promoting": ("active", "joining"),
+    "active": ("draining",),
+    "draining": ("drained",),
+    "drained": ("demoting",),
+    "demoting": ("removed", "drained"),
+    "removed": (),
+}
+
+logger = structlog.get_logger()
+
+
+class NodeList(msgspec.Struct, frozen=True):
+    """A node's ID is its index here. Removed nodes stay in the list, so no ID is reused."""
+
+    version: int
+    addresses: tuple[NodeAddress, ...]
+    states: tuple[NodeState, ...]
+    log_index: int = 0
+    """An etcd log that is committed up to here has every completed change of the voters."""
+
+    def select_nodes(self, *states: NodeState) -> frozenset[int]:
+        return frozenset(index for index, state in enumerate(self.states) if state in states)
+
+    @property
+    def present_nodes(self) -> frozenset[int]:
+        return frozenset(range(len(self.states))) - self.select_nodes("removed")
+
+    @property
+    def voters(self) -> frozenset[int]:
+        """The nodes that are etcd voters, and `pending_node`."""
+        return self.present_nodes - self.select_nodes("joining")
+
+    @property
+    def pending_node(self) -> int | None:
+        """The one node that may or may not be a voter, because its change is under way."""
+        return min(self.select_nodes("promoting", "demoting"), default=None)
+
+    @property
+    def may_have_single_voter(self) -> bool:
+        return len(self.select_nodes("active", "draining", "drained")) == 1
+
+    def add_node(self, address: NodeAddress) -> "NodeList":
+        return NodeList(
+            self.version + 1, (*self.addresses, address), (*self.states, "joining"), self.log_index
+        )
+
+    def change_state(self, node_indices: Collection[int], state: NodeState) -> "NodeList":
+        """Return the list after a step of NODE_TRANSITIONS; raise ValueError for any other."""
+        states = list(self.states)
+        for index in node_indices:
+            if state not in NODE_TRANSITIONS[states[index]]:
+                raise ValueError(f"node {index} cannot change from {states[index]} to {state}")
+            states[index] = state
+        return NodeList(self.version + 1, self.addresses, tuple(states), self.log_index)
+
+
+def create_node_list(
+    addresses: Sequence[NodeAddress], removed_nodes: Collection[int] = (), version: int = 1
+) -> NodeList:
+    indices = range(len(addresses))
+    states: list[NodeState] = ["removed" if i in removed_nodes else "active" for i in indices]
+    return NodeList(version, tuple(addresses), tuple(states))
+
+
+class StoredNodeList(msgspec.Struct, frozen=True):
+    node_list: msgspec.Raw
+    checksum: int
+    format_version: Literal[1] = 1
+
+
+class NodeRegistry:
+    """The newest list that this node knows. `first_list` is that of its configuration."""
+
+    def __init__(self, first_list: NodeList, path: Path) -> None:
+        self.first_list = self.node_list = first_list
+        self._path = path
+        self._lock = asyncio.Lock()
+        self._has_changed = asyncio.Event()
+        if (stored := _read_node_list(path)) and self._is_newer(stored):
+            self.node_list = stored
+
+    async def adopt_list(self, node_list: NodeList) -> None:
+        """Sync a newer list to disk, and then use it. Raises OSError."""
+        if self._is_newer(node_list):
+            await asyncio.shield(self._store_list(node_list))
+
+    async def wait_for_change(self, previous: NodeList) -> None:
+        while self.node_list is previous:
+            await self._has_changed.wait()
+
+    def _is_newer(self, node_list: NodeList) -> bool:
+        """An added node starts with version 0, and must not adopt a list from before it."""
+        has_every_node = len(node_list.states) >= len(self.node_list.states)
+        return node_list.version > self.node_list.version and has_every_node
+
+    async def _store_list(self, node_list: NodeList) -> None:
+        async with self._lock:
+            if self._is_newer(node_list):
+                await asyncio.to_thread(_write_node_list, self._path, node_list)
+                logger.info("node list", version=node_list.version, states=node_list.states)
+                self.node_list = node_list
+                self._has_changed.set()
+                self._has_changed = asyncio.Event()
+
+
+def _read_node_list(path: Path) -> NodeList | None:
+    """Return None if the file is missing or damaged, which counts as a faulty disk."""
+    try:
+        stored = msgspec.json.decode(path.read_bytes(), type=StoredNodeList)
+    except (FileNotFoundError, ValueError, msgspec.DecodeError):
+        return None
+    is_intact = stored.checksum == zlib.crc32(stored.node_list)
+    return msgspec.json.decode(stored.node_list, type=NodeList) if is_intact else None
+
+
+def _write_node_list(path: Path, node_list: NodeList) -> None:
+    content = msgspec.json.encode(node_list)
+    create_directory(path.parent)
+    with replace_atomically(path) as file:
+        file.write(msgspec.json.encode(StoredNodeList(msgspec.Raw(content), zlib.crc32(content))))

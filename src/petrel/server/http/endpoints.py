@@ -1,0 +1,60 @@
+"""The signed list of endpoints, through which clients follow a change of the nodes."""
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
+from petrel.metadata.rounds import list_rounds
+from petrel.protocol.node_messages import ENDPOINTS_HEADER, EndpointList
+from petrel.rpc.node_list import NodeList, NodeRegistry
+from petrel.server.cluster_keys import ClusterKeys
+from petrel.server.http.access import PUBLIC
+from petrel.server.http.routes import route
+
+
+def create_endpoint_list(cluster_id: str, node_list: NodeList) -> EndpointList:
+    """A node is listed from `active` on and retired from `drained` on, and never goes back."""
+    listed_nodes = node_list.select_nodes("active", "draining")
+    retired_nodes = node_list.select_nodes("drained", "demoting", "removed")
+    endpoints, retired_endpoints = (
+        list(dict.fromkeys(node_list.addresses[index].endpoint for index in sorted(indices)))
+        for indices in (listed_nodes, retired_nodes)
+    )
+    return EndpointList(
+        cluster_id,
+        len(listed_nodes) + 2 * len(retired_nodes),
+        endpoints,
+        [endpoint for endpoint in retired_endpoints if endpoint not in endpoints],
+    )
+
+
+class EndpointHandlers:
+    def __init__(
+        self, cluster_id: str, registry: NodeRegistry, store: MetadataStore, keys: ClusterKeys
+    ) -> None:
+        self._cluster_id = cluster_id
+        self._registry = registry
+        self._store = store
+        self._keys = keys
+        self._cached: tuple[NodeList, EndpointList] | None = None
+
+    @route("GET", "/v1/endpoints", PUBLIC)
+    async def get_endpoints(self) -> EndpointList:
+        """The newest endpoints that this node knows. Even a removed node answers."""
+        snapshot = self._store.snapshot
+        round_number = max((round_.number for round_ in list_rounds(snapshot)), default=1)
+        keys = [generation.signing_key for generation in snapshot.get(records.KEYS) or []][1:]
+        document = replace(self._get_list(), round=round_number, signing_keys=keys)
+        return self._keys.sign_document(document)
+
+    async def announce_version(self, _: web.Request, response: web.StreamResponse) -> None:
+        """Add the list's version to every response, once the nodes have changed."""
+        if self._registry.node_list.version > 1:
+            response.headers[ENDPOINTS_HEADER] = str(self._get_list().version)
+
+    def _get_list(self) -> EndpointList:
+        node_list = self._registry.node_list
+        if self._cached is None or self._cached[0] is not node_list:
+            self._cached = node_list, create_endpoint_list(self._cluster_id, node_list)
+        return self._cached[1]

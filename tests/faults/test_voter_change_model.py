@@ -1,0 +1,305 @@
+"""An exhaustive check of adding and removing voters together with the restart rules.
+
+The real rules plan each request, each recovery and each restart. Raft is abstract: a member counts
+votes by the voters in its own log, and gets the vote of any running member whose log is no higher.
+
+An *epoch* begins with each change of etcd's voters, and with the node list that completes it. A
+log is the number of its last epoch, or COMPLETE if it has every commit. A recovery, and a barrier
+with its restart, are one step each: test_start_rules_model.py checks the gate that makes them so.
+A running member may be arbitrarily slow, which also covers a crash.
+"""
+
+from functools import cache, partial
+from itertools import combinations, pairwise, permutations
+from typing import NamedTuple
+
+import pytest
+from msgspec.structs import replace
+
+from petrel.etcd.supervisor.replacement_rules import Action
+from petrel.etcd.supervisor.start_rules import (
+    LogState,
+    get_quorum_size,
+    has_current_voters,
+    plan_recovery,
+)
+from petrel.etcd.supervisor.voter_rules import plan_join_step, plan_voter_step
+from petrel.placement.membership import get_fault_tolerance
+from petrel.rpc.node_list import NodeList
+from tests.metadata.member_list import create_member_list
+from tests.metadata.state_search import InvariantError, explore_states, replace_item
+
+COMPLETE = 99
+
+
+class Node(NamedTuple):
+    """`list_version` is that of the node list on the disk."""
+
+    log: int | None
+    is_running: bool
+    list_version: int
+    is_faulty: bool = False
+
+
+class Stage(NamedTuple):
+    """etcd after some requests. With `needs_sync`, the rules wait for a quorum to sync the list."""
+
+    node_list: NodeList
+    voters: frozenset
+    epoch: int
+    needs_sync: bool = False
+
+
+def list_stages(states):
+    """Run the real rules, first for each joining node and then for each drained one."""
+    etcd = create_member_list(states)
+    stages = [Stage(etcd.node_list, etcd.node_list.voters, 0)]
+    while etcd.node_list.select_nodes("joining", "promoting", "drained", "demoting"):
+        node_list, last = etcd.node_list, stages[-1]
+        joining_node = min(node_list.select_nodes("joining", "promoting"), default=None)
+        actor = min(node_list.select_nodes("active")) if joining_node is None else joining_node
+        member_id = actor if any(m.member_id == actor for m in etcd.members) else None
+        step, unsynced_step = (
+            plan_voter_step(view, actor)
+            if joining_node is None
+            else plan_join_step(view, actor, member_id)
+            for view in (etcd.get_view(node_list.voters), etcd.get_view(set()))
+        )
+        if step != unsynced_step and node_list.pending_node is not None:
+            stages[-1] = last._replace(needs_sync=True)
+        if step.action is Action.FINISH:
+            step = step._replace(node_list=replace(step.node_list, log_index=last.epoch + 1))
+        etcd = etcd.apply_step(actor, step, actor)
+        voters = frozenset(member.node_index for member in etcd.voters)
+        if (etcd.node_list, voters) != last[:2]:
+            is_new_epoch = voters != last.voters or step.action is Action.FINISH
+            stages.append(Stage(etcd.node_list, voters, last.epoch + is_new_epoch))
+    return stages
+
+
+@cache
+def list_voter_sets(node_list):
+    """Return the voters with and without the pending node."""
+    return node_list.voters, node_list.voters - {node_list.pending_node}
+
+
+def can_be_elected(index, voters, nodes):
+    votes = [i for i in voters if nodes[i].is_running and nodes[i].log <= nodes[index].log]
+    return index in votes and len(votes) >= get_quorum_size(len(voters))
+
+
+class ChangeModel:
+    """A state is (stage index, whether a quorum has synced its list, nodes).
+
+    The nodes that stay active come first, and are interchangeable, so a state keeps them sorted.
+    """
+
+    def __init__(self, states, plan=plan_recovery, may_restart=has_current_voters):
+        self.stages = list_stages(states)
+        self.node_lists = sorted({s.node_list for s in self.stages}, key=lambda each: each.version)
+        self.active_count = states.count("active")
+        self.may_restart = may_restart
+        self.list_plans = cache(partial(list_plans, plan))
+        # A log whose last entry is a change may not have applied it.
+        self.voter_sets = {stage.epoch: {stage.voters} for stage in self.stages}
+        for previous, stage in pairwise(self.stages):
+            self.voter_sets[stage.epoch].add(previous.voters)
+
+    def explore(self):
+        voters = self.stages[0].voters
+        nodes = tuple(
+            Node(COMPLETE, True, 1) if index in voters else Node(None, False, 0)
+            for index in range(len(self.node_lists[0].states))
+        )
+        return explore_states([(0, False, nodes)], self.list_successors)
+
+    def list_successors(self, state):
+        stage, nodes = self.stages[state[0]], state[2]
+        self.check_elections(nodes)
+        self.check_recovery_succeeds(stage, nodes)
+        for list_steps in (self.list_commits, self.list_recoveries, self.list_disk_changes):
+            for action, (stage_index, is_synced, nodes) in list_steps(*state):
+                if self.is_within_promise(self.stages[stage_index].node_list, nodes):
+                    active_nodes = sorted(nodes[: self.active_count], key=hash)
+                    nodes = (*active_nodes, *nodes[self.active_count :])
+                    yield action, (stage_index, is_synced, nodes)
+
+    def is_within_promise(self, current_list, nodes):
+        """The fault model of docs/nodes.md. No state within it is skipped."""
+        faulty_nodes = {index for index, node in enumerate(nodes) if node.is_faulty}
+        removed_nodes = {i for i in faulty_nodes - current_list.voters if nodes[i].is_running}
+        return not faulty_nodes or all(
+            len(faulty_nodes & (voters | removed_nodes)) <= get_fault_tolerance(len(voters))
+            for node_list in self.list_promised_lists(current_list, nodes)
+            for voters in list_voter_sets(node_list)
+        )
+
+    def list_promised_lists(self, current_list, nodes):
+        """Return the current list, and each earlier one that none of its nodes knows to be old."""
+        return [
+            node_list
+            for node_list in self.node_lists[: current_list.version]
+            if all(
+                nodes[i].list_version <= node_list.version for i in list_voter_sets(node_list)[0]
+            )
+        ]
+
+    def list_recoverable_lists(self, current_list, nodes):
+        """Each voter confirms that it has the recovery's list; it may have just received it."""
+        return ChangeModel.list_promised_lists(self, current_list, nodes)
+
+    def check_elections(self, nodes):
+        for index, node in enumerate(nodes):
+            for voters in self.voter_sets.get(node.log, ()) if node.is_running else ():
+                if can_be_elected(index, voters, nodes):
+                    raise InvariantError(f"leader {index} of {nodes} loses a commit")
+
+    def check_recovery_succeeds(self, stage, nodes):
+        """Once all nodes answer and know the current list, the starters can elect a leader."""
+        for starters in self.list_plans(stage.node_list, tuple(n.log for n in nodes)) or [()]:
+            started = [Node(n.log, i in starters, 0) for i, n in enumerate(nodes)]
+            if not any(can_be_elected(index, stage.voters, started) for index in starters):
+                raise InvariantError(f"the recovery of {nodes} elects no leader")
+
+    def list_commits(self, stage_index, is_synced, nodes):
+        """Yield a write, a barrier with its restart, and the change's next step, by each quorum."""
+        stage = self.stages[stage_index]
+        node_list = stage.node_list
+        running = [index for index in stage.voters if nodes[index].is_running]
+        for quorum in combinations(running, get_quorum_size(len(stage.voters))):
+            committed = tuple(
+                Node(COMPLETE, True, node.list_version)
+                if index in quorum
+                else node._replace(log=stage.epoch if node.log == COMPLETE else node.log)
+                for index, node in enumerate(nodes)
+            )
+            yield ("commit", quorum), (stage_index, is_synced, committed)
+            for index in stage.voters.difference(quorum) if node_list.pending_node is None else ():
+                log, _, _, is_faulty = committed[index]
+                is_replaced = log is None or not self.may_restart(log, node_list)
+                node = Node(stage.epoch if is_replaced else log, True, node_list.version, is_faulty)
+                restarted = replace_item(committed, index, node)
+                yield ("restart", index), (stage_index, is_synced, restarted)
+            if stage_index + 1 < len(self.stages) and self.may_advance(stage, is_synced):
+                for index in self.stages[stage_index + 1].node_list.voters - node_list.voters:
+                    learner = Node(stage.epoch, True, node_list.version)
+                    committed = replace_item(committed, index, learner)
+                yield ("advance", quorum), (stage_index + 1, False, committed)
+
+    def may_advance(self, stage, is_synced):
+        return is_synced or not stage.needs_sync
+
+    def list_recoveries(self, stage_index, is_synced, nodes):
+        logs = tuple(node.log for node in nodes)
+        for node_list in self.list_recoverable_lists(self.stages[stage_index].node_list, nodes):
+            voters = list_voter_sets(node_list)[0]
+            for starters in self.list_plans(node_list, logs):
+                started = tuple(
+                    Node(n.log, i in starters, node_list.version, n.is_faulty) if i in voters else n
+                    for i, n in enumerate(nodes)
+                )
+                yield ("recover", node_list.version, starters), (stage_index, is_synced, started)
+
+    def list_disk_changes(self, stage_index, is_synced, nodes):
+        """Yield each sync of the list, and each erased or restored disk.
+
+        One informed node makes the earlier lists obsolete, so a further one adds no new behaviour.
+        """
+        stage = self.stages[stage_index]
+        version, voters = stage.node_list.version, list_voter_sets(stage.node_list)[1]
+        serving = [i for i in voters if nodes[i].is_running and not nodes[i].is_faulty]
+        needs_quorum = stage.needs_sync and not is_synced
+        if needs_quorum or all(nodes[index].list_version < version for index in voters):
+            for group in combinations(serving, get_quorum_size(len(voters)) if needs_quorum else 1):
+                informed = tuple(
+                    node._replace(list_version=version) if index in group else node
+                    for index, node in enumerate(nodes)
+                )
+                yield ("sync", group), (stage_index, stage.needs_sync, informed)
+        for index, node in enumerate(nodes):
+            if node.log is None:
+                continue
+            # A copy has the oldest list that is possible in its epoch.
+            copies = {
+                old.epoch: min(old.node_list.version, node.list_version)
+                for old in reversed(self.stages[: stage_index + 1])
+                if old.epoch <= node.log and index in list_voter_sets(old.node_list)[0]
+            }
+            for log, list_version in [(None, 0), *copies.items()]:
+                restored = replace_item(nodes, index, Node(log, False, list_version, True))
+                yield ("restore", index, log), (stage_index, is_synced, restored)
+
+
+def list_plans(plan, node_list, logs):
+    """Return the starters for each tie-break."""
+    voters = node_list.voters
+    reports = [(i, None if logs[i] is None else LogState(1, logs[i], 1)) for i in voters]
+    plans = {plan(voters, dict(r), set(), node_list.pending_node) for r in permutations(reports)}
+    return [each.node_indices for each in plans - {None}]
+
+
+ACTIVE, JOINING, DRAINED = ("active",), ("joining",), ("drained",)
+CHANGES = {
+    "grow_1_to_3": ACTIVE + 2 * JOINING,
+    "shrink_3_to_1": ACTIVE + 2 * DRAINED,
+    "grow_3_to_4": 3 * ACTIVE + JOINING,
+    "shrink_4_to_3": 3 * ACTIVE + DRAINED,
+    "move_1_of_3": 2 * ACTIVE + DRAINED + JOINING,
+    "grow_3_to_5": 3 * ACTIVE + 2 * JOINING,
+    "shrink_5_to_3": 3 * ACTIVE + 2 * DRAINED,
+}
+
+
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("change", CHANGES)
+def test_no_interleaving_loses_a_commit_or_blocks_a_recovery(change):
+    model = ChangeModel(CHANGES[change])
+    states = model.explore()
+    print(f"{change}: {len(states)} states")
+    assert {stage_index for stage_index, _, _ in states} == set(range(len(model.stages)))
+    assert any(node.is_faulty and node.is_running for _, _, nodes in states for node in nodes)
+
+
+class ModelWithoutListSync(ChangeModel):
+    def may_advance(self, stage, is_synced):
+        return True
+
+
+class ModelWithoutListComparison(ChangeModel):
+    def list_recoverable_lists(self, current_list, nodes):
+        versions = {node.list_version for node in nodes}
+        return [node_list for node_list in self.node_lists if node_list.version in versions]
+
+
+class ModelWithoutLimitOnEarlierLists(ChangeModel):
+    """Shows that the limit in docs/nodes.md is real."""
+
+    def list_promised_lists(self, current_list, nodes):
+        return [current_list]
+
+
+def plan_as_if_voter(voters, logs, lost_nodes, pending_node):
+    return plan_recovery(voters, logs, lost_nodes)
+
+
+def plan_as_if_no_voter(voters, logs, lost_nodes, pending_node):
+    other_logs = {index: log for index, log in logs.items() if index != pending_node}
+    return plan_recovery(voters - {pending_node}, other_logs, lost_nodes)
+
+
+GROW, ADD, REMOVE = (CHANGES[name] for name in ("grow_3_to_5", "grow_3_to_4", "shrink_4_to_3"))
+DEFECTIVE_MODELS = {
+    "list_not_synced": lambda: ModelWithoutListSync(REMOVE),
+    "lists_not_compared": lambda: ModelWithoutListComparison(REMOVE),
+    "pending_node_taken_for_voter": lambda: ChangeModel(ADD, plan=plan_as_if_voter),
+    "pending_node_ignored": lambda: ChangeModel(ADD, plan=plan_as_if_no_voter),
+    "restart_with_old_voters": lambda: ChangeModel(GROW, may_restart=lambda *_: True),
+    "no_limit_on_earlier_lists": lambda: ModelWithoutLimitOnEarlierLists(CHANGES["grow_1_to_3"]),
+}
+
+
+@pytest.mark.parametrize("defect", DEFECTIVE_MODELS)
+def test_search_catches_seeded_defect(defect):
+    with pytest.raises(InvariantError) as caught:
+        DEFECTIVE_MODELS[defect]().explore()
+    print(f"{defect}: {caught.value}")
