@@ -1,6 +1,8 @@
 """HTTPS requests to one node, directly or through the proxy that the environment names."""
 
+import socket
 import ssl
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -26,6 +28,15 @@ Body = bytes | Iterable[memoryview] | None
 MAX_IDLE_SECONDS = 25
 """Middleboxes drop idle connections without a reset, so older ones are not reused."""
 MAX_PROBLEM_BYTES = 2**20
+
+RECEIVE_BUFFER_BYTES = 2**22
+SOCKET_OPTIONS = [(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)]
+if sys.platform == "linux":
+    # The default receive window grows slowly after a long poll. Raising SO_RCVLOWAT for a moment
+    # enlarges the buffer; SO_RCVBUF would be capped near 400 KiB, and end the kernel's own tuning.
+    SOCKET_OPTIONS += [
+        (socket.SOL_SOCKET, socket.SO_RCVLOWAT, n) for n in (RECEIVE_BUFFER_BYTES, 1)
+    ]
 
 
 @dataclass(frozen=True)
@@ -205,7 +216,9 @@ def _create_pool(
     proxy_url: urllib3.util.Url | None, tls_context: ssl.SSLContext
 ) -> urllib3.PoolManager:
     if proxy_url is None:
-        return urllib3.PoolManager(ssl_context=tls_context, maxsize=4)
+        return urllib3.PoolManager(
+            ssl_context=tls_context, maxsize=4, socket_options=SOCKET_OPTIONS
+        )
     return urllib3.ProxyManager(
         proxy_url._replace(auth=None).url,
         proxy_headers=build_proxy_headers(proxy_url),
@@ -214,4 +227,5 @@ def _create_pool(
         else None,
         ssl_context=tls_context,
         maxsize=4,
+        socket_options=SOCKET_OPTIONS,
     )
