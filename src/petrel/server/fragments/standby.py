@@ -6,20 +6,21 @@ The copies count towards no promise.
 """
 
 import asyncio
-import time
+from collections.abc import Iterator
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import get_newest_round, list_backlog
 from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import spawn_task
 from petrel.server.fragments.reader import READ_BATCH_FRAGMENT_COUNT, FragmentReader
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.round_plans import RoundPlan, RoundPlanner
+from petrel.server.round_plans import RoundPlan, RoundPlanner, StoredUpload
 from petrel.server.upload.balancing import has_upload_backlog
 
-# The pause after each batch, in multiples of its duration, which grows with the nodes' load.
-PAUSE_FACTOR = 2
+# Batches queue behind the fragments of uploads, so one at a time falls behind the arrivals.
+CONCURRENT_BATCH_COUNT = 4
 
 
 def list_standby_shards(plan: RoundPlan, node_index: int) -> list[int]:
@@ -63,19 +64,29 @@ class StandbyPreparer:
             for upload in (self._planner.describe_upload(round_, record) for record in saved)
             if self._cache.has_slice(upload, plan.geometry.sample_slice_index)
         ]
-        is_behind = len(uploads) < len(saved)
+        is_behind, batches = len(uploads) < len(saved), self._iterate_batches(plan, uploads)
+
+        async def cache_remaining_batches() -> None:
+            while not self._is_preempted(round_) and (batch := next(batches, None)):
+                await self._reader.cache_slices(*batch, is_urgent=False)
+
+        workers = [spawn_task(cache_remaining_batches()) for _ in range(CONCURRENT_BATCH_COUNT)]
+        try:
+            await asyncio.gather(*workers)
+        finally:
+            for worker in workers:
+                worker.cancel()
+        self.is_pending = is_behind or next(batches, None) is not None
+
+    def _iterate_batches(
+        self, plan: RoundPlan, uploads: list[StoredUpload]
+    ) -> Iterator[tuple[list[StoredUpload], int]]:
+        """Yield uncached uploads and their shard. An absent owner's are left to ShardPreparer."""
         for shard_index in list_standby_shards(plan, self._peers.node_index):
-            if plan.placement.get_owner(shard_index) not in self._peers.statuses:
-                continue  # Its successor's ShardPreparer decodes it.
-            missing = self._cache.list_missing(uploads, shard_index)
-            for start in range(0, len(missing), READ_BATCH_FRAGMENT_COUNT):
-                if self._is_preempted(round_):
-                    return
-                started_at = time.monotonic()
-                batch = missing[start : start + READ_BATCH_FRAGMENT_COUNT]
-                await self._reader.cache_slices(batch, shard_index, is_urgent=False)
-                await asyncio.sleep(PAUSE_FACTOR * (time.monotonic() - started_at))
-        self.is_pending = is_behind
+            if plan.placement.get_owner(shard_index) in self._peers.statuses:
+                missing = self._cache.list_missing(uploads, shard_index)
+                for start in range(0, len(missing), READ_BATCH_FRAGMENT_COUNT):
+                    yield missing[start : start + READ_BATCH_FRAGMENT_COUNT], shard_index
 
     def _has_memory(self, round_: Round) -> bool:
         """The copies must not displace the node's own slices, even if every site uploads."""
