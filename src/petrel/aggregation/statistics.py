@@ -123,12 +123,9 @@ class SiteStatistics:
 
     def build_tables(self, levels: Floats) -> Codes:
         """Return the calibrated code of each of `levels` [site, finding, level]."""
-        by_finding = np.broadcast_to(levels, (*self.sites.shape, levels.shape[-1])).swapaxes(0, 1)
-        tables = [
-            build_tables(finding_levels, sites["gain"], sites["offset"])
-            for finding_levels, sites in zip(by_finding, self.sites.T, strict=True)
-        ]
-        return np.stack(tables).swapaxes(0, 1)
+        tables = build_tables(levels, self.sites["gain"], self.sites["offset"])
+        # The kernel reads one finding's tables at a time.
+        return np.ascontiguousarray(tables.swapaxes(0, 1)).swapaxes(0, 1)
 
     def exclude_sites(self, site_indices: list[int], pairs: Iterable[tuple[int, int]]) -> Self:
         """`site_indices` name the rows; `pairs` are counted (site index, finding index)."""

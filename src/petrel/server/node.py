@@ -50,6 +50,8 @@ from petrel.server.loops import Loop, run_loop
 from petrel.server.services import Services
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
+# A collection blocks the event loop for 60 ms, so it waits for the downloads of a new teacher.
+DOWNLOAD_SECONDS = 5
 
 logger = structlog.get_logger()
 
@@ -179,7 +181,9 @@ def list_steps(services: Services) -> list[Loop]:
 
     async def collect_garbage() -> None:
         """A node with a stalled upload is never idle, and a quiet one rarely collects cycles."""
-        await store.wait_until([ROUNDS], lambda snapshot: not list_backlog(snapshot))
+        if list_backlog(store.snapshot):
+            await store.wait_until([ROUNDS], lambda snapshot: not list_backlog(snapshot))
+            await asyncio.sleep(DOWNLOAD_SECONDS)
         gc.collect()
         await run_on_cpu(trim_heap)
 
