@@ -217,6 +217,17 @@ def lose_transaction_replies():
     replace_attribute(EtcdClient, "call", call)
 
 
+def exit_after_voter_removal():
+    """Not a defect: the node dies before its member has synced that the removal is committed."""
+    original = EtcdAdmin.remove_member
+
+    async def remove_member(admin, member_id):
+        await original(admin, member_id)
+        os._exit(1)
+
+    replace_attribute(EtcdAdmin, "remove_member", remove_member)
+
+
 def hold_voter_changes():
     """Not a defect: stall `before` or `after` a promotion or removal, as HOLD_POINT_PATH says.
 

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from tests.faults import node_changes
-from tests.faults.clients.progress import wait_until_resolved
+from tests.faults.clients.progress import StallError, wait_until_resolved
 from tests.faults.clients.workload import Workload
 from tests.faults.local_run import LocalRun, run_scenario
 from tests.faults.node_changes import (
@@ -152,6 +152,42 @@ def test_power_loss_around_the_change_of_a_voter(tmp_path, node_count, hold_poin
         await run.require_recovery()
 
     check_scenario(scenario, tmp_path, node_count, patch_name="hold_voter_changes")
+
+
+@pytest.mark.parametrize("node_count", [2, 4])
+def test_leader_forgets_a_removal_that_the_removed_member_has_applied(tmp_path, node_count):
+    """The leader then counts on the vote of a member that exits as soon as it starts."""
+
+    async def interrupt_removal(run):
+        leaving_node, *other_nodes = run.nodes
+
+        async def get_problem():
+            has_failed = not all(node.is_running for node in other_nodes)
+            return None if has_failed else "no node has exited"
+
+        await wait_until_resolved(get_problem)
+        kill_nodes([node for node in other_nodes if node.is_running])
+
+        async def get_member_problem():
+            return "its member still runs" if leaving_node.list_processes()[1:] else None
+
+        with suppress(StallError):
+            await wait_until_resolved(get_member_problem, timeout=5)
+        for node in other_nodes:
+            node.disk.drop_unsynced_writes()
+            node.patch_name = None
+            node.start()
+
+    async def scenario(run):
+        Workload(run.sender).start_readers()
+        await complete_round(run, 1)
+        await run.sender.cancel_tasks()
+        await asyncio.gather(remove_node(run, run.nodes[0]), interrupt_removal(run))
+        Workload(run.sender).start_readers()
+        await complete_round(run, 2)
+
+    options = {"settings": MANUAL_ROUND_SETTINGS, "patch_name": "exit_after_voter_removal"}
+    check_scenario(scenario, tmp_path, node_count, **options)
 
 
 def test_node_that_dies_while_it_joins_can_be_removed(tmp_path):
