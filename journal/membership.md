@@ -20,4 +20,4 @@ round, and count only its members.
 - **Migration.** Rounds of 039d992 get the IDs 0 to N - 1 from `node.toml`, which gives their old
   layouts; a test pins those.
 
-The peer transport and the etcd supervisor still index the address list by node ID.
+[Changing the nodes](node-changes.md) builds on this.

@@ -18,7 +18,7 @@ from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Evidence
 from tests.faults.checker.oracle import create_aggregator
 from tests.faults.deployment import FINDING_COUNT, IMAGE_COUNT, SETTINGS, SITE_NAMES, Deployment
-from tests.faults.history import Fault, FinalRound, History, Operation, Stall
+from tests.faults.history import Fault, FinalRound, History, NodeChange, Operation, Stall
 from tests.faults.predictions import CONSTANT_IMAGES, Upload, generate_predictions
 
 SHAPE = (IMAGE_COUNT, FINDING_COUNT)
@@ -217,6 +217,22 @@ def add_answer_from_isolated_node(builder):
     )
 
 
+def add_answer_from_removed_node(builder):
+    builder.history.append(NodeChange("node.remove", 0, 1000))
+    builder.add_operation(
+        "read_latest", 200, builder.manifests[2], started_at=1001, finished_at=1002
+    )
+
+
+def add_unrecorded_node(builder):
+    builder.history.append(NodeChange("node.add", 3, 1000))
+    entries = [
+        {"action": "teacher.publish", "details": {"version": n, "round": n, "sha256": m.sha256}}
+        for n, m in builder.manifests.items()
+    ]
+    builder.add_operation("read_audit_log", 200, {"entries": entries, "next_page": None})
+
+
 def add_mixed_version(builder):
     def copy_shard_of_parent(labels):
         is_published = ~np.isnan(labels[-64:]) & ~np.isnan(builder.labels[2][-64:])
@@ -283,6 +299,8 @@ DEFECTS = [
     ("wrong_download", lambda b: b.add_download(2, EMPTY_PATCH, "patch")),
     ("wrong_download", lambda b: b.add_download(2, b"other", "provisional")),
     ("missing_version", lambda b: b.add_operation("download", 404, path="patch", version=2)),
+    ("answer_of_removed_node", add_answer_from_removed_node),
+    ("wrong_audit_log", add_unrecorded_node),
     ("missing_noise", add_noiseless_version),
     ("inconsistent_files", add_inconsistent_codes),
     ("changed_manifest", lambda b: b.add_changed_manifest("read_latest", 2, sha256="other")),

@@ -51,6 +51,7 @@ class DocumentVerifier:
         return self._known.successors if self._known else []
 
     def add_successors(self, served: list[SigningKey]) -> None:
+        """Keep those that the credentials' authority has endorsed."""
         authority, known = self._credentials.ca_certificate, self._load_successors()
         added = [key for key in served if key not in known and is_endorsed(key, authority)]
         self._known = _KnownKeys([*known, *added])

@@ -1,0 +1,53 @@
+"""A client follows only a newer list that the cluster signed."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from petrel.client.endpoint import Response
+from petrel.client.state import StateDirectory
+from petrel.client.transport import Transport
+from petrel.protocol.credentials import Credentials
+from petrel.protocol.node_messages import EndpointList
+from petrel.protocol.signatures import sign_document
+from petrel.server.config import KeyPair
+
+KEYS, OTHER_KEYS = KeyPair("00" * 32, "01" * 32), KeyPair("00" * 32, "02" * 32)
+OLD, RELAY, NEW = (f"https://{name}.test" for name in ("old", "relay", "new"))
+CREDENTIALS = Credentials([OLD, RELAY], "token", "", [KEYS.public_key])
+MOVED = EndpointList("cluster", 3, [NEW], [OLD])
+
+
+class AnsweringTransport(Transport):
+    """Opens no connection."""
+
+    def announce_list(self, endpoint_list, keys):
+        self._document = msgspec.json.encode(sign_document(endpoint_list, keys.private_key))
+        self.endpoints[0].list_version = 99
+        self.record_success(self.endpoints[0])
+
+    def send_once(self, endpoint, method, path, **options):
+        return Response(200, {}, self._document if path == "/v1/endpoints" else b"[]")
+
+
+@pytest.fixture
+def create_transport(tmp_path):
+    return lambda: AnsweringTransport(CREDENTIALS, state=StateDirectory(tmp_path))
+
+
+def list_urls(transport):
+    return [endpoint.url for endpoint in transport.endpoints]
+
+
+def test_list_replaces_retired_endpoints_and_outlives_the_process(create_transport):
+    transport = create_transport()
+    transport.announce_list(MOVED, KEYS)
+    assert list_urls(transport)[2:] == [OLD]
+    transport.announce_list(replace(MOVED, version=2, retired_endpoints=[RELAY]), KEYS)
+    assert sorted(list_urls(create_transport())) == [NEW, RELAY]
+
+
+def test_list_with_another_signature_is_ignored(create_transport):
+    transport = create_transport()
+    transport.announce_list(MOVED, OTHER_KEYS)
+    assert sorted(list_urls(transport)) == sorted(list_urls(create_transport())) == [OLD, RELAY]
