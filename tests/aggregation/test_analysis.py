@@ -238,6 +238,17 @@ def test_colluding_majority_cannot_make_a_provisional_finding_overconfident():
     assert spearmanr(labels, signal).statistic > 0.95
 
 
+@pytest.mark.parametrize(("honest_offset", "level_range"), [(0, (0.15, 0.3)), (3, (0.6, 0.75))])
+def test_provisional_level_exceeds_one_half_only_if_all_sides_do(honest_offset, level_range):
+    _, logits = generate_logits(140, 2000)
+    logits[90:] += honest_offset
+    logits[:90] += 4
+
+    labels, _ = combine_sparse_finding(logits)
+
+    assert level_range[0] < labels.mean() < level_range[1]
+
+
 def generate_accurate_colluders(level, gain):
     """Return the true logits, and those of 140 sites. The first 90 know the truth."""
     signal, logits = generate_logits(140, 4000)

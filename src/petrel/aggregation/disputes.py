@@ -11,17 +11,13 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.calibration import (
-    MIN_TEACHER_DEVIATION_LOGITS,
-    Calibration,
-    compute_quantile,
-)
+from petrel.aggregation.calibration import Calibration, compute_quantile
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.consensus import ConsensusFit, StandardScores
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Doubles, Mask
 from petrel.aggregation.state import CENTER_BITS
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, get_decoding_table
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, get_decoding_table
 
 MIN_MEAN_PROBABILITY = 2e-4
 """A site that failed screening with a lower mean never saw the finding, and disputes nothing."""
@@ -35,6 +31,10 @@ MIN_DISPUTING_CORRELATION = -0.1
 UPPER_PROBABILITIES, LEVEL_POSITIONS = (0.1, 0.3), (0.15, 0.3)
 """Where the teacher's level is in its range, by the range's upper bound. Overstating a finding
 costs more than understating it, most of all if it is certainly rare."""
+MAX_LIKELY_LEVEL = -MIN_LOGIT * CODES_PER_LOGIT
+"""A prevalence of one half. The teacher exceeds it only as far as the whole range does."""
+MIN_DEVIATION_CODES = 0.5 * CODES_PER_LOGIT
+"""Keeps the ranking resolvable, and costs little if colluders have reversed it."""
 FULL_CORRELATION = 0.8
 """The typical correlation of agreeing sites. Two opposed halves each reach less with their mean."""
 
@@ -75,8 +75,8 @@ def shrink_calibration(
     max_deviation = min_scale * fit.consensus.std() * CODES_PER_LOGIT
     deviation = max(codes.std(), 1)
     agreement = min_correlation / max(max_correlation, FULL_CORRELATION)
-    min_deviation = MIN_TEACHER_DEVIATION_LOGITS * CODES_PER_LOGIT
-    factor = min(max(agreement * min(max_deviation, deviation), min_deviation) / deviation, 1)
+    target_deviation = max(agreement * min(max_deviation, deviation), MIN_DEVIATION_CODES)
+    factor = min(target_deviation / deviation, 1)
     probabilities = get_decoding_table()[:NAN_CODE].astype(np.float64)
 
     def compute_mean_probability(offset: int) -> float:
@@ -84,6 +84,7 @@ def shrink_calibration(
         return float(probabilities[shifted].mean())
 
     min_level, max_level = level_range
+    max_level = max(min_level, min(max_level, MAX_LIKELY_LEVEL))
     position = np.interp(probabilities[round(max_level)], UPPER_PROBABILITIES, LEVEL_POSITIONS)
     target = probabilities[round(min_level + position * (max_level - min_level))]
     offsets = range(-MAX_CODE, MAX_CODE)
