@@ -65,7 +65,6 @@ class Tile:
         lower_radii, upper_radii = np.array(finding_windows, np.int32).T[..., None]
         codes = round_centers(centers)
         lower_bounds, upper_bounds = windows.get_bounds(codes, lower_radii, upper_radii)
-
         offsets = lower_bounds - codes
 
         def sum_finding(index: int) -> Integers:

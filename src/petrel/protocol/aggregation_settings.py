@@ -24,6 +24,6 @@ class AggregationSettings(msgspec.Struct, frozen=True):
     enable_collusion_filter: bool = True
     enable_calibration: bool = True
     enable_audit: bool = True
-    """Run the collusion scan after each publication."""
+    """Run the collusion scan after each publication, and before version 1."""
     exclusion_round_count: Annotated[int, Meta(ge=1, le=10_000)] = 24
     """Number of rounds for which the collusion scan excludes a site from a finding."""
