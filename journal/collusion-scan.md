@@ -66,3 +66,5 @@ Development used seed 0 of `tabular`, `cohorts`, `waveforms`, `backbones`, `digi
 - **Colluders who pose as a family** on all images, and push by a few times their common error, were found on only 2 or 3 of 7 populations when they attacked 0.1% of the images. Pushes on more than 3% of the images are missed.
 - **A real family with rare large errors can be named.** It happened in 1 of 25 networks with no attack: 8 sites of one backbone, on the rarest finding of `pretrained` with 100 sites and seed 404. Under `quiet/half-push` on `skill`, 14 honest sites of a roster of 60 were named, and no colluder.
 - **The decision is not differentially private.** A search over sites and images has no useful sensitivity bound.
+
+[Decoys, false families and the first release](concentrated-attacks.md) replaced the test for families and the limit of the fold.

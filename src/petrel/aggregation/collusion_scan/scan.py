@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from math import ceil
-from threading import Lock
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +10,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.collusion_scan.model import ScanModel, fit_model
 from petrel.aggregation.collusion_scan.search import GroupSearch
-from petrel.aggregation.collusion_scan.selection import Selection, create_selection, score_shard
+from petrel.aggregation.collusion_scan.selection import Selection, add_shard, create_selection
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.levels import Mask
@@ -61,7 +60,7 @@ class RoundScan:
         ]
 
     def fit_panel_model(self, finding_index: int) -> ScanModel:
-        """Return the model that `score_shard` needs."""
+        """Return the model that `add_shard` needs."""
         return self._fit_model(finding_index, PANEL_SITE_COUNT, SIZE_BOUND)
 
     def select_exclusions(self, finding_index: int, selection: Selection) -> list[int]:
@@ -132,11 +131,12 @@ class ImageSelector:
     def __init__(self, scan: RoundScan) -> None:
         self._models = {index: scan.fit_panel_model(index) for index in scan.list_findings()}
         self.selections = dict.fromkeys(self._models, create_selection(len(scan.sample)))
-        self._lock = Lock()
 
-    def add_tile(self, tile: Codes) -> None:
-        """`tile` holds 8-bit logit codes [site, finding, image]. Safe to call from threads."""
-        for index, model in self._models.items():
-            scored = score_shard(model, tile[:, index])
-            with self._lock:
-                self.selections[index] = self.selections[index].merge(scored)
+    def add_tile(self, tile: Codes, finding_indices: list[int] | None = None) -> None:
+        """`tile` holds 8-bit logit codes [site, finding, image].
+
+        `finding_indices` defaults to all scanned findings. Threads may add different ones at once.
+        """
+        for index in finding_indices or self._models:
+            model = self._models[index]
+            self.selections[index] = add_shard(self.selections[index], model, tile[:, index])

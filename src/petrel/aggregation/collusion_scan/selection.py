@@ -59,12 +59,12 @@ def create_selection(site_count: int) -> Selection:
     return Selection(0, scores, np.empty((0, site_count), np.uint8))
 
 
-def score_shard(model: ScanModel, votes: Codes) -> Selection:
-    """Return all images of a shard's `votes` [site, image]; a merge keeps only the best."""
+def add_shard(selection: Selection, model: ScanModel, votes: Codes) -> Selection:
+    """Return `selection` after one more shard's `votes` [site, image]."""
     starts = range(BLOCK_IMAGE_COUNT, votes.shape[1], BLOCK_IMAGE_COUNT)
     blocks = np.split(votes[model.rows], starts, axis=1)
     scores = np.hstack([_score_images(model, block) for block in blocks])
-    return Selection(votes.shape[1], scores, votes.T)
+    return selection.merge(Selection(votes.shape[1], scores, votes.T))
 
 
 def _score_images(model: ScanModel, votes: Codes) -> Floats:

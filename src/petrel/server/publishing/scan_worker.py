@@ -89,27 +89,19 @@ class ScanWorker:
             selector = await run_on_cpu(ImageSelector, scan)
             workspace.scans[request.owner_index] = ScanProgress(selector, shards)
         progress = workspace.scans[request.owner_index]
-        pending_shards = iter(list(progress.remaining_shards))
-
-        async def scan_pending_shards() -> None:
-            for shard_index in pending_shards:
-                if workspace.is_evicted:
-                    return
-                self.yield_to_round(request)
-                image_count = len(geometry.get_image_range(shard_index))
-                async with workspace.job.read_tile(shard_index) as rows:
-                    expand_tile = geometry.vote_format.expand_tile
-                    tile = await run_on_cpu(expand_tile, rows, image_count, statistics)
-                    await run_on_cpu(progress.selector.add_tile, tile)
-                    del tile
-                progress.remaining_shards.remove(shard_index)
-
-        # An expanded tile takes twice the memory of a stored one, in addition to it.
-        count = max(workspace.job.tile_count // 3, 1) if request.precedes_publication else 1
-        tasks = (scan_pending_shards() for _ in range(count))
-        for error in await asyncio.gather(*tasks, return_exceptions=True):
-            if error is not None:
-                raise error
+        findings = list(progress.selector.selections)
+        batches = [[index] for index in findings] if request.precedes_publication else [findings]
+        while progress.remaining_shards and not workspace.is_evicted:
+            self.yield_to_round(request)
+            image_count = len(geometry.get_image_range(progress.remaining_shards[0]))
+            async with workspace.job.read_tile(progress.remaining_shards[0]) as rows:
+                expand_tile = geometry.vote_format.expand_tile
+                tile = await run_on_cpu(expand_tile, rows, image_count, statistics)
+                await asyncio.gather(
+                    *[run_on_cpu(progress.selector.add_tile, tile, batch) for batch in batches]
+                )
+                del tile
+            del progress.remaining_shards[0]
         return methods.Empty()
 
     async def read_selections(
