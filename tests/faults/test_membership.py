@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import os
 import random
 import resource
@@ -14,7 +15,9 @@ import pytest
 from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import monitor, recovery, start_rules, wal
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
 from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
+from petrel.etcd.supervisor.voter_changer import VoterChanger
 from tests.metadata.member_cluster import MemberCluster, retry_request
 
 
@@ -338,3 +341,37 @@ async def test_random_faults_lose_no_receipt(tmp_path, node_count, seed):
             await cluster.check_receipts()
         client_task.cancel()
         assert cluster.receipts
+
+
+async def test_recovery_learns_a_committed_removal_from_the_removed_member(tmp_path, monkeypatch):
+    """etcd does not sync its commit index, and a member that knows of its removal only exits."""
+    async with MemberCluster(tmp_path, 2) as cluster:
+        await cluster.write_receipts(1)
+        await cluster.kill(0, 1)
+        node_list = cluster.create_registry(0).node_list
+        for state in ("draining", "drained", "demoting"):
+            node_list = node_list.change_state([0], state)
+        with monkeypatch.context() as patches:
+            patches.setattr(VoterChanger, "run", lambda _: asyncio.sleep(0))
+            cluster.start(0, 1)
+            await cluster.wait_until_serving()
+            admin = cluster.supervisors[1]._get_admin(1)
+            with contextlib.suppress(EtcdError):
+                await cluster.supervisors[0]._get_admin(0).transfer_leadership(1)
+            await retry_request(lambda: admin.swap_record((0, 0), ReplacementRecord(), node_list))
+            earlier_index = await admin.get_commit_index()
+            await admin.remove_member((await cluster.get_voter_ids(1))[0])
+            await cluster.kill(0, 1)
+        tails = [wal.read_log_tail(cluster.get_etcd_path(i) / "member" / "wal") for i in (0, 1)]
+        commit_indices = [min(tail.state.last_index for tail in tails), earlier_index]
+        for index, tail in enumerate(tails):
+            changed_tail = dataclasses.replace(tail, commit_index=commit_indices[index])
+            wal.raise_term(changed_tail, tail.state.current_term + 1)
+            await cluster.create_registry(index).adopt_list(node_list)
+
+        cluster.start(0, 1)
+        await cluster.wait_until(lambda: cluster.supervisors[0]._member is not None)
+        cluster.supervisors[0]._member._is_closed = True  # Its member never runs.
+        await cluster.wait_until(lambda: cluster.create_registry(1).node_list.voters == {1})
+        await cluster.kill(0)
+        await cluster.check_receipts()

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import structlog
@@ -126,8 +127,8 @@ class LocalMember:
             self.gate = self.gate.join_recovery(recovery_id)
             tail = await self._read_usable_tail()
             self.last_report_time = time.monotonic()
-            log = tail.state if tail else None
-            return RecoveryReport(log, self.directory.can_bootstrap(), self.history)
+            log, commit_index = (tail.state, tail.commit_index) if tail else (None, 0)
+            return RecoveryReport(log, self.directory.can_bootstrap(), self.history, commit_index)
 
     async def confirm_recovery(self, request: ConfirmRecovery) -> bool:
         async with self._lock:
@@ -151,6 +152,7 @@ class LocalMember:
                 return False
             await self._store_history(request.history)
             if tail is not None:
+                tail = replace(tail, commit_index=max(tail.commit_index, request.commit_index))
                 await asyncio.to_thread(wal.raise_term, tail, request.term)
                 await self._start_process()
             else:

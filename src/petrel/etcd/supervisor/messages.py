@@ -36,6 +36,7 @@ class RecoveryReport(msgspec.Struct):
     log: LogState | None
     can_bootstrap: bool
     history: History
+    commit_index: int
 
 
 class ConfirmRecovery(msgspec.Struct):
@@ -52,12 +53,16 @@ class ConfirmRecovery(msgspec.Struct):
 
 
 class StartMember(msgspec.Struct):
-    """Start from the reported `log` at `term`; without a log, as a founding member."""
+    """Start from the reported `log` at `term`; without a log, as a founding member.
+
+    The entries of `log` up to `commit_index` are known to be committed.
+    """
 
     recovery_id: str
     log: LogState | None
     term: int
     history: History
+    commit_index: int
 
 
 class KeyHash(msgspec.Struct, frozen=True):

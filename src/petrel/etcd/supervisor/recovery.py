@@ -12,6 +12,7 @@ from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import (
     ConfirmRecovery,
+    RecoveryReport,
     StartMember,
     SupervisorPeers,
     SupervisorStatus,
@@ -65,6 +66,22 @@ def get_blocking_reason(
         f"{log_count} of the required {quorum_size} nodes have etcd data; "
         f"{details or 'the others are declared lost'}",
     )
+
+
+def share_commit_index(
+    reports: dict[int, RecoveryReport], pending_node: int | None
+) -> dict[int, int]:
+    """Return the pending node's commit index for the other nodes with the highest log.
+
+    etcd does not sync that index. A member that has applied its own removal exits at its start, so
+    a leader that has forgotten the commit would wait for its vote for ever.
+    """
+    logs = {i: report.log for i, report in reports.items() if report.log and i != pending_node}
+    if pending_node not in reports or not logs:
+        return {}
+    highest_log = max(logs.values())
+    commit_index = min(reports[pending_node].commit_index, highest_log.last_index)
+    return {index: commit_index for index, log in logs.items() if log == highest_log}
 
 
 class RecoveryCoordinator:
@@ -142,11 +159,15 @@ class RecoveryCoordinator:
             return
         logger.info("etcd recovery", logs=list(logs.items()), starting_nodes=plan.node_indices)
 
+        commit_indices = share_commit_index(reports, pending_node)
+
         async def start_member(index: int) -> None:
             await peers.send_request(
                 index,
                 messages.START_MEMBER,
-                StartMember(recovery_id, logs[index], plan.term, history),
+                StartMember(
+                    recovery_id, logs[index], plan.term, history, commit_indices.get(index, 0)
+                ),
             )
 
         pending_indices = sorted(
