@@ -10,6 +10,8 @@ SLOW_TESTS := \
 	tests/admin/test_node_commands.py \
 	tests/admin/test_openapi.py \
 	tests/client/test_site_installation.py \
+	tests/history/test_pilot.py \
+	tests/history/test_quality.py \
 	tests/metadata/test_start_rules_model.py \
 	tests/server/test_combining_rule.py \
 	tests/server/test_public_port.py \

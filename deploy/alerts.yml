@@ -28,6 +28,24 @@ groups:
         annotations:
           summary: A site saw a teacher version that the cluster has lost. Publication has stopped.
 
+      - alert: PetrelTeacherChanged
+        expr: max(petrel_teacher_alerts{kind="sudden_change"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A finding's labels changed suddenly. `petrel status` names it and the version.
+
+      - alert: PetrelTeacherDrift
+        expr: max(petrel_teacher_alerts{kind="drift"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A finding's labels have moved far from the baseline. See `petrel teacher history`.
+
+      - alert: PetrelTeacherScoreFalling
+        expr: max(petrel_teacher_alerts{kind="falling_score"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A finding's AUROC on the reference labels has fallen. See `petrel teacher history`.
+
       - alert: PetrelNodeDown
         expr: up{job="petrel"} == 0 or petrel_node_ready == 0
         for: 5m

@@ -1,6 +1,6 @@
 """Write synthetic inputs for docs/tutorial.md into the current directory.
 
-    python create_trial_data.py template.csv SITE...
+    python create_trial_data.py template.csv SITE... [--shuffle SITE]
 
 `features.npy` stands in for the images of the template. `SITE.csv` holds the predictions of a model
 that is the true linear model plus an error of the site's own. `validation.npz` stands in for a
@@ -18,7 +18,9 @@ FEATURE_COUNT = 16
 VALIDATION_IMAGE_COUNT = 2000
 
 
-def create_trial_data(template_path: Path, site_names: list[str]) -> None:
+def create_trial_data(
+    template_path: Path, site_names: list[str], shuffled_site: str | None
+) -> None:
     with template_path.open(newline="", encoding="utf-8") as file:
         header, *rows = csv.reader(file)
     generator = np.random.default_rng(0)
@@ -28,6 +30,8 @@ def create_trial_data(template_path: Path, site_names: list[str]) -> None:
     for site_name in site_names:
         weights = true_weights + generator.normal(scale=0.2, size=true_weights.shape)
         probabilities = expit(features @ weights - 2).round(6)
+        if site_name == shuffled_site:
+            generator.shuffle(probabilities)
         with Path(f"{site_name}.csv").open("w", newline="", encoding="utf-8") as file:
             writer = csv.writer(file)
             writer.writerow(header)
@@ -42,4 +46,5 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description="Write features.npy and one CSV file per site.")
     parser.add_argument("template_path", type=Path)
     parser.add_argument("site_names", nargs="+")
+    parser.add_argument("--shuffle", dest="shuffled_site", help="This site's rows are misaligned.")
     create_trial_data(**vars(parser.parse_args()))

@@ -38,6 +38,9 @@ tests:
       - {series: petrel_etcd_space_alarms, values: 0x70 1x49}
       - {series: petrel_paused, values: 0x40 1x79}
       - {series: petrel_teacher_fork, values: 0x70 1x49}
+      - {series: 'petrel_teacher_alerts{kind="sudden_change"}', values: 0x70 2x49}
+      - {series: 'petrel_teacher_alerts{kind="drift"}', values: 0x70 2x49}
+      - {series: 'petrel_teacher_alerts{kind="falling_score"}', values: 0x70 2x49}
       - {series: petrel_node_diverged, values: 0x70 1x49}
       - {series: petrel_pending_repairs, values: 0x50 7x69}
       - {series: 'petrel_certificate_expiry_timestamp_seconds{certificate="peer"}', values: 2597000x120}
@@ -51,6 +54,9 @@ tests:
           - {labels: '{alertname="PetrelMetadataFull"}', value: 1}
           - {labels: '{alertname="PetrelPaused"}', value: 1}
           - {labels: '{alertname="PetrelTeacherFork"}', value: 1}
+          - {labels: '{alertname="PetrelTeacherChanged"}', value: 1}
+          - {labels: '{alertname="PetrelTeacherDrift"}', value: 1}
+          - {labels: '{alertname="PetrelTeacherScoreFalling"}', value: 1}
           - {labels: '{alertname="PetrelNodeDiverged"}', value: 1}
           - {labels: '{alertname="PetrelRepairStalled"}', value: 1}
           - {labels: '{alertname="PetrelCertificateExpiry"}', value: 1}

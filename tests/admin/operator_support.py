@@ -1,5 +1,6 @@
 import io
 import json
+import os
 import ssl
 import time
 
@@ -77,6 +78,21 @@ def publish_round(operator, uploads):
     [round_number] = {upload_predictions(*upload).round for upload in uploads}
     operator.close_round(round_number)
     return wait_until(lambda: operator.get_round(round_number).teacher_version)
+
+
+def wait_for_histories(cluster, node_index=0):
+    """Wait until nothing more is recorded about the latest version; return its summary."""
+    operator = cluster.operator
+    [latest] = operator.list_teachers(1)
+    wait_until(lambda: operator.get_site_histories().last_round == latest.round)
+    # Uploads are checked before they are deleted.
+    directory = cluster.get_data_directory(node_index) / "fragments" / str(latest.round)
+    wait_until(lambda: not next(os.walk(directory), (None, None, []))[2])
+
+    def list_summaries():
+        return [s for s in operator.get_version_history(1).versions if s.version == latest.version]
+
+    return wait_until(list_summaries)[0]
 
 
 def scrape_metrics(cluster, node_index):

@@ -9,7 +9,12 @@ from petrel.client.errors import HistoryForkError
 from petrel.client.operator import OperatorClient
 from petrel.server.config import read_secrets
 from petrel.simulation.local_cluster import ClusterStartError
-from tests.admin.operator_support import run_command, run_json_command, wait_until
+from tests.admin.operator_support import (
+    run_command,
+    run_json_command,
+    wait_for_histories,
+    wait_until,
+)
 from tests.admin.small_network import start_small_network
 from tests.shell_blocks import run_shell_block
 
@@ -40,6 +45,7 @@ def test_runbook_continues_past_the_lost_history(tmp_path):
             network.publish_round()
         [unpublished] = network.upload_round([1])
         saved, receipt = client.get_latest_teacher(), client.get_receipt(1)
+        saved_summary = wait_for_histories(cluster)
         run_shell_block("backup.md", 0, tmp_path)
         actions = network.list_actions()
         run_command(admin_path, "cluster", "rotate-keys", cluster.directory)
@@ -71,6 +77,10 @@ def test_runbook_continues_past_the_lost_history(tmp_path):
         assert first.privacy.cumulative_rho > lost.privacy.cumulative_rho
         assert network.operator.get_round(number).inputs.parent_state_sha256 == state_digest
         network.publish_round()
+        wait_until(lambda: len(network.operator.get_version_history().versions) == 6)
+        summaries = network.operator.get_version_history().versions
+        assert summaries[3] == saved_summary and summaries[4].findings[0].change is not None
+        wait_until(lambda: network.operator.get_site_histories().sites[0].upload_count == 6)
         assert "All are intact" in run_shell_block("backup.md", 0, tmp_path)
 
         cluster.kill_node(0)
@@ -91,6 +101,7 @@ def network(tmp_path_factory):
         for _ in range(3):
             network.publish_round()
         wait_until(lambda: network.operator.get_round(2).enrolled_count is None)
+        wait_for_histories(network.cluster)
         yield network
 
 

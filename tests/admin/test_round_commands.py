@@ -129,12 +129,14 @@ def test_prune_deletes_labels_and_keeps_manifests(cluster, admin):
 
 def test_metrics_match_the_cluster_the_alerts_and_the_manual(cluster):
     wait_until(lambda: scrape_metrics(cluster, 1).get(("petrel_round_uploads",)) == 1)
+    wait_until(lambda: scrape_metrics(cluster, 1).get(("petrel_teacher_recorded_version",)) == 3)
     metrics = scrape_metrics(cluster, 1)
     assert metrics["petrel_teacher_version",] == 3
     assert metrics["petrel_teacher_coverage_ratio", "Partial"] == 0.75
     assert metrics["petrel_teacher_coverage_ratio", FINDINGS[3]] == 1
     assert not any("site-" in part for key in metrics for part in key)
     names = {key[0] for key in metrics if key[0].startswith("petrel_")}
+    names |= {"petrel_teacher_auroc", "petrel_teacher_average_precision"}  # No reference labels.
     alerts, manual = (
         (REPOSITORY / p).read_text() for p in ("deploy/alerts.yml", "docs/monitoring.md")
     )

@@ -213,7 +213,7 @@ def test_wait_continues_past_a_silent_and_a_dead_node(network, credentials, inte
 
 
 def test_wait_times_out_with_the_cause(network, credentials, interceptor):
-    with pytest.raises(TeacherTimeoutError, match=r"within 0\.2 s$"):
+    with pytest.raises(TeacherTimeoutError, match=r"within 0\.2 s(; round \d+ closes by [^;]*)?$"):
         Client(credentials).wait_for_teacher(network.get_round_number(), timeout=0.2)
     interceptor.hook = lambda exchange: exchange.reply(502, b"<html>")
     with pytest.raises(TeacherTimeoutError, match="HTTP 502"):

@@ -9,12 +9,11 @@ from scipy.special import expit, softmax
 from petrel.client.predictions import Predictions
 from petrel.client.proxy_set import ProxySet
 from petrel.client.validation import (
-    FindingComparison,
     build_report,
-    compare_with_teacher,
     describe_results,
 )
 from petrel.protocol.codes import encode_by_finding
+from petrel.protocol.teacher_comparison import FindingComparison, compare_with_teacher
 
 FINDINGS = ["a", "b", "c", "d"]
 

@@ -9,6 +9,8 @@ from importlib.metadata import version
 import numpy as np
 import pytest
 
+from petrel.client.operator import OperatorClient
+from tests.admin.operator_support import wait_until
 from tests.release import build_publication_stall, install_release
 from tests.upgrade.released_cluster import (
     NODE_COUNT,
@@ -104,6 +106,16 @@ def test_rounds_in_every_state_survive_an_upgrade(tmp_path, release_python, redu
         cluster.wait_until_ready()
         check_receipts(cluster, receipts)
         assert {path: cluster.get_body(0, path) for path in files} == files
+        check_version_history(cluster)
+
+
+def check_version_history(cluster):
+    """The release published versions 1 and 2."""
+    with OperatorClient.from_credentials(cluster.admin_credentials_path) as operator:
+        wait_until(lambda: len(operator.get_version_history().versions) == 6)
+        versions = operator.get_version_history().versions
+    assert [summary.upload_count for summary in versions] == [SITE_COUNT] * 6
+    assert versions[1].findings[0].change is not None and versions[1].publication_seconds > 0
 
 
 def read_stored_files(cluster, node_index):

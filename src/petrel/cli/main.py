@@ -11,6 +11,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "download": ("download:download", "Download and verify the teacher."),
     "validate": ("validate:validate", "Check a prediction file without uploading it."),
     "receipt": ("receipt:receipt", "Verify the signature of a saved receipt."),
+    "report": ("report:report", "Show a site's receipts and any lasting problem with its uploads."),
     "check": ("check:check", "Test a site's DNS, proxy, TLS, credentials and proxy set."),
     "proxy-set": ("proxy_set:proxy_set", "Export the image IDs and findings as a CSV template."),
     "demo": ("demo:demo", "Run a local cluster with simulated sites, and write a report."),
@@ -27,7 +28,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "config": ("config:config", "Read or change the cluster's settings."),
     "operator": ("operator:operator", "Add, list, revoke and recover operator tokens."),
     "audit": ("audit:audit", "Export the record of operator actions and publications."),
-    "teacher": ("teacher:teacher", "List, retract or delete teacher versions."),
+    "teacher": ("teacher:teacher", "Review, retract or delete teacher versions."),
     "backup": ("backup:backup", "Create, verify or restore a backup."),
     "privacy": ("privacy:privacy", "Report the privacy loss of the published versions."),
 }

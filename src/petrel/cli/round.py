@@ -107,4 +107,6 @@ def format_round(report: RoundReport, max_listed_sites: int | None = MAX_LISTED_
         other_count = len(report.missing_sites) - len(listed)
         others = f" and {other_count} more" if other_count else ""
         lines.append(f"  Missing    {', '.join(listed)}{others}")
+    if report.remedy:
+        lines.append(f"  Remedy     {report.remedy}")
     return "\n".join(lines)

@@ -10,6 +10,7 @@ import msgspec
 
 from petrel.cli.column_options import pass_column_options
 from petrel.cli.credentials_files import get_credentials_path, issue_credentials, read_own_token
+from petrel.cli.history import show_site_history
 from petrel.cli.operator_support import (
     ROUND_NUMBER,
     Output,
@@ -196,6 +197,9 @@ def schedule_sites(
         names, first_round=first_round, last_round=last_round, cancel_departure=cancel_departure
     )
     return _format_sites(sites)
+
+
+site.add_command(show_site_history)
 
 
 @site.command("categories")

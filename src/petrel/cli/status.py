@@ -4,6 +4,7 @@ import time
 
 import click
 
+from petrel.cli.history import format_alert
 from petrel.cli.operator_support import Output, format_table, format_time, pass_operator_client
 from petrel.cli.options import print_json
 from petrel.cli.round import format_pause, format_round
@@ -132,10 +133,11 @@ def _format_rounds(status: ClusterStatus) -> str:
 def _format_teacher(status: ClusterStatus) -> str:
     if (manifest := status.latest_teacher) is None:
         return "Teacher: no version is published yet"
-    return (
+    summary = (
         f"Teacher: version {manifest.version}, from round {manifest.round}, "
         f"published {format_time(manifest.published_at)}"
     )
+    return "\n".join([summary, *map(format_alert, status.alerts)])
 
 
 def _format_findings(findings: list[FindingReport]) -> str:
@@ -150,4 +152,6 @@ def _format_findings(findings: list[FindingReport]) -> str:
         )
         for finding in findings
     ]
-    return format_table(["Finding", "Coverage", "Roster", "Fault budget", "Quorum", "Gap"], rows)
+    table = format_table(["Finding", "Coverage", "Roster", "Fault budget", "Quorum", "Gap"], rows)
+    remedies = dict.fromkeys(finding.gap_remedy for finding in findings if finding.gap_remedy)
+    return "\n".join([table, *(f"Remedy: {remedy}" for remedy in remedies)])

@@ -4,6 +4,7 @@ from statistics import fmean
 
 import click
 
+from petrel.cli.history import accept_teacher, show_version_history
 from petrel.cli.operator_support import (
     ROUND_NUMBER,
     Output,
@@ -25,7 +26,11 @@ from petrel.protocol.messages import Manifest
 
 @click.group()
 def teacher() -> None:
-    """List, retract or delete teacher versions."""
+    """Review, retract or delete teacher versions."""
+
+
+teacher.add_command(show_version_history)
+teacher.add_command(accept_teacher)
 
 
 @teacher.command("list")

@@ -68,7 +68,7 @@ def upload(
 ) -> None:
     """Upload the predictions in FILE (.npy, .npz, CSV or Parquet) and print the receipt.
 
-    What `petrel validate` would report is printed as warnings.
+    The problems that `petrel validate` and `petrel report` would show are printed as warnings.
 
     Exit status: 0 saved, 1 not saved, 75 unknown. After 75, run the same command again: it never
     counts the predictions twice.

@@ -24,6 +24,7 @@ from petrel.protocol.cluster_key import (
 )
 from petrel.protocol.credentials import Credentials, generate_token, hash_token, read_credentials
 from petrel.protocol.errors import InvalidInputError
+from petrel.protocol.history_messages import SiteHistories, VersionHistory, VersionSummary
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
 from petrel.protocol.node_messages import MembershipReport, NewNode, NodeRemoval
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
@@ -266,6 +267,24 @@ class OperatorClient:
             if len(page) < page_size:
                 break
         return manifests
+
+    def get_version_history(self, count: int = 24) -> VersionHistory:
+        """Return the figures of the last `count` versions, oldest first, and the alerts."""
+        versions: list[VersionSummary] = []
+        while True:
+            page_size = min(count - len(versions), messages.MAX_LISTED_VERSIONS)
+            query = f"count={page_size}" + (f"&before={versions[0].version}" if versions else "")
+            page = self._get(f"history/versions?{query}", VersionHistory)
+            versions[:0] = page.versions
+            if len(page.versions) < page_size or len(versions) == count:
+                return VersionHistory(versions, page.alerts)
+
+    def get_site_histories(self) -> SiteHistories:
+        return self._get("history/sites", SiteHistories)
+
+    def accept_teacher(self, version: int) -> None:
+        """End the alerts, and measure drift from `version`, which must be the last recorded one."""
+        self._post("teachers/accept", messages.Acceptance(version), object)
 
     def get_fork_report(
         self, last_lost_version: int | None = None, last_common_version: int | None = None

@@ -26,6 +26,7 @@ from petrel.client.history import HistoryChecker, describe_retraction
 from petrel.client.predictions import InputScale, Predictions, ReadOptions, load_predictions
 from petrel.client.proxy_set import ProxySet, load_proxy_set
 from petrel.client.receipts import look_up_receipt
+from petrel.client.site_report import fetch_report, list_lasting_problems
 from petrel.client.state import StateDirectory
 from petrel.client.teacher import Teacher
 from petrel.client.teacher_store import TeacherStore
@@ -37,6 +38,7 @@ from petrel.protocol.codes import Codes
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt, RoundInfo, SiteInfo
+from petrel.protocol.site_report import SiteReport
 
 StrPath = str | os.PathLike[str]
 
@@ -127,6 +129,10 @@ class Client:
         send_get = partial(self.transport.send_request, "GET")
         return look_up_receipt(send_get, round_number, self._verifier).receipt
 
+    def get_report(self, round_count: int = 24) -> SiteReport:
+        """Return the site's lasting problems, and its verified receipts of the last rounds."""
+        return fetch_report(self.transport, round_count)
+
     def verify_receipt(self, document: bytes) -> Receipt:
         """Check the signature of a receipt in JSON; raise VerificationError."""
         try:
@@ -157,8 +163,8 @@ class Client:
         by default the open round, at once, or when its window begins if that is within
         `wait_seconds`. It also retries through an outage for that long.
 
-        With `should_validate`, what `validate_predictions` would report is logged as warnings. The
-        comparison uses the cached teacher, and downloads one only if there is none.
+        With `should_validate`, the problems of `validate_predictions` and `get_report` are logged
+        as warnings. The comparison uses the cached teacher, and downloads one if there is none.
 
         Raises NotSavedError (PredictionError for invalid input) or OutcomeUnknownError. After the
         latter, or a crash, the same call returns the original receipt if the upload was saved.
@@ -180,7 +186,7 @@ class Client:
         warnings = predictions.list_warnings(enrolment.site.findings)
         if should_validate:
             report = build_report(predictions, warnings, self._find_any_teacher())
-            warnings = [*report.problems, *report.warnings]
+            warnings = [*report.problems, *report.warnings, *list_lasting_problems(self.transport)]
         for warning in warnings:
             logger.warning("%s", warning)
         # Evidence of a fork must arrive before the round closes. The upload is saved regardless.

@@ -4,6 +4,7 @@ Two nodes are polled at once, so one that goes silent delays nothing and needs n
 preferred one sends the patch in its answer, which saves a round trip.
 """
 
+import logging
 import math
 import time
 from collections import Counter
@@ -21,7 +22,7 @@ from petrel.client.errors import (
     TeacherTimeoutError,
     TransportError,
 )
-from petrel.client.outages import OutageReporter
+from petrel.client.outages import FIRST_REPORT_SECONDS, OutageReporter
 from petrel.client.receipts import look_up_receipt
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
@@ -36,6 +37,8 @@ PREFERRED_NODE_GRACE_SECONDS = 0.25
 """Without it, the node that answers first would serve twice its share of the downloads."""
 MIN_ANSWER_SECONDS = 5.0
 """A shorter timeout still lets the cluster answer once."""
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -78,6 +81,8 @@ class ManifestWaiter:
         self._failure_counts: Counter[Endpoint] = Counter()
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
         self._reporter = OutageReporter()
+        self._wait_reason: str | None = None
+        self._logged_reason: str | None = None
 
     def wait_for_manifest(self, timeout_seconds: float) -> ServedManifest:
         """Return the manifest, and make the transport prefer a node that reported it.
@@ -93,10 +98,12 @@ class ManifestWaiter:
     def _run_polls(self, timeout_seconds: float) -> ServedManifest:
         deadline = time.monotonic() + timeout_seconds
         first_answer_deadline = max(deadline, time.monotonic() + MIN_ANSWER_SECONDS)
+        report_at = time.monotonic() + FIRST_REPORT_SECONDS
         while True:
             limit = first_answer_deadline if self._after_version is None else deadline
             if time.monotonic() >= limit:
-                causes = "".join(f"; {error}" for error in self._errors.values())
+                reasons = filter(None, [self._wait_reason, *self._errors.values()])
+                causes = "".join(f"; {reason}" for reason in reasons)
                 raise TeacherTimeoutError(
                     f"no teacher of round {self._min_round} arrived within "
                     f"{timeout_seconds:g} s{causes}"
@@ -106,9 +113,12 @@ class ManifestWaiter:
             if not self._polls:
                 time.sleep(wait_seconds)
                 continue
-            wait(self._polls.values(), min(wait_seconds, 3600), FIRST_COMPLETED)
+            wait(self._polls.values(), min(wait_seconds, FIRST_REPORT_SECONDS), FIRST_COMPLETED)
             if (served := self._collect_polls()) is not None:
                 return served
+            if time.monotonic() >= report_at and self._wait_reason != self._logged_reason:
+                self._logged_reason = self._wait_reason
+                logger.warning("Waiting for the teacher: %s", self._wait_reason)
 
     def _start_polls(self, deadline: float) -> float:
         """Start the missing polls; return when the backoff of another endpoint ends."""
@@ -218,6 +228,8 @@ class ManifestWaiter:
                 lookup = look_up_receipt(send_get, self._min_round, self._verifier)
             if lookup is not None and lookup.round_state == "abandoned":
                 raise RoundAbandonedError(f"round {self._min_round} was abandoned")
+            if lookup is not None and lookup.wait_reason:
+                self._wait_reason = lookup.wait_reason
             query = f"?after={after_version}&wait={poll_seconds}"
             if include_patch:
                 query += "&include_patch=true"

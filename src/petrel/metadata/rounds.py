@@ -73,7 +73,11 @@ def _select_enrolled_sites(snapshot: Snapshot, round_number: int) -> Mapping[str
     return {name: site for name, site in sites.items() if site.is_enrolled_in(round_number)}
 
 
-def _get_expected_sites(snapshot: Snapshot, round_number: int) -> frozenset[str]:
+def get_expected_sites(snapshot: Snapshot, round_number: int) -> frozenset[str]:
+    return snapshot.derive_value(records.SITES, _select_expected_sites, round_number)
+
+
+def _select_expected_sites(snapshot: Snapshot, round_number: int) -> frozenset[str]:
     sites = get_enrolled_sites(snapshot, round_number)
     return frozenset(n for n, site in sites.items() if not (site.is_revoked or site.is_suspended))
 
@@ -215,7 +219,8 @@ def close_round(
     if upload_count < min_uploads:
         raise ApiError(
             ErrorCode.TOO_FEW_UPLOADS,
-            f"round {number} has {upload_count} uploads; round.min_uploads is {min_uploads}",
+            f"round {number} has {upload_count} uploads; round.min_uploads is {min_uploads}. "
+            "`petrel round show` lists the missing sites, and any other remedy",
         )
     _write_closure(transaction, round_, rule, now)
     record_action(transaction, now, actor, "round.close", round=number)
@@ -259,7 +264,7 @@ def _is_close_due(
     if upload_count < min_uploads or snapshot.get(records.PAUSE) is not None:
         return False
     # With no site left to wait for, failed screening must not hold the round open for ever.
-    expected = snapshot.derive_value(records.SITES, _get_expected_sites, round_.number)
+    expected = get_expected_sites(snapshot, round_.number)
     if upload_count >= len(expected) and snapshot.get_all(uploads).keys() >= expected:
         return True
     if observation.now < round_.deadline or not has_screened_uploads(snapshot, round_, min_uploads):

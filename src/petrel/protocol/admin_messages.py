@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.history_messages import TeacherAlert
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.names import has_formula
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
@@ -165,6 +166,10 @@ class RetractionRequest(Request, frozen=True):
     reason: Reason
 
 
+class Acceptance(Request, frozen=True):
+    version: Ordinal
+
+
 class PruneRequest(Request, frozen=True):
     """The files of all versions before `first_kept_version` are deleted for ever."""
 
@@ -208,6 +213,7 @@ class RoundReport(Struct, frozen=True):
     """The fields from `enrolled_count` on are null once the round is archived.
 
     `awaits_screening`: the open round has `min_uploads` receipts, but fewer have passed screening.
+    `remedy` is null unless the round is stuck.
     """
 
     round: int
@@ -223,6 +229,7 @@ class RoundReport(Struct, frozen=True):
     missing_sites: list[str] | None = None
     inputs: RoundInputsReport | None = None
     awaits_screening: bool | None = None
+    remedy: str | None = None
 
 
 class FindingReport(Struct, frozen=True):
@@ -238,6 +245,7 @@ class FindingReport(Struct, frozen=True):
     quorum: int
     gap_reason: GapReason | None
     gap_detail: str | None
+    gap_remedy: str | None = None
 
 
 class NodeReport(Struct, frozen=True):
@@ -310,6 +318,7 @@ class ClusterStatus(Struct, frozen=True):
     findings: list[FindingReport]
     fork: Fork | None = None
     pause: Pause | None = None
+    alerts: list[TeacherAlert] = []
     pending_node_steps: list[str] = []
 
 

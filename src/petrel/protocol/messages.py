@@ -14,6 +14,7 @@ MANIFEST_LENGTH_HEADER = "Petrel-Manifest-Length"
 PROXY_SET_HEADER = "Petrel-Proxy-Set"
 PREVIOUS_UPLOAD_HEADER = "Petrel-Previous-Upload"
 ROUND_STATE_HEADER = "Petrel-Round-State"
+ROUND_WAIT_HEADER = "Petrel-Round-Wait"
 UPLOAD_LENGTH_HEADER = "Upload-Length"
 UPLOAD_OFFSET_HEADER = "Upload-Offset"
 MAX_IDEMPOTENCY_KEY_BYTES = 128

@@ -18,6 +18,7 @@ from petrel.etcd.compaction import compact_history
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Table
 from petrel.metadata import migrations
+from petrel.metadata.history import HISTORY_FILES
 from petrel.metadata.records import (
     ARCHIVE,
     ATTEMPTS,
@@ -220,7 +221,9 @@ def list_steps(services: Services) -> list[Loop]:
         Loop(coordinator.publish_backlog, publishing),
         Loop(services.worker.start_own_tasks, publishing),
         Loop(coordinator.scan_published_rounds, [ROUNDS], 0.5, has_fragments),
-        Loop(coordinator.archive_finished_rounds, [ROUNDS], 0.5),
+        Loop(coordinator.record_version_history, [LATEST_VERSION], 0.5),
+        Loop(coordinator.record_site_history, [LATEST_VERSION]),
+        Loop(coordinator.archive_finished_rounds, [ROUNDS, HISTORY_FILES], 0.5),
         Loop(changes.store_node_list, [NODE_LIST]),
         Loop(changes.advance_change, changing, 0.1, changes.is_pending, 1),
         Loop(changes.confirm_blobs, changing, 0.1),
@@ -240,7 +243,7 @@ def list_steps(services: Services) -> list[Loop]:
         Loop(blobs.fetch_latest_teacher, [LATEST_VERSION, EPOCHS]),
         Loop(
             blobs.reconcile_blobs,
-            [ARCHIVE, FIRST_KEPT_VERSION, EPOCHS],
+            [ARCHIVE, HISTORY_FILES, FIRST_KEPT_VERSION, EPOCHS],
             1,
             lambda: blobs.has_repairs,
         ),

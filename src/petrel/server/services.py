@@ -27,6 +27,10 @@ from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.standby import StandbyPreparer
 from petrel.server.health import NodeHealth, join_cluster
+from petrel.server.history.files import HistoryFiles
+from petrel.server.history.sites import SiteRecorder
+from petrel.server.history.upload_checks import UploadChecker
+from petrel.server.history.versions import VersionRecorder
 from petrel.server.membership_changes import MembershipChanges
 from petrel.server.migration import Migration
 from petrel.server.node_reports import NodeReporter
@@ -143,7 +147,13 @@ class Services:
         self.scan_worker = ScanWorker(
             store, workspaces, blobs, keyring, lambda: has_upload_backlog(peers)
         )
-        scanner = ScanCoordinator(peers, store, planner, self.scan_worker, keyring)
+        files = HistoryFiles(blobs, keyring)
+        self.version_recorder = versions = VersionRecorder(store, archive, blobs, files, keyring)
+        self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring)
+        self.upload_checker = checker = UploadChecker(store, archive, blobs, files, workspaces)
+        scanner = ScanCoordinator(
+            peers, store, planner, self.scan_worker, keyring, checker.check_round
+        )
         publisher = Publisher(config, peers, store, workspaces, blobs, keyring, keys, scanner)
         self.retractor = Retractor(archive, parents, blobs, keys)
         self.health: NodeHealth = NodeHealth(
@@ -169,7 +179,9 @@ class Services:
             peers, store, self.blob_reconciler, epoch, self.schedule_monitor.get_time
         )
         scheduler = Scheduler(store, self.schedule_monitor, planner, reader)
-        self.coordinator = Coordinator(peers, store, scheduler, publisher, scanner, archive)
+        self.coordinator = Coordinator(
+            peers, store, scheduler, publisher, scanner, archive, versions, sites
+        )
 
     def get_membership(self) -> Membership:
         """Return the current membership; node.toml has it until etcd does."""

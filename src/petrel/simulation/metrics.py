@@ -6,6 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import rel_entr
 
+from petrel.aggregation.ranking import compute_ranking_scores
+
 MIN_PROBABILITY = 1e-6
 
 
@@ -29,13 +31,8 @@ def _score_finding(scores: NDArray[np.float64], truth: NDArray[np.float64]) -> l
     is_missing = np.isnan(scores)
     prevalence = truth.mean()
     scores = np.where(is_missing, prevalence, scores)
-    tie_groups = np.unique(-scores, return_inverse=True)[1]
-    positives, negatives = np.bincount(tie_groups, truth), np.bincount(tie_groups, 1 - truth)
-    true_positives = positives.cumsum()
-    auroc = (true_positives - positives / 2) @ negatives / (positives.sum() * negatives.sum())
-    precisions = true_positives / (true_positives + negatives.cumsum())
     error = _compute_divergence(truth, scores) / _compute_divergence(truth, prevalence)
-    return [auroc, precisions @ positives / positives.sum(), error, 1 - is_missing.mean()]
+    return [*compute_ranking_scores(scores, truth), error, 1 - is_missing.mean()]
 
 
 def _compute_divergence(truth: NDArray[np.float64], scores: Any) -> float:

@@ -7,6 +7,7 @@ from contextlib import suppress
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
+from petrel.metadata.history import HISTORY_FILES
 from petrel.metadata.publication import get_first_kept_version, get_latest_teacher, list_versions
 from petrel.metadata.records import Version
 from petrel.protocol.errors import ApiError
@@ -16,6 +17,7 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
 from petrel.server.concurrency import run_on_disk
 from petrel.server.epoch import StorageEpoch
+from petrel.server.history.files import get_blob_name
 from petrel.storage.blob_store import BlobName
 
 RECONCILE_INTERVAL_SECONDS = 60
@@ -63,6 +65,7 @@ class BlobReconciler:
         pointers = list_pointers(snapshot)
         state = (
             pointers[-1:],
+            snapshot.get_all(HISTORY_FILES),
             get_first_kept_version(snapshot),
             self._epoch.value,
             time.monotonic() // RECONCILE_INTERVAL_SECONDS,
@@ -119,6 +122,7 @@ class BlobReconciler:
             for number, sha256 in snapshot.get_all(records.STATISTICS).items()
         ]
         names += map(get_run_name, snapshot.get(records.KEY_INDEX) or [])
+        names += map(get_blob_name, snapshot.get_all(HISTORY_FILES).values())
         for version in list_versions(snapshot):
             if version.manifest.version >= first_kept_version:
                 names += list_version_blobs(version)

@@ -19,12 +19,14 @@ from petrel.server.http.operator.incidents import IncidentHandlers
 from petrel.server.http.operator.metrics import MetricsHandlers
 from petrel.server.http.operator.nodes import NodeHandlers
 from petrel.server.http.operator.publications import PublicationReader
+from petrel.server.http.operator.quality import QualityHandlers
 from petrel.server.http.operator.status import StatusHandlers
 from petrel.server.http.probes import DocumentHandlers, ProbeHandlers
 from petrel.server.http.rounds import RoundHandlers
 from petrel.server.http.router import Router, translate_errors
 from petrel.server.http.routes import get_routes
 from petrel.server.http.seen_versions import SeenVersionHandlers
+from petrel.server.http.site_reports import SiteReportHandlers
 from petrel.server.http.teachers import TeacherHandlers
 from petrel.server.http.uploads import UploadHandlers
 from petrel.server.listener.cpu_accounts import CpuScheduler
@@ -70,12 +72,14 @@ def _create_handlers(services: Services) -> list[object]:
             services.attempt_budget,
             keyring,
         ),
+        SiteReportHandlers(store, services.receipts, services.upload_checker),
         SeenVersionHandlers(store, archive, services.keys, get_time),
         TeacherHandlers(store, archive, services.blobs),
         StatusHandlers(config, store, archive, rule, reporter, publications, actions, get_time),
         AdministrationHandlers(store, findings, actions),
         FindingHandlers(config.proxy_set, store, keyring, rule, actions),
         HistoryHandlers(store, archive, actions),
+        QualityHandlers(store, services.version_recorder, services.site_recorder, actions),
         BackupHandlers(store, services.blobs, services.blob_reconciler, keyring, actions),
         CredentialHandlers(store, services.keys, actions),
         IncidentHandlers(store, services.retractor, actions),

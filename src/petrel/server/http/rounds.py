@@ -15,6 +15,7 @@ from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.protocol.messages import (
     ROUND_STATE_HEADER,
+    ROUND_WAIT_HEADER,
     ProxySetInfo,
     Receipt,
     RoundInfo,
@@ -32,6 +33,7 @@ from petrel.server.http.responses import (
     create_json_response,
     create_problem_response,
 )
+from petrel.server.http.round_delays import describe_wait
 from petrel.server.http.routes import route
 from petrel.server.http.uploads import IdempotencyKey, RoundNumber, check_idempotency_key
 from petrel.storage.blob_store import BLOCK_SIZE
@@ -106,7 +108,7 @@ class RoundHandlers:
         """The caller's receipt.
 
         `no_receipt` is final once the response header `Petrel-Round-State` is closed, published or
-        abandoned.
+        abandoned. Until the round has a teacher, `Petrel-Round-Wait` says why.
         """
         return await self._respond_with_receipt(caller, round)
 
@@ -134,6 +136,8 @@ class RoundHandlers:
             response.headers[ROUND_STATE_HEADER] = "scheduled"
         else:
             response.headers[ROUND_STATE_HEADER] = round_.state
+        if reason := describe_wait(self.store.snapshot, number, now):
+            response.headers[ROUND_WAIT_HEADER] = reason
         return response
 
 

@@ -7,10 +7,12 @@ from datetime import timedelta
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import publication, rounds
+from petrel.metadata import history, publication, rounds
 from petrel.metadata.retention import find_first_kept_version
 from petrel.rpc.peers import Peers
 from petrel.server.blobs.archive import Archive
+from petrel.server.history.sites import SiteRecorder
+from petrel.server.history.versions import VersionRecorder
 from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.scheduling.scheduler import Scheduler
@@ -27,6 +29,8 @@ class Coordinator:
         publisher: Publisher,
         scanner: ScanCoordinator,
         archive: Archive,
+        versions: VersionRecorder,
+        sites: SiteRecorder,
     ) -> None:
         self._peers = peers
         self._store = store
@@ -34,6 +38,8 @@ class Coordinator:
         self._publisher = publisher
         self._scanner = scanner
         self._archive = archive
+        self._versions = versions
+        self._sites = sites
 
     @property
     def is_active(self) -> bool:
@@ -62,10 +68,18 @@ class Coordinator:
         if self.is_active:
             await self._scanner.scan_pending_rounds()
 
+    async def record_version_history(self) -> None:
+        if self.is_active:
+            await self._versions.record_versions()
+
+    async def record_site_history(self) -> None:
+        if self.is_active:
+            await self._sites.record_rounds()
+
     async def archive_finished_rounds(self) -> None:
-        while self.is_active and publication.find_archivable_round(self._store.snapshot):
+        while self.is_active and history.find_archivable_round(self._store.snapshot):
             snapshot = await self._store.read_snapshot()
-            if round_ := publication.find_archivable_round(snapshot):
+            if round_ := history.find_archivable_round(snapshot):
                 await self._archive.archive_round(snapshot, round_)
                 await self._apply_retention(await self._store.read_snapshot())
 

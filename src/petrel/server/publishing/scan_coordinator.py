@@ -1,6 +1,7 @@
 """The collusion scan of a round: before its uploads are deleted, and also before version 1."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 
@@ -20,6 +21,7 @@ from petrel.server import methods
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.methods import ScanRequest
 from petrel.server.publishing.closed_round import get_statistics_purpose
+from petrel.server.publishing.downloads import wait_for_downloads
 from petrel.server.publishing.exclusions import Exclusion, add_exclusions
 from petrel.server.publishing.scan_worker import ScanWorker
 from petrel.server.publishing.task_scheduler import dispatch_tasks
@@ -32,8 +34,6 @@ MAX_FAILURE_COUNT = 3
 MAX_LAG_ROUND_COUNT = 8
 FIRST_SCAN_SEARCH_COUNT = 4
 """Findings that are searched at once while sites wait for version 1. Each needs about 100 MB."""
-# The scan starts once the downloads of the new teacher have had time to finish.
-DOWNLOADED_CELLS_PER_SECOND = 1e9
 
 disable_created_metrics()  # type: ignore[no-untyped-call]
 SCANS = Counter("petrel_collusion_scans", "Collusion scans that this node led.", ["outcome"])
@@ -75,7 +75,10 @@ class ScanCoordinator:
         planner: RoundPlanner,
         worker: ScanWorker,
         keyring: Keyring,
+        check_uploads: Callable[[int], Awaitable[None]],
     ) -> None:
+        """`check_uploads` is the last reader of a round whose scan was not skipped."""
+        self._check_uploads = check_uploads
         self._peers = peers
         self._store = store
         self._planner = planner
@@ -116,25 +119,13 @@ class ScanCoordinator:
         request = ScanRequest(round_.number, 0)
         if self._progress is None or self._progress.request != request:
             self._progress = _Progress(request)
-            await self._wait_for_downloads(round_)
+            await wait_for_downloads(self._store)
         if has_completed := await self._run_scan(self._progress):
             await self._finish_scan(round_.number, self._progress.exclusions)
             SCANS.labels("completed").inc()
         elif self._progress.failure_count >= MAX_FAILURE_COUNT:
             await self._skip_round(round_.number, f"{MAX_FAILURE_COUNT} attempts failed")
         return has_completed
-
-    async def _wait_for_downloads(self, round_: Round) -> None:
-        geometry = self._planner.get_plan(round_).geometry
-        uploads = self._store.snapshot.get_all(records.UPLOADS.select_round(round_.number))
-        await self._store.wait_until(
-            [records.ROUNDS],
-            list_backlog,
-            len(uploads)
-            * geometry.image_count
-            * geometry.finding_count
-            / DOWNLOADED_CELLS_PER_SECOND,
-        )
 
     async def _run_scan(self, progress: _Progress) -> bool:
         """Return whether the scan has completed. Count and log the outcome if it has not."""
@@ -186,6 +177,8 @@ class ScanCoordinator:
 
     async def _finish_scan(self, number: int, found: list[Exclusion] | None) -> None:
         """Let the nodes delete the round's uploads. `found` is None if no scan has completed."""
+        if found is not None:
+            await self._check_uploads(number)
         previous = (await self._store.read_snapshot()).get(records.EXCLUSIONS)
         sealed = None if found is None else add_exclusions(self._keyring, previous, number, found)
         await self._store.run_transaction(publication.finish_scan, number, previous, sealed)

@@ -1,9 +1,11 @@
 """Prometheus metrics. None is labelled by site or derived from an unpublished vote."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
+from typing import get_args
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
@@ -13,12 +15,13 @@ from prometheus_client.registry import Collector
 from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import records, rounds
+from petrel.metadata import history, records, rounds
 from petrel.metadata.membership import get_membership
 from petrel.metadata.nodes import get_fault_tolerance
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol.admin_messages import NodeReport
+from petrel.protocol.history_messages import AlertKind
 from petrel.rpc.peers import Peers
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.http.access import OBSERVERS
@@ -65,6 +68,7 @@ class MetricsHandlers:
         if report.state == "ready":
             yield from self._collect_round_metrics(snapshot)
             yield from _collect_teacher_metrics(snapshot)
+            yield from _collect_quality_metrics(snapshot)
 
     def _collect_node_metrics(self, report: NodeReport) -> Iterator[GaugeMetricFamily]:
         peers = self.peers
@@ -149,6 +153,31 @@ def _collect_teacher_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
     yield _create_gauge(
         "privacy_cumulative_rho", "Worst zCDP loss of one value.", manifest.privacy.cumulative_rho
     )
+
+
+def _collect_quality_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
+    if (quality := snapshot.get(history.TEACHER_QUALITY)) is None:
+        return
+    latest = quality.latest
+    for name, description, value in [
+        ("recorded_version", "The last version in the history.", latest.version),
+        ("uploads", "Receipts in its round.", latest.upload_count),
+        ("round_seconds", "From that round's window to its close.", latest.round_seconds),
+        ("publication_seconds", "From that close to the version.", latest.publication_seconds),
+    ]:
+        yield _create_gauge(f"teacher_{name}", description, value)
+    yield _create_gauge("privacy_epsilon", "Worst loss of one value, at 1e-6.", latest.epsilon)
+    for name, description in [
+        ("change", "Distance from the previous version."),
+        ("drift", "Distance from the baseline version."),
+        ("auroc", "AUROC on the reference labels."),
+        ("average_precision", "Average precision on them."),
+    ]:
+        values = {f.finding: v for f in latest.findings if (v := getattr(f, name)) is not None}
+        yield _create_labelled_gauge(f"teacher_{name}", description, "finding", values)
+    counts = Counter(alert.kind for alert in history.list_alerts(snapshot))
+    alerts = {kind: float(counts[kind]) for kind in get_args(AlertKind)}
+    yield _create_labelled_gauge("teacher_alerts", "Findings with an alert.", "kind", alerts)
 
 
 def _create_gauge(name: str, description: str, value: float | None) -> GaugeMetricFamily:

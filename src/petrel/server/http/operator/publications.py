@@ -28,6 +28,18 @@ class Publication:
     sites: dict[str, list[str]]
 
 
+async def read_site_categories(
+    snapshot: Snapshot, number: int, blobs: ReplicatedBlobs, keyring: Keyring
+) -> dict[str, list[str]]:
+    """Return each enrolled site's categories in a published round, by name. Raises ApiError."""
+    names = {site.index: name for name, site in snapshot.get_all(records.SITES).items()}
+    uploader_indices = reports.list_uploader_indices(snapshot, number)
+    statistics = await read_statistics(snapshot, number, blobs, keyring)
+    rows = dict(zip(uploader_indices, statistics.get_categories(), strict=True))
+    categories = reports.categorize_sites(snapshot.get_all(records.CLOSURES)[str(number)], rows)
+    return {names[index]: row for index, row in categories.items()}
+
+
 class PublicationReader:
     def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs, keyring: Keyring) -> None:
         self._store = store
@@ -64,14 +76,10 @@ class PublicationReader:
             snapshot.get(records.CLOSURES, number),
         )
         assert round_ is not None and closure is not None, "the latest round is never archived"
-        names = {site.index: name for name, site in snapshot.get_all(records.SITES).items()}
-        uploader_indices = reports.list_uploader_indices(snapshot, number)
-        statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
-        rows = dict(zip(uploader_indices, statistics.get_categories(), strict=True))
-        categories = reports.categorize_sites(closure, rows)
+        categories = await read_site_categories(snapshot, number, self._blobs, self._keyring)
         self._cached = Publication(
             latest.manifest,
             reports.describe_published_findings(round_, latest.manifest, closure, categories),
-            {names[index]: row for index, row in categories.items()},
+            categories,
         )
         return self._cached

@@ -32,6 +32,18 @@ NOT_APPROVED = "not_approved"
 NO_UPLOAD = "no_upload"
 EXCLUDED = "excluded"
 SUSPENDED = "suspended"
+ROSTER_REMEDY = (
+    "Approve only the sites that know the finding, with `petrel site approve`; that lowers "
+    "its quorum."
+)
+GAP_REMEDIES: dict[GapReason, str] = {
+    "roster": "Enrol more sites with `petrel site add`, or approve more with "
+    "`petrel site approve`. A small network can lower `aggregation.min_contributors`.",
+    "uploads": "Ask the missing sites to upload; `petrel round show {round}` lists them.",
+    "abstentions": ROSTER_REMEDY,
+    "screening": "`petrel site categories` names the sites that failed; ask them to run "
+    f"`petrel report`. {ROSTER_REMEDY}",
+}
 
 
 def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, SiteDetails]:
@@ -116,7 +128,7 @@ def describe_unpublished_findings(
 
 
 def describe_published_findings(
-    round_: Round, manifest: Manifest, closure: Closure, categories: dict[int, list[str]]
+    round_: Round, manifest: Manifest, closure: Closure, categories: dict[str, list[str]]
 ) -> list[FindingReport]:
     return [
         _describe_finding(
@@ -141,7 +153,10 @@ def _describe_finding(
     )
     has_gap = roster_size < quorum if coverage is None else coverage < 1
     reason, detail = _explain_gap(counts, roster_size, quorum) if has_gap else (None, None)
-    return FindingReport(finding, coverage, roster_size, fault_budget, quorum, reason, detail)
+    remedy = GAP_REMEDIES[reason].format(round=round_.number) if reason else None
+    return FindingReport(
+        finding, coverage, roster_size, fault_budget, quorum, reason, detail, remedy
+    )
 
 
 def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[GapReason, str]:

@@ -7,7 +7,9 @@ from datetime import datetime
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records, rounds
+from petrel.metadata.history import list_alerts
 from petrel.metadata.nodes import get_fault_tolerance
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol import admin_messages as messages
@@ -20,6 +22,7 @@ from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
 from petrel.server.http.operator.nodes import list_pending_steps
 from petrel.server.http.operator.publications import PublicationReader
+from petrel.server.http.round_delays import find_remedy
 from petrel.server.node_reports import NodeReporter
 
 
@@ -49,13 +52,14 @@ class StatusHandlers:
             fault_tolerance=get_fault_tolerance(snapshot),
             pending_node_steps=list_pending_steps(snapshot),
             nodes=nodes,
-            round=reports.describe_round(snapshot, newest, rule),
+            round=self._describe_round(snapshot, newest),
             next_round_opens_at=None if newest.has_window_begun(now) else newest.window_start,
             unpublished_rounds=[round_.number for round_ in rounds.list_backlog(snapshot)],
             latest_version=publication.manifest.version if publication else None,
             latest_teacher=publication.manifest if publication else None,
             fork=snapshot.get(records.FORK),
             pause=snapshot.get(records.PAUSE),
+            alerts=list_alerts(snapshot),
             findings=(
                 publication.findings
                 if publication
@@ -74,7 +78,7 @@ class StatusHandlers:
             if archived := await self.archive.find_round(snapshot, round):
                 return reports.describe_archived_round(*archived)
             raise NotFoundError(f"round {round} has not opened")
-        report = reports.describe_round(snapshot, round_, self.rule)
+        report = self._describe_round(snapshot, round_)
         if (closure := snapshot.get(records.CLOSURES, round)) is None:
             return report
         inputs = messages.RoundInputsReport(
@@ -107,3 +111,7 @@ class StatusHandlers:
                 publication.manifest.round, self.config.proxy_set.findings, publication.sites
             )
         return messages.SiteCategories(None, self.config.proxy_set.findings, {})
+
+    def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:
+        remedy = find_remedy(snapshot, round_, self.rule, self.get_time())
+        return replace(reports.describe_round(snapshot, round_, self.rule), remedy=remedy)

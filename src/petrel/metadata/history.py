@@ -1,0 +1,118 @@
+"""The records that point to the histories, and the transactions that extend them.
+
+Each history is a compare-and-swap on one record, so any number of nodes may extend it at once.
+"""
+
+from collections.abc import Mapping
+from datetime import datetime
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from petrel.etcd.transaction import Snapshot, Table, Transaction
+from petrel.metadata import publication, records
+from petrel.metadata.audit_log import record_action
+from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.membership import get_membership
+from petrel.metadata.publication import get_latest_teacher, require_copies
+from petrel.metadata.records import Round
+from petrel.metadata.rounds import list_rounds
+from petrel.protocol.errors import ConflictError
+from petrel.protocol.history_messages import TeacherAlert, VersionSummary
+
+SITES_FILE, CHECKS_FILE, BASELINE_FILE = "sites", "upload-checks", "baseline"
+MAX_HELD_ROUND_COUNT = 16
+
+
+class HistoryFile(Struct, frozen=True):
+    """A blob named after `round_number`. It covers the rounds or versions up to `last_number`."""
+
+    round_number: int
+    sha256: str
+    last_number: int
+
+
+class TeacherQuality(Struct, frozen=True):
+    """The last recorded version. `alerts` can still list retracted versions."""
+
+    latest: VersionSummary
+    alerts: list[TeacherAlert]
+    accepted_version: int = 0
+
+
+class FileChange(NamedTuple):
+    previous: HistoryFile | None
+    file: HistoryFile
+    acknowledgements: Acknowledgements
+
+
+HISTORY_FILES = Table("history-files", HistoryFile)
+"""By the names above, and one for each page of versions."""
+TEACHER_QUALITY = Table("teacher-quality", TeacherQuality)
+
+
+def get_last_number(snapshot: Snapshot, file_name: str) -> int:
+    file = snapshot.get(HISTORY_FILES, file_name)
+    return file.last_number if file else 0
+
+
+def list_unrecorded_rounds(snapshot: Snapshot) -> list[Round]:
+    """Return the published rounds that the history of sites lacks, oldest first."""
+    last_round = get_last_number(snapshot, SITES_FILE)
+    return [r for r in list_rounds(snapshot) if r.is_published and r.number > last_round]
+
+
+def find_archivable_round(snapshot: Snapshot) -> Round | None:
+    """Archival deletes statistics, so it waits for the history of sites, unless that is stuck."""
+    round_ = publication.find_archivable_round(snapshot)
+    unrecorded = list_unrecorded_rounds(snapshot)
+    return None if round_ in unrecorded and len(unrecorded) <= MAX_HELD_ROUND_COUNT else round_
+
+
+def list_alerts(snapshot: Snapshot) -> list[TeacherAlert]:
+    quality, latest = snapshot.get(TEACHER_QUALITY), get_latest_teacher(snapshot)
+    if quality is None or latest is None:
+        return []
+    return [alert for alert in quality.alerts if not latest.manifest.find_retraction(alert.version)]
+
+
+def replace_files(transaction: Transaction, changes: Mapping[str, FileChange]) -> None:
+    """Raises CONFLICT if another node was faster, or NOT_DURABLE."""
+    transaction.require_unchanged(records.MEMBERSHIP)
+    for name, (previous, file, acknowledgements) in changes.items():
+        if (current := transaction.get(HISTORY_FILES, name)) == file:
+            continue
+        # Nodes delete the unreferenced blobs of archived rounds.
+        if current != previous or transaction.get(records.ROUNDS, file.round_number) is None:
+            raise ConflictError(f"the history file {name!r} changed while it was extended")
+        require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
+        transaction.put(HISTORY_FILES, name, file)
+
+
+def record_versions(
+    transaction: Transaction, changes: Mapping[str, FileChange], quality: TeacherQuality
+) -> None:
+    """Like `replace_files`; also raises CONFLICT after an operator has accepted another version."""
+    current = transaction.get(TEACHER_QUALITY)
+    if current is not None and current.accepted_version != quality.accepted_version:
+        raise ConflictError(f"version {current.accepted_version} was accepted meanwhile")
+    replace_files(transaction, changes)
+    if transaction.has_writes:
+        transaction.put(TEACHER_QUALITY, "", quality)
+
+
+def accept_version(transaction: Transaction, version: int, actor: str, now: datetime) -> None:
+    """End all alerts, and make the last recorded version the baseline. Idempotent."""
+    quality = transaction.get(TEACHER_QUALITY)
+    if quality is not None and quality.accepted_version == version:
+        return
+    if quality is None or quality.latest.version != version:
+        last_version = quality.latest.version if quality else "none"
+        raise ConflictError(
+            f"version is {version}; expected the last one of `petrel teacher history`, which is "
+            f"{last_version}"
+        )
+    transaction.put(TEACHER_QUALITY, "", replace(quality, alerts=[], accepted_version=version))
+    alert_count = len(list_alerts(transaction.snapshot))
+    record_action(transaction, now, actor, "teacher.accept", version=version, alerts=alert_count)

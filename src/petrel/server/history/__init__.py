@@ -1,0 +1,1 @@
+"""The histories of versions and of sites, which the coordinator records after each publication."""

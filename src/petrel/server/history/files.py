@@ -1,0 +1,64 @@
+"""The histories' files: compressed, encrypted blobs, each replaced as a whole."""
+
+import zlib
+from typing import Any, TypeVar
+
+import msgspec
+from cachetools import LRUCache
+
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata.history import HISTORY_FILES, FileChange, HistoryFile
+from petrel.metadata.rounds import get_newest_round
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu
+from petrel.storage.blob_store import BlobName
+from petrel.storage.encryption import Keyring
+
+PURPOSE = "history/1"
+"""It ends with the version of the files' format."""
+CACHED_FILE_COUNT = 6
+
+Content = TypeVar("Content")
+
+
+def get_blob_name(file: HistoryFile) -> BlobName:
+    return BlobName("history", file.round_number, file.sha256)
+
+
+class HistoryFiles:
+    """Its methods raise ApiError. Callers must not modify what they read."""
+
+    def __init__(self, blobs: ReplicatedBlobs, keyring: Keyring) -> None:
+        self._blobs = blobs
+        self._keyring = keyring
+        self._contents = LRUCache[str, tuple[HistoryFile, Any]](CACHED_FILE_COUNT)
+
+    async def read_file(
+        self, snapshot: Snapshot, name: str, content_type: type[Content]
+    ) -> Content | None:
+        if (file := snapshot.get(HISTORY_FILES, name)) is None:
+            return None
+        if (cached := self._contents.get(name)) is None or cached[0] != file:
+            sealed = await self._blobs.read_range(get_blob_name(file))
+            decoded = await run_on_cpu(_decode, self._keyring.unseal(PURPOSE, sealed), content_type)
+            cached = self._contents[name] = file, decoded
+        content: Content = cached[1]
+        return content
+
+    async def write_file(
+        self, snapshot: Snapshot, name: str, content: object, last_number: int
+    ) -> FileChange:
+        """Replicate the successor of the file in `snapshot`. A transaction must then record it."""
+        sealed = self._keyring.seal(PURPOSE, await run_on_cpu(_encode, content))
+        round_number = get_newest_round(snapshot).number
+        blob, acknowledgements = await self._blobs.replicate_blob("history", round_number, sealed)
+        file = HistoryFile(round_number, blob.sha256, last_number)
+        return FileChange(snapshot.get(HISTORY_FILES, name), file, acknowledgements)
+
+
+def _encode(content: object) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(content), 1)
+
+
+def _decode(compressed: bytes, content_type: type[Content]) -> Content:
+    return msgspec.msgpack.decode(zlib.decompress(compressed), type=content_type)

@@ -1,0 +1,225 @@
+"""Compares each version with the previous one, a baseline and the reference labels, without I/O.
+
+The limits leave a margin above what healthy, distilling sites reach (journal/history.md).
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from petrel.aggregation.ranking import compute_ranking_scores
+from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
+from petrel.protocol.history_messages import AlertKind, FindingSummary, TeacherAlert
+from petrel.protocol.messages import Manifest
+from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
+from petrel.protocol.reference_labels import ReferenceLabels
+
+SAMPLE_IMAGE_COUNT = 8192
+MIN_COMPARED_COUNT = 100
+MIN_DEVIATION_CODES = 4
+"""Rounding alone would reorder labels that vary less."""
+MOVE_QUANTILE = 0.99
+UNRELATED_MOVE = 2.576 * math.sqrt(2)
+"""That quantile of the absolute difference of two independent standard normal values."""
+MAX_SCORE_FALL = 0.05
+SCORE_FALL_PER_LABEL = 0.4
+"""With n labels of the rarer class, the AUROC may also fall by this over sqrt(n)."""
+
+
+class Distance(NamedTuple):
+    """`pattern` ignores level and scale, which distillation changes most.
+
+    It is 1 - correlation if all labels move alike, and far more if 1% of them move by themselves.
+    `odds_ratio` compares the mean probabilities, and is at least 1.
+    """
+
+    pattern: float
+    odds_ratio: float
+
+
+MAX_CHANGE = Distance(0.1, 3)
+
+
+def get_max_drift(version_count: int) -> Distance:
+    """Distillation moves a healthy teacher away from its baseline, quickly at first."""
+    return Distance(round(min(0.35, 0.06 + 0.025 * math.sqrt(version_count)), 2), 10)
+
+
+class Baseline(Struct, frozen=True):
+    """What later versions are compared with. The codes are [image, finding], on a secret sample.
+
+    A withheld cell keeps its last label in `previous_codes`, and its first one in `codes`.
+    """
+
+    proxy_set: str
+    algorithm_version: int
+    image_indices: bytes
+    version: int = 0
+    codes: bytes = b""
+    previous_version: int = 0
+    previous_codes: bytes = b""
+    version_count: int = 0
+    """Of the versions that had a label."""
+    reference_labels_id: str = ""
+    best_aurocs: dict[str, float] = {}
+
+    def get_image_indices(self) -> NDArray[np.int64]:
+        return np.frombuffer(self.image_indices, "<i8")
+
+    def is_comparable(self, manifest: Manifest) -> bool:
+        own = (self.proxy_set, self.algorithm_version)
+        return own == (manifest.proxy_set, manifest.algorithm_version)
+
+    def accept_previous(self) -> "Baseline":
+        return replace(
+            self, version=self.previous_version, codes=self.previous_codes, best_aurocs={}
+        )
+
+
+@dataclass(frozen=True)
+class Reference:
+    """`codes` is the version's [labelled image, finding]."""
+
+    id: str
+    labels: ReferenceLabels
+    codes: Codes
+
+
+class Assessment(NamedTuple):
+    baseline: Baseline
+    findings: list[FindingSummary]
+    alerts: list[TeacherAlert]
+
+
+def create_baseline(manifest: Manifest, seed: bytes) -> Baseline:
+    count = min(manifest.image_count, SAMPLE_IMAGE_COUNT)
+    indices = np.random.default_rng(list(seed)).choice(manifest.image_count, count, replace=False)
+    return Baseline(manifest.proxy_set, manifest.algorithm_version, indices.astype("<i8").tobytes())
+
+
+def is_replacement(manifest: Manifest) -> bool:
+    """Whether a retraction published the version, and no round."""
+    return manifest.find_retraction(manifest.parent_version or 0) is not None
+
+
+def summarize_coverage(manifest: Manifest) -> list[FindingSummary]:
+    provisional = manifest.provisional_coverage or [0.0] * len(manifest.findings)
+    return list(map(FindingSummary, manifest.findings, manifest.coverage, provisional))
+
+
+def assess_version(
+    baseline: Baseline, manifest: Manifest, codes: Codes, reference: Reference | None
+) -> Assessment:
+    """`codes` is the version's sample. The result has the baseline of the next version."""
+    previous = _load_codes(baseline.previous_codes, codes)
+    is_restored = is_replacement(manifest)
+    # The first versions correct the first release, so the baseline follows them.
+    is_new = baseline.version_count < EARLY_VERSION_COUNT
+    if is_new or manifest.find_retraction(baseline.version):
+        baseline = replace(baseline, version=manifest.version, codes=b"")
+    if is_new or is_restored or (reference and reference.id != baseline.reference_labels_id):
+        labels_id = reference.id if reference else ""
+        baseline = replace(baseline, reference_labels_id=labels_id, best_aurocs={})
+    base = _fill_withheld(_load_codes(baseline.codes, codes), codes)
+    max_drift = get_max_drift(manifest.version - baseline.version)
+    summaries, alerts, best_aurocs = [], list[TeacherAlert](), dict(baseline.best_aurocs)
+    for index, summary in enumerate(summarize_coverage(manifest)):
+        finding, column = summary.finding, codes[:, index]
+        change = compute_distance(column, previous[:, index])
+        drift = compute_distance(column, base[:, index])
+        details: dict[AlertKind, str | None] = {
+            "sudden_change": (
+                None
+                if is_restored
+                else _describe_excess(change, MAX_CHANGE, baseline.previous_version)
+            ),
+            "drift": _describe_excess(drift, max_drift, baseline.version),
+        }
+        summary = replace(summary, change=change and change.pattern, drift=drift and drift.pattern)
+        if reference and (score := _score_finding(reference, index)):
+            summary = replace(summary, auroc=score.auroc, average_precision=score.average_precision)
+            best = best_aurocs[finding] = max(best_aurocs.get(finding, 0), score.auroc)
+            if best - score.auroc > score.max_fall:
+                details["falling_score"] = (
+                    f"The AUROC on the reference labels fell from {best:.3f} to {score.auroc:.3f}."
+                )
+        summaries.append(summary)
+        alerts += _list_alerts(details, finding, manifest.version)
+    successor = replace(
+        baseline,
+        codes=base.tobytes(),
+        previous_version=manifest.version,
+        previous_codes=(codes if is_restored else _fill_withheld(codes, previous)).tobytes(),
+        version_count=baseline.version_count + bool((codes != NAN_CODE).any()),
+        best_aurocs=best_aurocs,
+    )
+    return Assessment(successor, summaries, alerts)
+
+
+def compute_distance(left: Codes, right: Codes) -> Distance | None:
+    """Compare one finding's labels where both are published; None if those are too few."""
+    is_published = (left != NAN_CODE) & (right != NAN_CODE)
+    if np.count_nonzero(is_published) < MIN_COMPARED_COUNT:
+        return None
+    pair = np.stack([left[is_published], right[is_published]])
+    deviations = pair.std(axis=1, keepdims=True).clip(min=MIN_DEVIATION_CODES)
+    scores = (pair - pair.mean(axis=1, keepdims=True)) / deviations
+    move = np.quantile(np.abs(scores[0] - scores[1]), MOVE_QUANTILE)
+    means = decode_codes(pair).mean(axis=1, dtype=np.float64)
+    odds = means / (1 - means)
+    return Distance(round(float(move / UNRELATED_MOVE) ** 2, 4), float(odds.max() / odds.min()))
+
+
+class _Score(NamedTuple):
+    auroc: float
+    average_precision: float
+    max_fall: float
+
+
+def _score_finding(reference: Reference, index: int) -> _Score | None:
+    """Score the published labels; None unless they include a positive and a negative."""
+    positions, is_positive = reference.labels.select_finding(index)
+    codes = reference.codes[positions, index]
+    truth = is_positive[codes != NAN_CODE].astype(np.float64)
+    if not (rarer_count := min(truth.sum(), (1 - truth).sum())):
+        return None
+    auroc, precision = compute_ranking_scores(codes[codes != NAN_CODE].astype(np.int16), truth)
+    max_fall = max(MAX_SCORE_FALL, SCORE_FALL_PER_LABEL / math.sqrt(rarer_count))
+    return _Score(round(auroc, 4), round(precision, 4), max_fall)
+
+
+def _describe_excess(distance: Distance | None, limit: Distance, version: int) -> str | None:
+    if distance and distance.pattern > limit.pattern:
+        return (
+            f"The labels are at a distance of {distance.pattern:.2f} from version {version}; "
+            f"expected at most {limit.pattern}."
+        )
+    if distance and distance.odds_ratio > limit.odds_ratio:
+        return (
+            f"The mean label's odds differ {distance.odds_ratio:.1f}-fold from version {version}; "
+            f"expected at most {limit.odds_ratio}-fold."
+        )
+    return None
+
+
+def _list_alerts(
+    details: dict[AlertKind, str | None], finding: str, version: int
+) -> Iterator[TeacherAlert]:
+    return (TeacherAlert(kind, finding, version, text) for kind, text in details.items() if text)
+
+
+def _load_codes(content: bytes, like: Codes) -> Codes:
+    """Empty `content` has no labels."""
+    if not content:
+        return np.full_like(like, NAN_CODE)
+    return np.frombuffer(content, np.uint8).reshape(like.shape)
+
+
+def _fill_withheld(codes: Codes, fallback: Codes) -> Codes:
+    return np.where(codes == NAN_CODE, fallback, codes)

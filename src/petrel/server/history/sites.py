@@ -1,0 +1,114 @@
+"""Records the history of sites, from the categories of each published round."""
+
+from typing import Literal
+
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import history, records
+from petrel.metadata.history import SITES_FILE
+from petrel.metadata.records import Round
+from petrel.protocol import history_messages as messages
+from petrel.protocol.history_messages import CategorySpan, SiteHistories, SiteHistory
+from petrel.protocol.messages import Manifest
+from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.history.files import HistoryFiles
+from petrel.server.http.operator import reports
+from petrel.server.http.operator.publications import read_site_categories
+from petrel.server.publishing.downloads import wait_for_downloads
+from petrel.storage.encryption import Keyring
+
+Effect = Literal["ignored", "down_weighted"]
+
+
+class SiteRecorder:
+    """Its methods raise ApiError."""
+
+    def __init__(
+        self,
+        store: MetadataStore,
+        archive: Archive,
+        blobs: ReplicatedBlobs,
+        files: HistoryFiles,
+        keyring: Keyring,
+    ) -> None:
+        self._store = store
+        self._archive = archive
+        self._blobs = blobs
+        self._files = files
+        self._keyring = keyring
+
+    async def read_histories(self, snapshot: Snapshot) -> SiteHistories:
+        histories = await self._files.read_file(snapshot, SITES_FILE, SiteHistories)
+        return histories or SiteHistories(None, [])
+
+    async def record_rounds(self) -> None:
+        while history.list_unrecorded_rounds(self._store.snapshot):
+            await wait_for_downloads(self._store)
+            for round_ in history.list_unrecorded_rounds(snapshot := self._store.snapshot)[:1]:
+                await self._record_round(snapshot, round_)
+
+    async def _record_round(self, snapshot: Snapshot, round_: Round) -> None:
+        number = round_.number
+        manifest = await self._archive.find_manifest(snapshot, round_.teacher_version or 0)
+        assert manifest is not None, "a published round has a version"
+        categories = await read_site_categories(snapshot, number, self._blobs, self._keyring)
+        uploaders = set(snapshot.get_all(records.UPLOADS.select_round(number)))
+        previous = await self.read_histories(snapshot)
+        histories = await run_on_cpu(add_round, previous, manifest, categories, uploaders)
+        change = await self._files.write_file(snapshot, SITES_FILE, histories, number)
+        await self._store.run_transaction(history.replace_files, {SITES_FILE: change})
+
+
+def add_round(
+    histories: SiteHistories,
+    manifest: Manifest,
+    categories: dict[str, list[str]],
+    uploaders: set[str],
+) -> SiteHistories:
+    """`categories` has one per finding for each enrolled site."""
+    sites = {site.name: site for site in histories.sites}
+    for name, row in categories.items():
+        site = sites.get(name) or SiteHistory(name, 0, 0, 0, None, "", [])
+        has_uploaded = name in uploaders
+        spans = _extend_spans(site.spans, manifest, row) if has_uploaded else site.spans
+        outcome = _summarize_row(row) if has_uploaded else messages.MISSED
+        sites[name] = SiteHistory(
+            name,
+            site.round_count + 1,
+            site.upload_count + has_uploaded,
+            manifest.round,
+            manifest.round if has_uploaded else site.last_upload_round,
+            (site.recent_outcomes + outcome)[-messages.RECENT_ROUND_COUNT :],
+            spans,
+        )
+    return SiteHistories(manifest.round, list(sites.values()))
+
+
+def _get_effect(category: str) -> Effect | None:
+    if category in (reports.ELIGIBLE, reports.NOT_APPROVED, reports.ABSTAINED):
+        return None
+    return "down_weighted" if category in reports.COUNTED_CATEGORIES else "ignored"
+
+
+def _extend_spans(
+    spans: list[CategorySpan], manifest: Manifest, row: list[str]
+) -> list[CategorySpan]:
+    starts = {(span.finding, span.effect): (span.since_round, span.since) for span in spans}
+    new_start = (manifest.round, manifest.published_at)
+    return [
+        CategorySpan(finding, category, effect, *starts.get((finding, effect), new_start))
+        for finding, category in zip(manifest.findings, row, strict=True)
+        if (effect := _get_effect(category))
+    ]
+
+
+def _summarize_row(row: list[str]) -> str:
+    categories = set(row)
+    if categories.isdisjoint(reports.COUNTED_CATEGORIES):
+        return messages.IGNORED
+    effects = set(map(_get_effect, categories))
+    if "ignored" in effects:
+        return messages.PARTLY_IGNORED
+    return messages.DOWN_WEIGHTED if "down_weighted" in effects else messages.COUNTED

@@ -1,0 +1,106 @@
+"""Compares each upload of a published round with its teacher, before the uploads are deleted."""
+
+import asyncio
+
+import numpy as np
+import structlog
+from numpy.typing import NDArray
+
+from petrel.aggregation.vote_formats import VoteFormat
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import history, records
+from petrel.metadata.history import CHECKS_FILE
+from petrel.protocol.codes import Codes, decode_codes
+from petrel.protocol.errors import ApiError
+from petrel.protocol.site_report import UploadProblem
+from petrel.protocol.votes import Probabilities, Rows
+from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.history import feedback
+from petrel.server.history.feedback import Streaks
+from petrel.server.history.files import HistoryFiles
+from petrel.server.history.teacher_rows import read_teacher_rows
+from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
+
+TIMEOUT_SECONDS = 60
+
+logger = structlog.get_logger()
+
+
+class UploadChecker:
+    def __init__(
+        self,
+        store: MetadataStore,
+        archive: Archive,
+        blobs: ReplicatedBlobs,
+        files: HistoryFiles,
+        workspaces: Workspaces,
+    ) -> None:
+        self._store = store
+        self._archive = archive
+        self._blobs = blobs
+        self._files = files
+        self._workspaces = workspaces
+
+    async def list_problems(self, snapshot: Snapshot, site_name: str) -> list[UploadProblem]:
+        """Raises ApiError."""
+        site_index = snapshot.get_all(records.SITES)[site_name].index
+        return feedback.list_problems((await self._read_streaks(snapshot)).get(site_index, {}))
+
+    async def check_round(self, number: int) -> None:
+        """A round that fails is left out, so that its uploads are still deleted promptly."""
+        try:
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                if number > history.get_last_number(self._store.snapshot, CHECKS_FILE):
+                    await self._check_uploads(number)
+        except (ApiError, TimeoutError) as error:
+            logger.warning("upload check skipped", round=number, reason=str(error) or "timeout")
+
+    async def _check_uploads(self, number: int) -> None:
+        workspace = await self._workspaces.open_workspace(number, "published")
+        closed, geometry, snapshot = workspace.closed, workspace.plan.geometry, self._store.snapshot
+        manifest = await self._archive.find_manifest(snapshot, closed.round.teacher_version or 0)
+        closure = snapshot.get(records.CLOSURES, number)
+        if manifest is None or closure is None:
+            return
+        parts, image_indices = await _read_votes(workspace)
+        teacher_codes = await read_teacher_rows(self._blobs, manifest, image_indices)
+        streaks = dict(await self._read_streaks(snapshot))
+
+        def check_upload(row: int, site_index: int) -> None:
+            values = _decode_votes(geometry.vote_format, [part[row] for part in parts])
+            roster_mask = int(closure.roster_masks[site_index], 16)
+            values[[not roster_mask >> bit & 1 for bit in range(len(values))]] = np.nan
+            kinds = feedback.diagnose_upload(values, teacher_codes, manifest.findings)
+            streaks[site_index] = feedback.extend_streaks(
+                streaks.get(site_index, {}), kinds, number
+            )
+
+        for row, upload in enumerate(closed.uploads):
+            await run_on_cpu(check_upload, row, upload.site_index)
+        change = await self._files.write_file(snapshot, CHECKS_FILE, streaks, number)
+        await self._store.run_transaction(history.replace_files, {CHECKS_FILE: change})
+
+    async def _read_streaks(self, snapshot: Snapshot) -> dict[int, Streaks]:
+        """By site index."""
+        return await self._files.read_file(snapshot, CHECKS_FILE, dict[int, Streaks]) or {}
+
+
+async def _read_votes(workspace: RoundWorkspace) -> tuple[list[Codes], NDArray[np.int64]]:
+    """Return the checked votes [site, finding, byte] of each shard, and all their images."""
+    geometry, parts, image_indices = workspace.plan.geometry, [], []
+    for index, offsets in feedback.select_checked_shards(geometry, workspace.closed.round.number):
+        async with workspace.job.read_tile(index) as rows:
+            parts.append(await run_on_cpu(geometry.vote_format.extract_votes, rows, offsets))
+        image_indices.append(geometry.get_image_range(index).start + offsets)
+    return parts, np.concatenate(image_indices)
+
+
+def _decode_votes(vote_format: VoteFormat, parts: list[Rows]) -> Probabilities:
+    codes, levels = vote_format.read_sample(vote_format.build_sample(parts))
+    if levels is None:
+        return decode_codes(codes)
+    logits = np.take_along_axis(levels, codes, axis=1)
+    return np.asarray(1 / (1 + np.exp(-logits)), np.float16)

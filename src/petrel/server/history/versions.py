@@ -1,0 +1,181 @@
+"""Records and lists the history of versions. It reads only what was published."""
+
+from contextlib import suppress
+from datetime import datetime
+from itertools import groupby
+
+import msgspec
+import structlog
+from msgspec.structs import replace
+
+from petrel.aggregation.inputs import ALGORITHM_VERSION
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import history, publication, records
+from petrel.metadata.history import BASELINE_FILE, HISTORY_FILES, TEACHER_QUALITY, TeacherQuality
+from petrel.protocol.accounting import DEFAULT_DELTA, compute_epsilon
+from petrel.protocol.errors import UnavailableError
+from petrel.protocol.history_messages import FindingSummary, VersionHistory, VersionSummary
+from petrel.protocol.messages import Manifest
+from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsChange
+from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.history import quality
+from petrel.server.history.files import HistoryFiles
+from petrel.server.history.quality import Assessment, Baseline, Reference
+from petrel.server.history.teacher_rows import read_teacher_rows
+from petrel.server.publishing.downloads import wait_for_downloads
+from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
+from petrel.storage.encryption import Keyring
+
+VERSIONS_PER_PAGE = 128
+PAGE_PREFIX = "versions-"
+
+logger = structlog.get_logger()
+
+
+class VersionRecorder:
+    """Its methods raise ApiError."""
+
+    def __init__(
+        self,
+        store: MetadataStore,
+        archive: Archive,
+        blobs: ReplicatedBlobs,
+        files: HistoryFiles,
+        keyring: Keyring,
+    ) -> None:
+        self._store = store
+        self._archive = archive
+        self._blobs = blobs
+        self._files = files
+        self._keyring = keyring
+
+    async def read_history(self, snapshot: Snapshot, count: int, before: int) -> VersionHistory:
+        """Return the last `count` recorded versions with a number below `before`."""
+        names = [name for name in snapshot.get_all(HISTORY_FILES) if name.startswith(PAGE_PREFIX)]
+        summaries: list[VersionSummary] = []
+        for name in sorted(names, reverse=True):
+            if name <= _get_page_name(before) and len(summaries) < count:
+                page = await self._read_page(snapshot, name)
+                summaries[:0] = [summary for summary in page if summary.version < before]
+        latest = publication.get_latest_teacher(snapshot)
+        versions = [
+            replace(s, is_retracted=bool(latest and latest.manifest.find_retraction(s.version)))
+            for s in summaries[-count:]
+        ]
+        return VersionHistory(versions, history.list_alerts(snapshot))
+
+    async def record_versions(self) -> None:
+        """Record the versions that the history lacks, also those of an earlier release."""
+        snapshot = self._store.snapshot
+        latest = publication.get_latest_teacher(snapshot)
+        last_version = history.get_last_number(snapshot, BASELINE_FILE)
+        if latest is None or latest.manifest.version <= last_version:
+            return
+        await wait_for_downloads(self._store)
+        manifests = await self._archive.list_manifests(self._store.snapshot, last_version + 1)
+        for name, page in groupby(manifests, lambda manifest: _get_page_name(manifest.version)):
+            await self._extend_page(await self._store.read_snapshot(), name, list(page))
+
+    async def _extend_page(self, snapshot: Snapshot, name: str, manifests: list[Manifest]) -> None:
+        last_version = history.get_last_number(snapshot, BASELINE_FILE)
+        if not (manifests := [m for m in manifests if m.version > last_version]):
+            return
+        recorded = snapshot.get(TEACHER_QUALITY)
+        accepted_version = recorded.accepted_version if recorded else 0
+        baseline = await self._files.read_file(snapshot, BASELINE_FILE, Baseline)
+        if baseline is not None and accepted_version == last_version:
+            baseline = baseline.accept_previous()
+        summaries = list(await self._read_page(snapshot, name))
+        alerts = {(alert.kind, alert.finding): alert for alert in history.list_alerts(snapshot)}
+        for manifest in manifests:
+            if baseline is None or not baseline.is_comparable(manifest):
+                seed = self._keyring.compute_digest("history-sample", manifest.proxy_set)
+                baseline = quality.create_baseline(manifest, seed)
+            baseline, findings, raised = await self._assess_version(snapshot, baseline, manifest)
+            summaries.append(await self._summarize(snapshot, manifest, baseline, findings))
+            alerts = {k: a for k, a in alerts.items() if not manifest.find_retraction(a.version)}
+            if manifest.algorithm_version == ALGORITHM_VERSION:  # The limits are for this rule.
+                alerts |= {key: a for a in raised if (key := (a.kind, a.finding)) not in alerts}
+        changes = {
+            file_name: await self._files.write_file(
+                self._store.snapshot, file_name, content, manifests[-1].version
+            )
+            for file_name, content in [(name, summaries), (BASELINE_FILE, baseline)]
+        }
+        await self._store.run_transaction(
+            history.record_versions,
+            {n: c._replace(previous=snapshot.get(HISTORY_FILES, n)) for n, c in changes.items()},
+            TeacherQuality(summaries[-1], list(alerts.values()), accepted_version),
+        )
+        for alert in alerts.values():
+            if alert.version > last_version:
+                logger.warning("teacher alert", **msgspec.structs.asdict(alert))
+
+    async def _assess_version(
+        self, snapshot: Snapshot, baseline: Baseline, manifest: Manifest
+    ) -> Assessment:
+        """An old version whose files are pruned or lost gets only its coverage."""
+        if manifest.version >= publication.get_first_kept_version(snapshot):
+            is_archived = snapshot.get(records.VERSIONS, manifest.version) is None
+            with suppress(*[UnavailableError] * is_archived):
+                codes = await read_teacher_rows(self._blobs, manifest, baseline.get_image_indices())
+                reference = await self._read_reference(snapshot, manifest)
+                return await run_on_cpu(
+                    quality.assess_version, baseline, manifest, codes, reference
+                )
+        return Assessment(baseline, quality.summarize_coverage(manifest), [])
+
+    async def _read_reference(self, snapshot: Snapshot, manifest: Manifest) -> Reference | None:
+        """Use the newest reference labels, so that older versions get a score too."""
+        if (label_set := snapshot.get(records.NEXT_REFERENCE_LABELS)) is None:
+            return None
+        sealed = snapshot.get_all(records.REFERENCE_LABELS)[label_set.id]
+        content = self._keyring.unseal(REFERENCE_LABELS_PURPOSE, sealed)
+        change = msgspec.msgpack.decode(content, type=ReferenceLabelsChange)
+        if change.proxy_set != manifest.proxy_set:
+            return None
+        labels = ReferenceLabels.from_change(change)
+        codes = await read_teacher_rows(self._blobs, manifest, labels.image_indices)
+        return Reference(label_set.id, labels, codes)
+
+    async def _summarize(
+        self,
+        snapshot: Snapshot,
+        manifest: Manifest,
+        baseline: Baseline,
+        findings: list[FindingSummary],
+    ) -> VersionSummary:
+        upload_count = round_seconds = publication_seconds = None
+        found = await self._archive.find_round(self._store.snapshot, manifest.round)
+        if found and found[0].closed_at and not quality.is_replacement(manifest):
+            closed_at, upload_count = found[0].closed_at, found[1]
+            round_seconds = _count_seconds(found[0].window_start, closed_at)
+            publication_seconds = _count_seconds(closed_at, manifest.published_at)
+        rho = manifest.privacy.cumulative_rho
+        return VersionSummary(
+            manifest.version,
+            manifest.round,
+            manifest.published_at,
+            upload_count,
+            round_seconds,
+            publication_seconds,
+            rho,
+            round(compute_epsilon(rho, DEFAULT_DELTA), 2),
+            baseline.version or None,
+            findings,
+        )
+
+    async def _read_page(self, snapshot: Snapshot, name: str) -> list[VersionSummary]:
+        return await self._files.read_file(snapshot, name, list[VersionSummary]) or []
+
+
+def _get_page_name(version: int) -> str:
+    return f"{PAGE_PREFIX}{version // VERSIONS_PER_PAGE:09d}"
+
+
+def _count_seconds(start: datetime, end: datetime) -> float:
+    """A command can close a round before its window, and the nodes' clocks can differ."""
+    return round(max(0, (end - start).total_seconds()), 3)

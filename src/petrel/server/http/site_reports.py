@@ -1,0 +1,46 @@
+"""The route of a site's report on its own uploads."""
+
+from dataclasses import dataclass
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata.rounds import get_newest_round
+from petrel.protocol.admin_messages import Ordinal
+from petrel.protocol.site_report import MAX_REPORTED_ROUND_COUNT, SiteReport
+from petrel.server.blobs.receipts import Receipts
+from petrel.server.history.upload_checks import UploadChecker
+from petrel.server.http.access import SITES, Caller
+from petrel.server.http.openapi import Content
+from petrel.server.http.responses import create_json_response
+from petrel.server.http.routes import route
+
+
+@dataclass(frozen=True)
+class SiteReportHandlers:
+    store: MetadataStore
+    receipts: Receipts
+    checker: UploadChecker
+
+    @route("GET", "/v1/site/report", SITES, responses={200: Content("The report.", SiteReport)})
+    async def get_site_report(
+        self,
+        caller: Caller,
+        count: Annotated[int, Meta(ge=0, le=MAX_REPORTED_ROUND_COUNT)] = 24,
+        before: Ordinal | None = None,
+    ) -> web.Response:
+        """The caller's lasting problems, and its receipts of the `count` rounds up to the newest.
+
+        With `before`, those rounds end before that one.
+        """
+        snapshot = self.store.snapshot
+        end = min(before or 2**31, get_newest_round(snapshot).number + 1)
+        numbers = range(max(1, end - count), end)
+        found = [(await self.receipts.find_receipt(caller.name, number))[1] for number in numbers]
+        problems = await self.checker.list_problems(snapshot, caller.name)
+        report = SiteReport(caller.name, numbers.start, end - 1, [], problems)
+        receipts = [msgspec.Raw(receipt.encode_with_state()) for receipt in found if receipt]
+        return create_json_response(msgspec.structs.replace(report, receipts=receipts))

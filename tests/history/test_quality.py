@@ -1,0 +1,103 @@
+"""Distances, baselines and alerts, on teachers without a cluster."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from petrel.aggregation import Aggregator
+from petrel.aggregation.network_size import choose_network_settings
+from petrel.protocol.codes import NAN_CODE, encode_by_finding
+from petrel.protocol.reference_labels import ReferenceLabels
+from petrel.server.history.quality import (
+    Reference,
+    assess_version,
+    compute_distance,
+    create_baseline,
+)
+from petrel.simulation.populations import Population
+
+LOGITS = np.random.default_rng(0).normal(-3, 2, (10_000, 2))
+OTHER_LOGITS = np.random.default_rng(1).normal(-3, 2, LOGITS.shape)
+
+
+def encode_logits(logits):
+    return encode_by_finding(expit(logits)).T
+
+
+def list_alerts(teachers, labels=None):
+    """Return the version, the kind and the finding of each alert that the codes raise."""
+    baseline, alerts = None, []
+    for version, codes in enumerate(teachers, 1):
+        manifest = SimpleNamespace(
+            version=version,
+            parent_version=version - 1,
+            proxy_set="",
+            algorithm_version=3,
+            image_count=len(codes),
+            findings=list(range(codes.shape[1])),
+            coverage=[1] * codes.shape[1],
+            provisional_coverage=[],
+            find_retraction=lambda _: None,
+        )
+        baseline = baseline or create_baseline(manifest, b"seed")
+        reference = labels and Reference("id", labels, codes[labels.image_indices])
+        sample = codes[baseline.get_image_indices()]
+        baseline, _, raised = assess_version(baseline, manifest, sample, reference)
+        alerts += [(alert.version, alert.kind, alert.finding) for alert in raised]
+    return alerts
+
+
+@pytest.mark.parametrize("correlation", [1, 0.9, 0.5, 0])
+def test_distance_is_one_minus_the_correlation_at_any_level_and_scale(correlation):
+    mixed = correlation * LOGITS + np.sqrt(1 - correlation**2) * OTHER_LOGITS
+    distance = compute_distance(encode_logits(LOGITS)[:, 0], encode_logits(0.8 * mixed)[:, 0])
+    assert distance.pattern == pytest.approx(1 - correlation, abs=0.01, rel=0.1)
+
+
+def test_constant_and_withheld_findings_raise_no_alert():
+    codes = np.full(LOGITS.shape, [80, NAN_CODE], np.uint8)
+    rounding = np.random.default_rng(0).integers(0, 2, (6, len(codes), 1), np.uint8)
+    assert list_alerts(codes + rounding * np.array([1, 0], np.uint8)) == []
+
+
+@pytest.mark.parametrize(
+    "poison",
+    [
+        lambda share: (1 - share) * LOGITS + share * OTHER_LOGITS,
+        lambda share: LOGITS + 6 * share * (np.arange(len(LOGITS)) % 30 == 0)[:, None],
+        lambda share: LOGITS + 5 * share,
+    ],
+    ids=["blend", "few_images", "level"],
+)
+def test_poisoning_over_500_versions_is_a_drift_and_no_sudden_change(poison):
+    teachers = (encode_logits(poison(share)[:3000]) for share in np.linspace(0, 1, 500))
+    assert {kind for _, kind, _ in list_alerts(teachers)} == {"drift"}
+
+
+def test_versions_that_withhold_a_finding_do_not_hide_its_change():
+    good, withheld = encode_logits(LOGITS), np.full(LOGITS.shape, NAN_CODE, np.uint8)
+    alerts = list_alerts([good] * 4 + [withheld] * 2 + [good[:, ::-1]])
+    assert set(alerts) == {(7, kind, f) for kind in ("sudden_change", "drift") for f in (0, 1)}
+
+
+def test_healthy_sites_that_distill_raise_no_alert():
+    population = Population("tabular", 12, 2000, 3, seed=7, bad_fraction=0, min_known_fraction=1)
+    sites = [population.train_site(index) for index in range(12)]
+    settings = choose_network_settings(12) | {"enable_audit": False}
+    aggregator = Aggregator(12, 2000, 3, settings=settings, secret=bytes(32))
+    truth = population.proxy_set[1]
+    labels = ReferenceLabels.from_array(
+        1.0 * (np.random.default_rng(0).random(truth.shape) < truth)
+    )
+
+    def run_round():
+        teacher = aggregator.combine_round(dict(enumerate(site.predict() for site in sites)))
+        for site in sites:
+            site.distill(teacher)
+        return encode_by_finding(teacher).T
+
+    teachers = [run_round() for _ in range(12)]
+    assert (teachers[-1][:, :2] != NAN_CODE).mean() > 0.9
+    assert list_alerts(teachers, labels) == []
