@@ -71,3 +71,16 @@ sorted interchangeable nodes made that 160 s.
 
 The two are joined by an invariant, not searched as one: the second shows that the list describes
 etcd's voters, and the first assumes it. Clusters above 5 nodes run only in the tests with real nodes.
+
+## Time
+
+One run on loopback, at a load average of 70 on 32 cores, with two versions of 1,000,000 images by 20
+findings (66 MB of blobs) and an empty open round:
+
+| Step | Seconds |
+|---|---|
+| `node add` | 1.5 and 2.4 |
+| From the start of two new nodes to the complete change from 3 to 5 | 5.1 |
+| `node remove`, of a live node and of a dead one | 2.6 and 1.9 |
+
+Separate machines, a long history and the effect on teacher wait were not measured.

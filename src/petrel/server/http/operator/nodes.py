@@ -10,6 +10,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import nodes, records
 from petrel.metadata.membership import get_membership
+from petrel.metadata.rounds import has_upload_activity
 from petrel.protocol.node_messages import (
     MembershipReport,
     NewNode,
@@ -24,7 +25,7 @@ from petrel.server.http.operator.actions import OperatorActions, operator_route
 from petrel.server.membership_changes import MembershipChanges
 
 VOTER_STEPS: dict[NodeState, str] = {
-    "joining": "Node {} joins once it runs, and no other node is halfway through a replacement.",
+    "joining": "Node {} joins once it runs, after any unfinished replacement of another node.",
     "promoting": "Node {} is becoming a voter.",
     "drained": "Node {} is drained, and leaves once a quorum of the other nodes serves.",
     "demoting": "Node {} is giving up its vote.",
@@ -77,8 +78,11 @@ def list_pending_steps(snapshot: Snapshot) -> list[str]:
         return []
     steps = [VOTER_STEPS[s].format(i) for i, s in enumerate(node_list.states) if s in VOTER_STEPS]
     membership = get_membership(snapshot)
-    if outdated_rounds := nodes.list_outdated_rounds(snapshot):
-        round_ = outdated_rounds[-1]
+    outdated_rounds = nodes.list_outdated_rounds(snapshot)
+    if busy_rounds := [
+        r for r in outdated_rounds if not r.is_open or has_upload_activity(snapshot)
+    ]:
+        round_ = busy_rounds[-1]
         steps.append(
             f"Round {round_.number} stores its uploads on the nodes "
             f"{list(round_.membership.node_ids)} until it is published."
