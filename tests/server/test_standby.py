@@ -1,18 +1,20 @@
 """The second cached copy of each shard, in the simulated cluster."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 
 from petrel.aggregation import Aggregator
-from petrel.metadata import migrations, rounds
+from petrel.metadata import migrations
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
+from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.fragments.standby import list_standby_shards
+from petrel.server.health import NodeHealth
 from petrel.server.round_plans import RoundPlan
-from tests.server import simulated_cluster
 from tests.server.test_simulated_cluster import (
     MAX_VIRTUAL_SECONDS,
     SETTINGS,
@@ -35,10 +37,8 @@ class OwnerLoss(Scenario):
             while not migrations.is_current(self.cluster.etcd.snapshot):
                 await asyncio.sleep(1)
             await self.call_with_retries(self.enrol_sites)
-            await asyncio.sleep(10)
             await asyncio.gather(*map(self.upload_site, range(1, SITE_COUNT)))
-            await asyncio.sleep(10)
-            self.record_caches()
+            await asyncio.sleep(120)
             self.cluster.cut_off_nodes = {OWNER}
             await self.upload_site(0)
             labels = await self.read_labels(1)
@@ -49,30 +49,27 @@ class OwnerLoss(Scenario):
     async def upload_site(self, site_index):
         await self.call_with_retries(lambda node: self.send_upload(node, site_index, 0))
 
-    def record_caches(self):
-        nodes = self.cluster.nodes
-        plan = nodes[0].planner.get_plan(rounds.get_newest_round(self.cluster.etcd.snapshot))
-        self.cached_counts = [
-            [node.slice_cache.count_slices(1, shard_index) for node in nodes]
-            for shard_index in range(plan.geometry.shard_count)
-        ]
 
-
-@pytest.mark.parametrize(
-    ("has_memory", "expected_counts"),
-    [
-        (True, [[5, 5, 0, 0, 0], [5, 5, 0, 0, 0], [5, 0, 5, 0, 0]]),
-        (False, [[5, 0, 0, 0, 0], [0, 5, 0, 0, 0], [0, 0, 5, 0, 0]]),
-    ],
-)
+@pytest.mark.parametrize("has_memory", [True, False])
 def test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal(
-    tmp_path, monkeypatch, has_memory, expected_counts
+    tmp_path, monkeypatch, has_memory
 ):
-    monkeypatch.setattr(simulated_cluster, "MESSAGE_LOSS_PROBABILITY", 0)
+    original, cached_counts = FragmentReader.cache_slices, Counter()
+
+    async def cache_slices(reader, uploads, slice_index, is_urgent, avoided_node=None):
+        await original(reader, uploads, slice_index, is_urgent, avoided_node)
+        if not is_urgent:
+            cached_counts[slice_index, reader.node_index] += len(uploads)
+
+    monkeypatch.setattr(FragmentReader, "cache_slices", cache_slices)
+    # A node that loses etcd for a moment would have its shards cached by its successors instead.
+    monkeypatch.setattr(NodeHealth, "_get_outage_reason", lambda health: None)
     if not has_memory:
         monkeypatch.setattr(SliceCache, "get_capacity", lambda cache, round_number: 1000)
     scenario, labels = run_scenario(0, tmp_path, OwnerLoss)
-    assert scenario.cached_counts == expected_counts
+    assert sorted(cached_counts) == [(0, 1), (1, 0), (2, 0)] * has_memory
+    # The last upload is cached only if a pass falls between its receipt and the close.
+    assert set(cached_counts.values()) <= {SITE_COUNT - 1, SITE_COUNT}
     secret = bytes.fromhex(scenario.cluster.nodes[0].directory.secrets.cluster_secret)
     aggregator = Aggregator(SITE_COUNT, *SHAPE, settings=SETTINGS.aggregation, secret=secret)
     predictions = {index: create_predictions(index, 0) for index in range(SITE_COUNT)}
