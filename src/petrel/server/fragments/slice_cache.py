@@ -40,6 +40,9 @@ class SliceCache:
         others = (tiles.size for number, tiles in self._tiles.items() if number != round_number)
         return self._max_memory_bytes - sum(others)
 
+    def has_round(self, round_number: int) -> bool:
+        return round_number in self._tiles
+
     def count_slices(self, round_number: int, slice_index: int) -> int:
         """Return how many uploads have this slice in memory."""
         tiles = self._tiles.get(round_number)

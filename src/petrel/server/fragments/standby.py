@@ -52,19 +52,14 @@ class StandbyPreparer:
         self._cache = cache
 
     async def prepare_standby_slices(self) -> None:
-        """Follow ShardPreparer through the uploads of the open round. Raises ApiError."""
+        """Cache what the open round lacks, once ShardPreparer has begun it. Raises ApiError."""
         round_ = get_newest_round(self._store.snapshot)
         saved = self._store.snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
         self.is_pending = bool(saved) and self._has_memory(round_)
-        if not self.is_pending:
+        if not self.is_pending or not self._cache.has_round(round_.number):
             return
-        plan = self._planner.get_plan(round_)
-        uploads = [
-            upload
-            for upload in (self._planner.describe_upload(round_, record) for record in saved)
-            if self._cache.has_slice(upload, plan.geometry.sample_slice_index)
-        ]
-        is_behind, batches = len(uploads) < len(saved), self._iterate_batches(plan, uploads)
+        uploads = [self._planner.describe_upload(round_, record) for record in saved]
+        batches = self._iterate_batches(self._planner.get_plan(round_), uploads)
 
         async def cache_remaining_batches() -> None:
             while not self._is_preempted(round_) and (batch := next(batches, None)):
@@ -76,7 +71,7 @@ class StandbyPreparer:
         finally:
             for worker in workers:
                 worker.cancel()
-        self.is_pending = is_behind or next(batches, None) is not None
+        self.is_pending = next(batches, None) is not None
 
     def _iterate_batches(
         self, plan: RoundPlan, uploads: list[StoredUpload]
