@@ -17,7 +17,7 @@ from petrel.aggregation.levels import Doubles, Mask
 from petrel.aggregation.windows import Window, get_bounds
 from petrel.protocol.codes import NAN_CODE, Codes
 
-FULL_SKILL_SHARE = 0.75
+FULL_SKILL_SHARE = 0.5
 FULL_GROUP_SHARE = 0.8
 MIN_GROUP_CAP = 0.4
 """Where groups hold over a fifth of the sites, a lower cap would restore the colluders too."""
