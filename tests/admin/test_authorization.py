@@ -5,7 +5,6 @@ from contextlib import suppress
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
 from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
@@ -182,8 +181,8 @@ def test_uploads_of_an_abandoned_and_archived_round_still_count_as_saved():
 
 def test_proxy_set_changes_need_the_key_once_an_upload_is_saved():
     def change_proxy_set(transaction, *_):
-        record = transaction.get(records.CLUSTER)
-        transaction.put(records.CLUSTER, "", replace(record, proxy_set="other"))
+        record = records.ProxySet(1, "other", 1, FINDINGS, [0, 1], 1, 2)
+        transaction.put(records.PROXY_SETS, 1, record)
 
     Cluster(3, has_upload=False).run_action(change_proxy_set)
     with expect_refusal("the proxy set"):

@@ -16,7 +16,7 @@ from petrel.protocol.settings import Settings
 
 NOW = datetime(2027, 1, 1, tzinfo=UTC)
 FINDINGS = ["Edema", "Mass"]
-RULE = rounds.RoundRule(1, 2, lambda *_: 1, lambda rosters, _: [0, 0])
+RULE = rounds.RoundRule(1, lambda *_: 1, lambda rosters, _: [0, 0])
 ETCD_OPERATION_LIMIT = 128
 
 

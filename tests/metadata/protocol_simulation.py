@@ -35,7 +35,7 @@ MIN_UPLOADS = 2
 SITE_NAMES = ("a", "b", "c")
 BAD_SITE_NAME = "c"
 DURATION_SECONDS = 60
-RULE = rounds.RoundRule(1, 1, lambda *_: MIN_UPLOADS, lambda rosters, _: [len(rosters)])
+RULE = rounds.RoundRule(1, lambda *_: MIN_UPLOADS, lambda rosters, _: [len(rosters)])
 SETTINGS = Settings(RoundSettings(period_seconds=0, window_seconds=4, min_uploads=MIN_UPLOADS))
 PRIVACY = PrivacyParameters("none", {}, 0, 0)
 NEXT_STATES = {

@@ -53,7 +53,7 @@ def test_pool_is_bounded_and_evicts_only_from_the_client_with_the_most():
 
 
 async def test_indebted_client_delays_another_by_turns_and_one_within_its_allowance_not_at_all():
-    scheduler = CpuScheduler(free_response_bytes=0)
+    scheduler = CpuScheduler(lambda: 0)
     heavy, light = scheduler.get_account("heavy"), scheduler.get_account("light")
     heavy.charge(1000)
     light.charge(60 * REQUEST_SECONDS)
@@ -70,7 +70,7 @@ async def test_indebted_client_delays_another_by_turns_and_one_within_its_allowa
 
 
 async def test_small_debt_is_repaid_before_any_turn_of_clients_with_large_debts():
-    scheduler = CpuScheduler(free_response_bytes=0)
+    scheduler = CpuScheduler(lambda: 0)
     accounts = [scheduler.get_account(f"heavy-{index}") for index in range(200)]
     for account in accounts:
         account.charge(ALLOWANCE_SECONDS + QUANTUM_SECONDS)
@@ -86,7 +86,7 @@ async def test_small_debt_is_repaid_before_any_turn_of_clients_with_large_debts(
 
 @pytest.mark.parametrize(("is_busy", "total_fraction"), [(False, 0.1), (True, 0.01)])
 async def test_debtors_share_less_of_a_busy_event_loop(is_busy, total_fraction):
-    scheduler = CpuScheduler(free_response_bytes=0)
+    scheduler = CpuScheduler(lambda: 0)
     scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
     waits = [scheduler.wait_for_repayment(0) for _ in range(100)]
     *_, last_share_seconds = await asyncio.gather(*waits)
@@ -94,7 +94,7 @@ async def test_debtors_share_less_of_a_busy_event_loop(is_busy, total_fraction):
 
 
 def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
-    registry = ConnectionRegistry(CpuScheduler(0), lambda: 0)
+    registry = ConnectionRegistry(CpuScheduler(lambda: 0), lambda: 0)
     registry.handshake_time.charge(1000)
     for is_busy in (True, False):
         registry.scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
@@ -103,7 +103,7 @@ def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
 
 @pytest.mark.parametrize(("site_count", "expected_limit"), [(200, 2048), (1667, 3334)])
 def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_limit):
-    registry = ConnectionRegistry(CpuScheduler(0), lambda: site_count)
+    registry = ConnectionRegistry(CpuScheduler(lambda: 0), lambda: site_count)
     connections = [Mock() for _ in range(expected_limit + 1)]
     for connection in connections[:-1]:
         registry.add_connection(connection)
@@ -113,7 +113,10 @@ def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_lim
 
 
 async def test_waiting_handshakes_of_a_suspect_address_go_last():
-    registry, started_addresses = ConnectionRegistry(CpuScheduler(0), lambda: 0), asyncio.Queue()
+    registry, started_addresses = (
+        ConnectionRegistry(CpuScheduler(lambda: 0), lambda: 0),
+        asyncio.Queue(),
+    )
     registry.mark_suspect("127.0.0.2")
 
     def start_connection(accepted, address, queue_seconds):

@@ -3,17 +3,18 @@
 import asyncio
 import io
 from collections import defaultdict
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from blake3 import blake3
 
-from petrel.metadata.records import Attempt, Round
+from petrel.aggregation import select_sample_indices
+from petrel.metadata.records import Attempt, ProxySet, Round
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.settings import Settings
 from petrel.protocol.votes import get_block_image_count
 from petrel.server import methods
-from petrel.server.config import ProxySetConfig
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload import priority
@@ -24,9 +25,11 @@ from petrel.storage.encryption import Keyring
 
 IMAGE_COUNT, FINDINGS, CHUNK_BYTES = 200_000, [str(index) for index in range(10)], 2**18
 BLOCK_BYTES = 2 * len(FINDINGS) * get_block_image_count(IMAGE_COUNT, len(FINDINGS))
+PROXY_SET = ProxySet(0, "id", IMAGE_COUNT, FINDINGS, list(range(10)), IMAGE_COUNT, 1)
 PLANNER = RoundPlanner(
-    ProxySetConfig("id", IMAGE_COUNT, FINDINGS), Keyring("id", lambda: {1: bytes(32)}), {}.get
+    SimpleNamespace(get_set=lambda _: PROXY_SET), Keyring("id", lambda: {1: bytes(32)}), {}.get
 )
+SAMPLE_INDICES = select_sample_indices(bytes(32), 1, IMAGE_COUNT, Settings().aggregation)
 ROUND = Round(1, None, Settings(), 2, 3, None, membership=create_first_membership(5))
 
 
@@ -58,7 +61,7 @@ def create_pipeline(resources, attempt_id, length):
     plan = PLANNER.get_plan(ROUND)
     upload = PLANNER.describe_attempt(ROUND, 0, Attempt(attempt_id, 0, (0, 1, 2, 3, 4)))
     reader = BodyReader(plan.geometry, "application/octet-stream", length)
-    return Pipeline(resources, plan, upload, reader, blake3())
+    return Pipeline(resources, plan, SAMPLE_INDICES, upload, reader, blake3())
 
 
 @pytest.fixture

@@ -21,6 +21,7 @@ from petrel.aggregation.vote_formats import VOTE_FORMATS, Indices, SliceCutter
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
 from petrel.protocol.errors import ApiError
+from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
 from petrel.protocol.votes import Probabilities, Rows, get_block_image_count
 
@@ -73,7 +74,37 @@ class Aggregator:
         """The last round of each of the scan's exclusions, by (site index, finding index)."""
         self._secret = secret or secrets.token_bytes(32)
         self._state = np.zeros((image_count, finding_count), dtype=np.uint16)
+        self._image_keys = np.arange(image_count)
+        self._image_key_count = image_count
         _convert_reference_labels(reference_labels, self._state.shape)
+
+    def change_proxy_set(self, previous_rows: ArrayLike, previous_columns: ArrayLike) -> None:
+        """Continue on another proxy set, as a cluster does after `petrel proxy-set update`.
+
+        The arguments give each new row's and column's index so far, or -1 for an added one. State,
+        rosters, exclusions and reference labels follow. Only a site that is approved for every
+        finding is approved for an added one. Raises ValueError, and changes nothing then.
+        """
+        mapping = CellMapping(
+            _convert_indices("previous_rows", previous_rows, self._state.shape[0]),
+            _convert_indices("previous_columns", previous_columns, self._state.shape[1]),
+        )
+        if self.reference_labels is not None:
+            labels = _convert_reference_labels(self.reference_labels, self._state.shape)
+            self.reference_labels = mapping.convert_cells(labels, np.nan)
+        self._state = mapping.convert_cells(self._state, 0)
+        is_added = mapping.rows < 0
+        added_keys = self._image_key_count + np.cumsum(is_added) - 1
+        self._image_keys = np.where(is_added, added_keys, self._image_keys[mapping.rows])
+        self._image_key_count += int(is_added.sum())
+        has_all = self.rosters.all(axis=1, keepdims=True)
+        self.rosters = np.where(mapping.columns < 0, has_all, self.rosters[:, mapping.columns])
+        columns = {previous: index for index, previous in enumerate(mapping.columns.tolist())}
+        self.excluded_until = {
+            (site_index, columns[finding_index]): last_round
+            for (site_index, finding_index), last_round in self.excluded_until.items()
+            if finding_index in columns
+        }
 
     def combine_round(
         self,
@@ -161,7 +192,7 @@ class Aggregator:
     def _combine_slices(self, inputs: RoundInputs, slices: list[Rows], is_replay: bool) -> None:
         vote_format, shards = VOTE_FORMATS[self.code_table_version], self._list_shards()
         sample_indices = keys.select_sample_indices(
-            self._secret, inputs.round_number, len(self._state), self.settings
+            self._secret, inputs.round_number, self._image_keys, self.settings
         )
         sample = vote_format.sample_slices(slices, len(shards[0]), sample_indices)
         statistics = self._analyze_sample(inputs, slices, sample, sample_indices)
@@ -269,6 +300,16 @@ class Aggregator:
 def _check_index(name: str, index: object, count: int) -> None:
     if not isinstance(index, Integral) or not 0 <= int(index) < count:
         raise ValueError(f"{name} index is {index!r}; expected an integer from 0 to {count - 1}")
+
+
+def _convert_indices(name: str, indices: ArrayLike, count: int) -> Indices:
+    array = np.asarray(indices)
+    is_vector = array.ndim == 1 and array.size > 0 and array.dtype.kind in "iu"
+    if not is_vector or array.min() < -1 or array.max() >= count:
+        raise ValueError(f"{name} must be a list of integers from -1 to {count - 1}")
+    if np.bincount(array[array >= 0].astype(np.int64), minlength=1).max() > 1:
+        raise ValueError(f"{name} repeats an index")
+    return array.astype(np.int64)
 
 
 def _convert_rosters(rosters: ArrayLike | None, shape: tuple[int, int]) -> NDArray[np.bool_]:

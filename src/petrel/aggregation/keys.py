@@ -1,6 +1,5 @@
 """Everything that derives from the cluster secret: the image sample and the noise key."""
 
-from functools import lru_cache
 from math import ceil
 
 import msgspec
@@ -11,6 +10,7 @@ from numpy.typing import NDArray
 from petrel.aggregation.inputs import ALGORITHM_VERSION, RoundInputs
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.proxy_set import Indices
 
 
 def create_keyed_hasher(secret: bytes, purpose: str) -> blake3:
@@ -24,29 +24,30 @@ def draw_integers(secret: bytes, purpose: str, nonce: int, count: int) -> NDArra
     return np.frombuffer(hasher.digest(8 * count), dtype="<u8")
 
 
-@lru_cache(maxsize=4)
-def _select_pool(secret: bytes, image_count: int, pool_size: int) -> NDArray[np.int64]:
-    """A smaller pool is a prefix of a larger one, so a change of settings exposes few images."""
-    priorities = draw_integers(secret, "pool", 0, image_count)
-    candidates = np.flatnonzero(
-        priorities <= np.partition(priorities, pool_size - 1)[pool_size - 1]
-    )
-    return candidates[np.argsort(priorities[candidates], kind="stable")]
+def get_pool_size(image_count: int, settings: AggregationSettings) -> int:
+    size = max(settings.sample_image_count, ceil(settings.pool_fraction * image_count))
+    return min(size, image_count)
 
 
 def select_pool_indices(
-    secret: bytes, image_count: int, settings: AggregationSettings
+    secret: bytes, images: int | Indices, settings: AggregationSettings
 ) -> NDArray[np.int64]:
-    """Return the sorted indices of the secret pool, which is the same in every round."""
-    pool_size = max(settings.sample_image_count, ceil(settings.pool_fraction * image_count))
-    return np.sort(_select_pool(secret, image_count, min(pool_size, image_count)))
+    """Return the sorted rows of the secret pool. `images` has each row's key, or counts them.
+
+    The pool has the keys of lowest priority, so another size or proxy set exposes few more images.
+    """
+    keys = np.arange(images) if isinstance(images, int) else images
+    priorities = draw_integers(secret, "pool", 0, int(keys.max()) + 1)[keys]
+    size = get_pool_size(len(keys), settings)
+    candidates = np.flatnonzero(priorities <= np.partition(priorities, size - 1)[size - 1])
+    return np.sort(candidates[np.argsort(priorities[candidates], kind="stable")[:size]])
 
 
 def select_sample_indices(
-    secret: bytes, round_number: int, image_count: int, settings: AggregationSettings
+    secret: bytes, round_number: int, images: int | Indices, settings: AggregationSettings
 ) -> NDArray[np.int64]:
-    """Return the sorted indices of the round's sample, a subset of the pool."""
-    pool = select_pool_indices(secret, image_count, settings)
+    """Return the sorted rows of the round's sample, a subset of the pool."""
+    pool = select_pool_indices(secret, images, settings)
     order = np.argsort(draw_integers(secret, "sample", round_number, len(pool)), kind="stable")
     return np.sort(pool[order[: settings.sample_image_count]])
 

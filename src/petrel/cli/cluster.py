@@ -163,7 +163,7 @@ def initialize_cluster(
     click.echo(f"Proxy set: {proxy_set.image_count:,} images, {len(proxy_set.findings)} findings")
     if proxy_set_path:
         click.echo(f"First image ID: {proxy_set.first_image_id}")
-        click.echo(f"Findings, which cannot change later: {', '.join(proxy_set.findings)}")
+        click.echo(f"Findings, which cannot be removed later: {', '.join(proxy_set.findings)}")
     click.echo(f"Nodes: {len(addresses)}, of which {get_fault_tolerance(len(addresses))} may fail")
     for node_index, address in enumerate(addresses):
         click.echo(f"{cluster_directory.get_node_path(directory, node_index)}: {address.endpoint}")

@@ -34,7 +34,7 @@ from petrel.tables.files import require_table_support
 @click.option(
     "--version",
     type=click.IntRange(1, 2**31),
-    help="Write exactly this version, also an old or retracted one.",
+    help="Write exactly this version, also an old or retracted one, on its own proxy set.",
 )
 @click.option("--timeout", type=Seconds(), default=3600, show_default=True, help="Of that wait.")
 @click.option(
@@ -95,13 +95,15 @@ def download(
     if as_json:
         print_json(teacher.manifest)
         return
-    coverage = sum(teacher.manifest.coverage) / len(teacher.findings)
-    provisional_share = sum(teacher.manifest.provisional_coverage) / len(teacher.findings)
+    coverage = sum(teacher.manifest.coverage) / len(teacher.manifest.findings)
+    provisional_share = sum(teacher.manifest.provisional_coverage) / len(teacher.manifest.findings)
     click.echo(
         f"Wrote version {teacher.version} (round {teacher.round}) to {output_path}: "
-        f"{teacher.manifest.image_count} images x {len(teacher.findings)} findings, "
+        f"{teacher.proxy_set.image_count} images x {len(teacher.findings)} findings, "
         f"{coverage:.1%} of the labels published."
     )
+    if version is not None:
+        click.echo(f"`petrel proxy-set export --id {teacher.proxy_set.id}` lists its rows.")
     if provisional_share:
         action = "the file has them" if include_provisional else "--include-provisional adds them"
         click.echo(f"Another {provisional_share:.1%} are provisional; {action}.")

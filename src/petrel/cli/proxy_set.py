@@ -1,16 +1,34 @@
 """`petrel proxy-set`."""
 
+from importlib import import_module
+from importlib.util import find_spec
 from pathlib import Path
 
 import click
 
 from petrel.cli.client_support import pass_client
 from petrel.cli.options import print_json
+from petrel.client.proxy_set import ProxySet
 from petrel.client.site import Client
 from petrel.files.atomic_writes import replace_atomically
 
+UPDATE_MODULE = "petrel.cli.proxy_set_update"
 
-@click.group()
+
+class ProxySetGroup(click.Group):
+    """It has `update` only in the full distribution, and imports that on use."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return [*super().list_commands(ctx), *(["update"] if find_spec(UPDATE_MODULE) else [])]
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name == "update" and find_spec(UPDATE_MODULE):
+            command: click.Command = import_module(UPDATE_MODULE).update
+            return command
+        return super().get_command(ctx, cmd_name)
+
+
+@click.group(cls=ProxySetGroup)
 def proxy_set() -> None:
     """The public images and findings that every site scores."""
 
@@ -22,14 +40,25 @@ def proxy_set() -> None:
     type=click.Path(dir_okay=False, path_type=Path),
     help="The CSV file to write. Default: standard output.",
 )
+@click.option("--newest", "is_newest", is_flag=True, help="The newest set, accepted or not.")
+@click.option("--id", "proxy_set_id", metavar="ID", help="The set that a manifest names.")
 @pass_client(retry_seconds=10)
-def export(client: Client, output_path: Path | None, as_json: bool) -> None:
+def export(
+    client: Client,
+    output_path: Path | None,
+    is_newest: bool,
+    proxy_set_id: str | None,
+    as_json: bool,
+) -> None:
     """Write a CSV template: the header `image_id,FINDING,...` and one empty row per image.
 
-    Its rows and columns are in the order that arrays use.
+    Its rows and columns are in the order that arrays use: by default, that of the set which the
+    site has accepted.
     """
-    current = client.get_proxy_set()
-    summary = {"id": current.id, "image_count": current.image_count, "findings": current.findings}
+    if is_newest and proxy_set_id:
+        raise click.UsageError("expected at most one of --newest and --id")
+    current = client.get_newest_proxy_set() if is_newest else client.get_proxy_set(proxy_set_id)
+    summary = _summarize_set(current)
     if output_path is None:
         if as_json:
             print_json({**summary, "image_ids": current.image_ids})
@@ -48,3 +77,26 @@ def export(client: Client, output_path: Path | None, as_json: bool) -> None:
             f"Wrote {current.image_count} images x {len(current.findings)} findings to "
             f"{output_path}."
         )
+
+
+@proxy_set.command()
+@click.option("--id", "proxy_set_id", metavar="ID", help="[default: the newest set]")
+@pass_client(retry_seconds=10)
+def accept(client: Client, proxy_set_id: str | None, as_json: bool) -> None:
+    """Give this site's uploads and teachers the order of a new proxy set. This is final."""
+    accepted = client.accept_proxy_set(proxy_set_id)
+    if as_json:
+        print_json(_summarize_set(accepted))
+    else:
+        click.echo(
+            f"Uploads and teachers now have the {accepted.image_count} images x "
+            f"{len(accepted.findings)} findings of proxy set {accepted.id}."
+        )
+
+
+def _summarize_set(described: ProxySet) -> dict[str, object]:
+    return {
+        "id": described.id,
+        "image_count": described.image_count,
+        "findings": described.findings,
+    }

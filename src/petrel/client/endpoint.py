@@ -135,7 +135,11 @@ class Endpoint:
             response = self._pool.urlopen(
                 method,
                 self.url + path,
-                headers={"Authorization": f"Bearer {self._token}", **(headers or {})},
+                headers={
+                    "Authorization": f"Bearer {self._token}",
+                    "User-Agent": "petrel",
+                    **(headers or {}),
+                },
                 body=body,
                 timeout=urllib3.Timeout(connect=connect_timeout_seconds, read=read_timeout_seconds),
                 retries=False,

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from petrel.client.errors import ProblemError
-from petrel.client.proxy_set import ProxySet, download_proxy_set
+from petrel.client.proxy_set import ProxySet, download_proxy_set, fetch_proxy_set_info
 from petrel.client.transport import Transport
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.accounting import PrivacyReport
@@ -27,6 +27,7 @@ from petrel.protocol.errors import InvalidInputError
 from petrel.protocol.history_messages import SiteHistories, VersionHistory, VersionSummary
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
 from petrel.protocol.node_messages import MembershipReport, NewNode, NodeRemoval
+from petrel.protocol.proxy_set_updates import ProxySetChange, ProxySetUpdate, StoredImageIds
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
 
 T = TypeVar("T")
@@ -81,10 +82,23 @@ class OperatorClient:
         return replace(credentials, name=name, token=token)
 
     def get_proxy_set(self) -> ProxySetInfo:
-        return self.transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
+        """Describe the newest set, to which rosters and reference labels refer."""
+        return fetch_proxy_set_info(self.transport)
 
     def download_proxy_set(self) -> ProxySet:
         return download_proxy_set(self.get_proxy_set(), self.transport)
+
+    def prepare_proxy_set_update(self, image_id_file: bytes, findings: list[str]) -> ProxySetUpdate:
+        """Send a successor's image IDs, each with a newline. That changes nothing yet."""
+        predecessor, path = self.get_proxy_set(), "/v1/admin/proxy-set/image-ids"
+        response = self.transport.call_with_retries(
+            lambda endpoint: self.transport.send_once(endpoint, "PUT", path, body=image_id_file)
+        )
+        return ProxySetUpdate(predecessor.id, response.decode(StoredImageIds).name, findings)
+
+    def update_proxy_set(self, update: ProxySetUpdate, is_preview: bool = False) -> ProxySetChange:
+        """Replace the proxy set from the next round, or only describe that."""
+        return self._post("proxy-set", replace(update, is_preview=is_preview), ProxySetChange)
 
     def list_findings(self) -> list[messages.FindingReport]:
         """Return each finding's roster size and quorum in the newest round."""

@@ -5,7 +5,9 @@ import io
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import repeat
 from typing import Any
+from urllib.parse import quote
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,9 +18,7 @@ from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import ProxySetInfo
-from petrel.protocol.proxy_set import compute_proxy_set_id
-
-MAX_IMAGE_ID_BYTES = 4096
+from petrel.protocol.proxy_set import MAX_IMAGE_ID_BYTES, CellMapping, compute_proxy_set_id
 
 
 @dataclass(frozen=True)
@@ -55,6 +55,12 @@ class ProxySet:
             )
         return row_indices
 
+    def build_mapping(self, target: "ProxySet") -> CellMapping:
+        """Return what converts this set's arrays to the order of `target`."""
+        rows = map(self._row_indices.get, target.image_ids, repeat(-1))
+        columns = [self.findings.index(f) if f in self.findings else -1 for f in target.findings]
+        return CellMapping(np.fromiter(rows, np.int32, target.image_count), np.array(columns))
+
     @property
     def needs_csv_quotes(self) -> bool:
         """Whether an image ID has a character that a CSV file must quote."""
@@ -73,6 +79,18 @@ class ProxySet:
         return output.getvalue().encode()
 
 
+def fetch_proxy_set_info(transport: Transport, proxy_set_id: str | None = None) -> ProxySetInfo:
+    """Describe one of the cluster's sets, by default the newest."""
+    if proxy_set_id is None:
+        current = transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
+        if (proxy_set_id := current.successor) is None:
+            return current
+    path = f"/v1/proxy-sets/{quote(proxy_set_id, '')}"
+    if (info := transport.send_request("GET", path).decode(ProxySetInfo)).id != proxy_set_id:
+        raise VerificationError(f"got proxy set {info.id}; expected {proxy_set_id}")
+    return info
+
+
 def load_proxy_set(info: ProxySetInfo, transport: Transport, state: StateDirectory) -> ProxySet:
     """Return the proxy set from the cache or the cluster, verified against its ID."""
     path = state.get_proxy_set_path(info.id)
@@ -87,7 +105,7 @@ def load_proxy_set(info: ProxySetInfo, transport: Transport, state: StateDirecto
 def download_proxy_set(info: ProxySetInfo, transport: Transport) -> ProxySet:
     """Raises VerificationError unless the image IDs match `info`."""
     max_size = info.image_count * MAX_IMAGE_ID_BYTES
-    content = download_file(transport, "/v1/proxy-set/image-ids", max_size)
+    content = download_file(transport, f"/v1/proxy-sets/{info.id}/image-ids", max_size)
     if compute_proxy_set_id(content, info.findings) != info.id:
         raise VerificationError(f"the downloaded image IDs do not match proxy set {info.id}")
     return ProxySet(info.id, info.image_count, info.findings, content)

@@ -11,9 +11,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
-import msgspec
-
 from petrel.client.download import ProgressCallback, StartedDownload, ignore_progress
+from petrel.client.enrolment import Enrolment, EnrolmentReader
 from petrel.client.errors import (
     HistoryForkError,
     NotSavedError,
@@ -24,7 +23,7 @@ from petrel.client.errors import (
 )
 from petrel.client.history import HistoryChecker, describe_retraction
 from petrel.client.predictions import InputScale, Predictions, ReadOptions, load_predictions
-from petrel.client.proxy_set import ProxySet, load_proxy_set
+from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info
 from petrel.client.receipts import look_up_receipt
 from petrel.client.site_report import fetch_report, list_lasting_problems
 from petrel.client.state import StateDirectory
@@ -34,10 +33,10 @@ from petrel.client.teacher_wait import ManifestWaiter, ServedManifest
 from petrel.client.transport import Transport
 from petrel.client.upload import build_body, upload_body
 from petrel.client.validation import ValidationReport, build_report
-from petrel.protocol.codes import Codes
+from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
-from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt, RoundInfo, SiteInfo
+from petrel.protocol.messages import Manifest, Receipt, RoundInfo, SiteInfo
 from petrel.protocol.site_report import SiteReport
 
 StrPath = str | os.PathLike[str]
@@ -46,13 +45,6 @@ DEFAULT_RETRY_SECONDS = 60.0
 PUBLIC_KEY = re.compile("[0-9a-fA-F]{64}")
 
 logger = logging.getLogger(__name__)
-
-
-class Enrolment(msgspec.Struct, frozen=True):
-    """What the cluster last reported for a token. `site` is None for an operator's token."""
-
-    site: SiteInfo | None
-    proxy_set: ProxySetInfo
 
 
 class Client:
@@ -81,10 +73,9 @@ class Client:
             state=self.state,
         )
         self._verifier = self.transport.verifier
-        self._enrolment_path = self.state.get_token_path(credentials.token)
+        self._enrolments = EnrolmentReader(self.transport, self.state, credentials.token)
         self._teachers = TeacherStore(self.transport, self.state)
         self._history = HistoryChecker(self.transport, self.state)
-        self._proxy_set: ProxySet | None = None
 
     @classmethod
     def from_credentials(
@@ -115,9 +106,29 @@ class Client:
         """Return the site's name and approved findings."""
         return self.transport.send_request("GET", "/v1/site").decode(SiteInfo)
 
-    def get_proxy_set(self) -> ProxySet:
-        """Return the image IDs and findings: the cached ones if the cluster does not answer."""
-        return self._load_proxy_set(self._refresh_enrolment().proxy_set)
+    def get_proxy_set(self, proxy_set_id: str | None = None) -> ProxySet:
+        """Return the image IDs and findings: the cached ones if the cluster does not answer.
+
+        By default those of the set that the site last accepted, whose order its arrays have.
+        """
+        if proxy_set_id is not None:
+            return self._enrolments.load_set(proxy_set_id)
+        enrolment = self._enrolments.refresh_enrolment()
+        for warning in enrolment.list_warnings():
+            logger.warning("%s", warning)
+        return self._enrolments.load_accepted_set(enrolment)
+
+    def get_newest_proxy_set(self) -> ProxySet:
+        """Return the set of the next round, which the site may not have accepted yet."""
+        return self.get_proxy_set(fetch_proxy_set_info(self.transport).id)
+
+    def accept_proxy_set(self, proxy_set_id: str | None = None) -> ProxySet:
+        """Give all later uploads and teachers of this site the order of a later set.
+
+        By default that is the newest. Raises ProblemError for an unknown or an earlier set.
+        """
+        proxy_set_id = proxy_set_id or fetch_proxy_set_info(self.transport).id
+        return self._enrolments.load_accepted_set(self._enrolments.accept_proxy_set(proxy_set_id))
 
     def get_current_round(self) -> RoundInfo:
         """Return the round that accepts uploads, with a verified signature."""
@@ -172,12 +183,14 @@ class Client:
         retry_seconds = max(self.transport.retry_seconds, wait_seconds)
         try:
             with self.transport.override_retry_seconds(retry_seconds):
-                enrolment = self._refresh_enrolment()
-                proxy_set = self._load_proxy_set(enrolment.proxy_set)
+                enrolment = self._enrolments.refresh_enrolment()
+                proxy_set = self._enrolments.load_accepted_set(enrolment)
         except PetrelError as error:
             raise NotSavedError(str(error)) from error
         if enrolment.site is None:
             raise NotSavedError("these are an operator's credentials; uploads need a site's")
+        for warning in enrolment.list_warnings():
+            logger.warning("%s", warning)
         if not isinstance(predictions, Predictions):
             options = ReadOptions(
                 columns or {}, ignored_columns, id_column, input_scale, allow_partial
@@ -201,7 +214,7 @@ class Client:
                 self.state,
                 enrolment.site,
                 predictions.proxy_set.id,
-                build_body(self.state, enrolment.site, predictions),
+                build_body(self.state, enrolment.site, predictions, not enrolment.is_current),
                 round_number=round_number,
                 wait_seconds=wait_seconds,
                 on_progress=on_progress,
@@ -212,13 +225,14 @@ class Client:
 
         Offline, the cached proxy set and teacher are used.
         """
-        enrolment = self._refresh_enrolment()
-        proxy_set = self._load_proxy_set(enrolment.proxy_set)
+        enrolment = self._enrolments.refresh_enrolment()
+        proxy_set = self._enrolments.load_accepted_set(enrolment)
         try:
             loaded = load_predictions(predictions, proxy_set, ReadOptions(**options))
         except PredictionError as error:
-            return ValidationReport(False, [str(error)], [], None, [])
+            return ValidationReport(False, [str(error)], enrolment.list_warnings(), None, [])
         warnings = loaded.list_warnings(enrolment.site.findings if enrolment.site else None)
+        warnings += enrolment.list_warnings()
         try:
             teacher = self.get_latest_teacher()
         except HistoryForkError as error:
@@ -242,14 +256,13 @@ class Client:
 
         It needs no connection, unless provisional labels are requested and were not cached.
         """
-        enrolment = self.state.read_record(self._enrolment_path, Enrolment)
+        enrolment = self._enrolments.read_stored()
         newest = self._read_newest_manifest(enrolment) if enrolment else None
-        if enrolment is None or newest is None or newest.proxy_set != enrolment.proxy_set.id:
+        if enrolment is None or newest is None:
             return None
         if (codes := self._teachers.read_cached_codes(newest)) is None:
             return None
-        self._load_proxy_set(enrolment.proxy_set)
-        return self._build_teacher(newest, codes, include_provisional, ignore_progress)
+        return self._build_teacher(newest, codes, include_provisional, ignore_progress, enrolment)
 
     def get_latest_teacher(
         self, *, include_provisional: bool = False, on_progress: ProgressCallback = ignore_progress
@@ -263,7 +276,7 @@ class Client:
         except ProblemError as error:
             if error.code is not ErrorCode.NO_TEACHER:
                 raise
-            newest = self._read_newest_manifest(self._refresh_enrolment())
+            newest = self._read_newest_manifest(self._enrolments.refresh_enrolment())
             self._require_usable_answer(None)
             return self._fetch_teacher(newest, include_provisional, on_progress) if newest else None
         self._require_usable_answer(manifest)
@@ -279,6 +292,8 @@ class Client:
     ) -> Teacher:
         """Return exactly this version, also an old one. Its `retraction` says if it is unusable.
 
+        It has its own proxy set, whichever the site has accepted.
+
         Raises ProblemError if it was never published, or is pruned.
         """
         manifest, document = self._fetch_manifest(version)
@@ -289,7 +304,8 @@ class Client:
         self._history.record_manifest(manifest, document)
         if retraction := latest.find_retraction(version):
             logger.warning("%s", describe_retraction(version, retraction))
-        teacher = self._fetch_teacher(manifest, include_provisional, on_progress)
+        codes = self._teachers.fetch_codes(manifest, on_progress)
+        teacher = self._build_teacher(manifest, codes, include_provisional, on_progress, None)
         return replace(teacher, retraction=retraction)
 
     def wait_for_teacher(
@@ -310,8 +326,11 @@ class Client:
         the result marks them.
         """
         # Whatever does not depend on the new version is loaded before the wait.
-        if (enrolment := self.state.read_record(self._enrolment_path, Enrolment)) is not None:
-            self._load_proxy_set(enrolment.proxy_set)
+        if (enrolment := self._enrolments.read_stored()) is not None:
+            accepted = self._enrolments.load_accepted_set(enrolment)
+            if not enrolment.is_current and (successor := enrolment.proxy_set.successor):
+                with suppress(PetrelError), self.transport.override_retry_seconds(0):
+                    self._enrolments.load_mapping(successor, accepted)
         waiter = ManifestWaiter(
             self.transport,
             round_number,
@@ -337,7 +356,7 @@ class Client:
         self, latest: Manifest | None, retry_seconds: float | None = None
     ) -> int | None:
         """See HistoryChecker.get_lost_version."""
-        enrolment = None if latest else self.state.read_record(self._enrolment_path, Enrolment)
+        enrolment = None if latest else self._enrolments.read_stored()
         if (source := latest or (enrolment.site if enrolment else None)) is None:
             return None
         return self._history.get_lost_version(source.cluster_id, latest, retry_seconds)
@@ -362,7 +381,17 @@ class Client:
         patch: StartedDownload | None = None,
     ) -> Teacher:
         codes = self._teachers.fetch_codes(manifest, on_progress, patch)
-        return self._build_teacher(manifest, codes, include_provisional, on_progress)
+        enrolment = self._enrolments.read_stored()
+        # Only with the cluster's newest set can the site not have accepted a later one elsewhere.
+        if (
+            enrolment is None
+            or enrolment.proxy_set.id != manifest.proxy_set
+            or enrolment.proxy_set.successor
+        ):
+            enrolment = self._enrolments.refresh_enrolment()
+        for warning in enrolment.list_warnings():
+            logger.warning("%s", warning)
+        return self._build_teacher(manifest, codes, include_provisional, on_progress, enrolment)
 
     def _build_teacher(
         self,
@@ -370,42 +399,17 @@ class Client:
         codes: Codes,
         include_provisional: bool,
         on_progress: ProgressCallback,
+        enrolment: Enrolment | None,
     ) -> Teacher:
-        proxy_set = self._proxy_set
-        if proxy_set is None or proxy_set.id != manifest.proxy_set:
-            proxy_set = self.get_proxy_set()
-        if proxy_set.id != manifest.proxy_set:
-            raise VerificationError(f"teacher version {manifest.version} has another proxy set")
+        """Return the teacher on the set that `enrolment` has accepted, or else on its own."""
+        tiers = [codes]
         if include_provisional and any(manifest.provisional_coverage):
-            all_codes = self._teachers.add_provisional_codes(manifest, codes, on_progress)
-            return Teacher(manifest, proxy_set, all_codes, trusted_codes=codes)
-        return Teacher(manifest, proxy_set, codes)
-
-    def _load_proxy_set(self, info: ProxySetInfo) -> ProxySet:
-        if self._proxy_set is None or self._proxy_set.id != info.id:
-            self._proxy_set = load_proxy_set(info, self.transport, self.state)
-        return self._proxy_set
-
-    def _refresh_enrolment(self) -> Enrolment:
-        """Ask the cluster, and fall back to the stored answer.
-
-        Files can then be checked offline, and a retried upload always reaches its record.
-        """
-        stored = self.state.read_record(self._enrolment_path, Enrolment)
-        send_get = partial(self.transport.send_request, "GET", retry_seconds=0 if stored else None)
-        try:
-            proxy_set = send_get("/v1/proxy-set").decode(ProxySetInfo)
-            try:
-                site = send_get("/v1/site").decode(SiteInfo)
-            except ProblemError as error:
-                if error.code is not ErrorCode.FORBIDDEN:
-                    raise
-                site = None
-        except (ProblemError, TransportError) as error:
-            if stored is None:
-                raise
-            logger.info("Using the cached proxy set: %s", error)
-            return stored
-        if (enrolment := Enrolment(site, proxy_set)) != stored:
-            self.state.write_record(self._enrolment_path, enrolment)
-        return enrolment
+            tiers.insert(0, self._teachers.add_provisional_codes(manifest, codes, on_progress))
+        if enrolment is None or enrolment.site is None:
+            proxy_set = self._enrolments.load_set(manifest.proxy_set)
+        else:
+            proxy_set = self._enrolments.load_accepted_set(enrolment)
+        if proxy_set.id != manifest.proxy_set:
+            mapping = self._enrolments.load_mapping(manifest.proxy_set, proxy_set)
+            tiers = [mapping.convert_cells(tier, NAN_CODE) for tier in tiers]
+        return Teacher(manifest, proxy_set, tiers[0], tiers[1] if len(tiers) > 1 else None)

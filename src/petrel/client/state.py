@@ -4,6 +4,7 @@
     v1/signing-keys/<CA hash>.json              the successors of the credentials' signing key
     v1/endpoints/<authority hash>.json          the newest endpoint list, once nodes have changed
     v1/proxy-sets/<id>                          cached image IDs
+    v1/proxy-sets/<id>.json                     the description of a set other than the accepted one
     v1/clusters/<id>/newest.json                the newest manifest seen, as it was served
     v1/clusters/<id>/<version>.codes            the cached teacher
     v1/clusters/<id>/provisional                the cached provisional labels

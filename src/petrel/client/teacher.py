@@ -55,7 +55,10 @@ def add_provisional_codes(manifest: Manifest, trusted_codes: Codes, provisional:
 
 @dataclass(frozen=True, eq=False)
 class Teacher:
-    """One immutable version. It holds no connection, so data loader workers can use it."""
+    """One immutable version. It holds no connection, so data loader workers can use it.
+
+    Its arrays have the order of `proxy_set`, which may be another set than the manifest's.
+    """
 
     manifest: Manifest
     proxy_set: ProxySet = field(repr=False)
@@ -75,7 +78,7 @@ class Teacher:
 
     @property
     def findings(self) -> list[str]:
-        return self.manifest.findings
+        return self.proxy_set.findings
 
     @property
     def image_ids(self) -> list[str]:
@@ -125,7 +128,12 @@ class Teacher:
                     block = decode_codes(cells[start : start + BLOCK_CELL_COUNT]).data
                     digest.update(block)
                     file.write(block)
-                if self.trusted_codes is None and digest.hexdigest() != self.manifest.sha256:
+                is_original = self.proxy_set.id == self.manifest.proxy_set
+                if (
+                    is_original
+                    and self.trusted_codes is None
+                    and digest.hexdigest() != self.manifest.sha256
+                ):
                     raise VerificationError(
                         f"the labels of version {self.version} do not match the manifest's sha256"
                     )

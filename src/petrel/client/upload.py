@@ -4,6 +4,7 @@ import hashlib
 import logging
 import secrets
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -28,12 +29,19 @@ MAX_ROUND_POLL_SECONDS = 30
 logger = logging.getLogger(__name__)
 
 
-def build_body(state: StateDirectory, site: SiteInfo, predictions: Predictions) -> bytes:
-    """Return 4-bit votes, unless an earlier release left these predictions' upload unresolved.
+def build_body(
+    state: StateDirectory, site: SiteInfo, predictions: Predictions, is_converted: bool = False
+) -> bytes:
+    """Return 4-bit votes, or 8-bit codes if the cluster will round them for another proxy set.
 
-    Its record is named after its 8-bit body. Another body would get a new idempotency key, and
-    could count a second time.
+    An unresolved upload of these predictions keeps its format, because its record is named after
+    its body. Another body would get a new idempotency key, and could count a second time.
     """
+    builders: list[Callable[[], bytes]] = [
+        lambda: build_votes_body(predictions.probabilities),
+        lambda: build_codes_body(predictions.codes),
+    ]
+    build_preferred, build_other = reversed(builders) if is_converted else builders
     directory = state.get_upload_directory(site)
     pending_digests = set()
     for path in directory.glob("[!.]*"):
@@ -43,10 +51,10 @@ def build_body(state: StateDirectory, site: SiteInfo, predictions: Predictions) 
                 continue
         pending_digests.add(path.name)
     if pending_digests:
-        body = build_codes_body(predictions.codes)
+        body = build_other()
         if hashlib.sha256(body).hexdigest() in pending_digests:
             return body
-    return build_votes_body(predictions.probabilities)
+    return build_preferred()
 
 
 def upload_body(

@@ -28,7 +28,7 @@ from petrel.protocol.privacy_settings import list_weakened_settings
 
 MAX_CHANGED_FRACTION = 0.15
 PROTECTED_TABLES: dict[str, Table[Any]] = {
-    "the proxy set": records.CLUSTER,
+    "the proxy set": records.PROXY_SETS,
     "the reference labels": records.NEXT_REFERENCE_LABELS,
     "the record of lost histories": records.LOST_HISTORIES,
     "the nodes": NODE_LIST,

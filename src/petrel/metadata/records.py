@@ -22,6 +22,8 @@ Role = Literal["site", "operator", "read-only"]
 
 
 class Cluster(Struct, frozen=True):
+    """`proxy_set` and `finding_count` are those of the first proxy set."""
+
     format_version: int
     cluster_id: str
     proxy_set: str
@@ -39,6 +41,30 @@ class BlobConfirmation(Struct, frozen=True):
     epoch: int
 
 
+class ProxySet(Struct, frozen=True):
+    """One of the cluster's proxy sets. It is never changed or deleted.
+
+    An image or a finding has the same *key* in every set. Keys count up in the order of addition,
+    so those of set 0 are its rows and columns. `image_key_count` includes withdrawn images.
+    """
+
+    number: int
+    id: str
+    image_count: int
+    findings: list[str]
+    finding_keys: list[int]
+    image_key_count: int
+    first_round: int
+    blob_round: int = 0
+    image_ids_sha256: str | None = None
+    """None for set 0 until a node or an operator has supplied the file."""
+    image_keys_sha256: str | None = None
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.image_count, len(self.findings)
+
+
 class Principal(Struct, frozen=True):
     """The holder of a token. Revoking or rotating a token deletes its record."""
 
@@ -49,8 +75,8 @@ class Principal(Struct, frozen=True):
 class Site(Struct, frozen=True):
     """An enrolment. It is never deleted, so `index` identifies one site for ever.
 
-    The site takes part in `first_round` to `last_round` inclusive. A `roster` of None approves
-    every finding.
+    The site takes part in `first_round` to `last_round` inclusive. `roster` has the keys of the
+    approved findings; None approves every finding.
     """
 
     index: int
@@ -111,6 +137,7 @@ class Round(Struct, frozen=True):
     is_scan_finished: bool = field(default=False, name="is_audit_finished")
     membership: Membership = UNRECORDED_MEMBERSHIP
     reference_labels_id: str | None = None
+    proxy_set_number: int = 0
 
     @property
     def window_start(self) -> datetime:
@@ -270,6 +297,10 @@ class KeyRun(Struct, frozen=True):
 
 
 CLUSTER = Table("cluster", Cluster)
+PROXY_SETS = Table("proxy-sets", ProxySet)
+"""By number. node.toml describes set 0 until its image IDs are stored."""
+ACCEPTED_PROXY_SETS = Table("accepted-proxy-sets", int)
+"""By site name: the number of the last set that it accepted, if any."""
 SETTINGS = Table("settings", Settings)
 MEMBERSHIP = Table("membership", Membership)
 """The nodes of the next round, which also store the blobs that outlive rounds."""

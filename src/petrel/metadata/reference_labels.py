@@ -9,21 +9,37 @@ from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.records import ReferenceLabelSet
 from petrel.metadata.rounds import list_rounds
+from petrel.protocol.errors import ConflictError
 
 MAX_DELETION_COUNT = 50
 
 
 def replace_reference_labels(
     transaction: Transaction,
+    proxy_set_number: int,
     label_set: ReferenceLabelSet | None,
     encrypted_labels: bytes,
     actor: str,
     now: datetime,
 ) -> None:
     """Apply `label_set`, or none, to every round that opens afterwards. Idempotent."""
+    if transaction.get(records.PROXY_SETS, proxy_set_number + 1) is not None:
+        raise ConflictError("the proxy set changed meanwhile; repeat the command")
+    if not store_reference_labels(transaction, label_set, encrypted_labels):
+        return
+    if label_set is None:
+        record_action(transaction, now, actor, "reference-labels.clear")
+    else:
+        record_action(transaction, now, actor, "reference-labels.set", **asdict(label_set))
+
+
+def store_reference_labels(
+    transaction: Transaction, label_set: ReferenceLabelSet | None, encrypted_labels: bytes
+) -> bool:
+    """Return whether that changes the labels of the next round."""
     previous = transaction.get(records.NEXT_REFERENCE_LABELS)
     if label_set == previous:
-        return
+        return False
     # A round that opens concurrently can name only `previous`, so the other sets stay unused.
     used_ids = {round_.reference_labels_id for round_ in list_rounds(transaction.snapshot)}
     used_ids |= {each.id for each in (previous, label_set) if each}
@@ -32,8 +48,7 @@ def replace_reference_labels(
         transaction.delete(records.REFERENCE_LABELS, unused_id)
     if label_set is None:
         transaction.delete(records.NEXT_REFERENCE_LABELS, "")
-        record_action(transaction, now, actor, "reference-labels.clear")
-        return
-    transaction.put(records.REFERENCE_LABELS, label_set.id, encrypted_labels)
-    transaction.put(records.NEXT_REFERENCE_LABELS, "", label_set)
-    record_action(transaction, now, actor, "reference-labels.set", **asdict(label_set))
+    else:
+        transaction.put(records.REFERENCE_LABELS, label_set.id, encrypted_labels)
+        transaction.put(records.NEXT_REFERENCE_LABELS, "", label_set)
+    return True

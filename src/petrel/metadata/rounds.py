@@ -4,11 +4,13 @@ Invariant: the newest round is open, because a step that ends it opens the next.
 when a step is taken.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records, schedule
@@ -20,6 +22,7 @@ from petrel.placement.membership import Membership
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
+from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.protocol.settings import LimitSettings, Settings
 
 
@@ -28,9 +31,8 @@ class RoundRule:
     """What round decisions need from the combining rule."""
 
     algorithm_version: int
-    finding_count: int
     compute_default_min_uploads: Callable[[int, AggregationSettings], int]
-    compute_fault_budgets: Callable[[list[list[int]], AggregationSettings], list[int]]
+    compute_fault_budgets: Callable[[NDArray[np.bool_], AggregationSettings], list[int]]
 
 
 def list_rounds(snapshot: Snapshot) -> list[Round]:
@@ -110,12 +112,20 @@ def get_min_uploads(snapshot: Snapshot, round_: Round, rule: RoundRule) -> int:
     )
 
 
-def get_rosters(snapshot: Snapshot, round_number: int, rule: RoundRule) -> dict[int, list[int]]:
-    """Return the approved findings of each enrolled site, by site index."""
-    return {
-        site.index: list(range(rule.finding_count)) if site.roster is None else site.roster
-        for site in get_enrolled_sites(snapshot, round_number).values()
-    }
+def get_finding_keys(snapshot: Snapshot, round_: Round) -> Sequence[int]:
+    """Return the key of each of the round's columns."""
+    if proxy_set := snapshot.get(records.PROXY_SETS, round_.proxy_set_number):
+        return proxy_set.finding_keys
+    return range(snapshot.get_all(records.CLUSTER)[""].finding_count)
+
+
+def get_rosters(snapshot: Snapshot, round_: Round) -> tuple[list[int], NDArray[np.bool_]]:
+    """Return the enrolled sites' indices, and [site, column]: whether the site is approved."""
+    sites = get_enrolled_sites(snapshot, round_.number).values()
+    is_approved = np.zeros((len(sites), MAX_FINDING_COUNT), np.bool_)
+    for row, site in zip(is_approved, sites, strict=True):
+        row[slice(None) if site.roster is None else site.roster] = True
+    return [site.index for site in sites], is_approved[:, get_finding_keys(snapshot, round_)]
 
 
 def is_backlog_full(snapshot: Snapshot) -> bool:
@@ -161,6 +171,7 @@ def create_round(
         start,
         membership=membership,
         reference_labels_id=label_set.id if label_set else None,
+        proxy_set_number=max(map(int, transaction.get_all(records.PROXY_SETS)), default=0),
     )
     transaction.put(records.ROUNDS, number, round_)
 
@@ -287,10 +298,11 @@ def _write_closure(transaction: Transaction, round_: Round, rule: RoundRule, now
     # Uploads are not a condition: they only accumulate, and each commit requires an open round.
     transaction.require_no_puts(records.SITES)
     require_no_pause(transaction)
-    rosters = get_rosters(transaction.snapshot, round_.number, rule)
+    site_indices, rosters = get_rosters(transaction.snapshot, round_)
+    masks = np.packbits(rosters, axis=1, bitorder="little")
     closure = Closure(
-        {index: f"{sum(1 << bit for bit in set(roster)):x}" for index, roster in rosters.items()},
-        rule.compute_fault_budgets(list(rosters.values()), round_.settings.aggregation),
+        {i: f"{int.from_bytes(m, 'little'):x}" for i, m in zip(site_indices, masks, strict=True)},
+        rule.compute_fault_budgets(rosters, round_.settings.aggregation),
         transaction.get(records.EXCLUSIONS),
         frozenset(site.index for site in get_suspended_sites(transaction.snapshot).values()),
     )

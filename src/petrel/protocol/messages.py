@@ -23,12 +23,18 @@ RoundState = Literal["open", "closed", "published", "abandoned"]
 
 
 class ProxySetInfo(msgspec.Struct, frozen=True):
-    """The public proxy set. `image_ids_url` serves one image ID per line, in row order."""
+    """A public proxy set. `image_ids_url` serves one image ID per line, in row order.
+
+    `number` counts the cluster's sets from 0. `successor` is the newest set's `id`, if it differs.
+    """
 
     id: str
     image_count: int
     findings: list[str]
     image_ids_url: str
+    number: int = 0
+    first_round: int = 1
+    successor: str | None = None
 
 
 class RoundInfo(msgspec.Struct, frozen=True):
@@ -44,17 +50,23 @@ class RoundInfo(msgspec.Struct, frozen=True):
 
 
 class SiteInfo(msgspec.Struct, frozen=True):
-    """The caller's enrolment. Votes on findings outside `findings` are ignored."""
+    """The caller's enrolment. Votes on findings outside `findings` are ignored.
+
+    `proxy_set` is the `id` of the set that the site last accepted.
+    """
 
     site: str
     cluster_id: str
     findings: list[str]
+    proxy_set: str | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
     """Proof that an upload is saved. `sha256` is the digest of the request body.
 
-    `round_state` and `teacher_version` are unsigned; only the receipt route sets them.
+    `round_proxy_set` is set if the round has another set than the upload, which then abstains on
+    what it lacks. `round_state` and `teacher_version` are unsigned; only the receipt route sets
+    them.
     """
 
     site: str
@@ -63,6 +75,7 @@ class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
     proxy_set: str
     sha256: str
     saved_at: datetime
+    round_proxy_set: str | None = None
     signature: str = ""
     round_state: RoundState | None = None
     teacher_version: int | None = None

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from petrel.protocol.admin_messages import Request
 from petrel.protocol.errors import InvalidInputError
+from petrel.protocol.proxy_set import CellMapping
 
 MAX_IMAGE_COUNT = 5000
 """Every upload stores its votes on these images twice, and noise does not protect them."""
@@ -79,6 +80,14 @@ class ReferenceLabels:
     def to_change(self, proxy_set_id: str) -> ReferenceLabelsChange:
         rows = [row.tobytes().decode() for row in self.characters]
         return ReferenceLabelsChange(proxy_set_id, self.image_indices.tolist(), rows)
+
+    def convert_labels(self, mapping: CellMapping) -> Self:
+        """Return the labels of the images in the target set. Raises InvalidInputError."""
+        image_indices = np.flatnonzero(np.isin(mapping.rows, self.image_indices))
+        _check_size(len(image_indices), len(mapping.columns))
+        positions = self.image_indices.searchsorted(mapping.rows[image_indices])
+        labelled = CellMapping(positions, mapping.columns)
+        return type(self)(image_indices, labelled.convert_cells(self.characters.T, UNLABELLED).T)
 
     def count_labels(self, character: int) -> list[int]:
         return list(map(int, (self.characters == character).sum(axis=1)))

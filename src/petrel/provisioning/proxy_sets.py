@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from petrel.protocol.proxy_set import join_image_ids
+from petrel.protocol.proxy_set import create_synthetic_image_ids, join_image_ids
 from petrel.tables.options import ColumnOptions
 
 
@@ -20,9 +20,8 @@ class ProxySet:
 
 
 def create_synthetic_proxy_set(image_count: int, finding_count: int) -> ProxySet:
-    image_ids = (f"image-{index:07d}" for index in range(image_count))
     findings = [f"finding-{index:02d}" for index in range(finding_count)]
-    return ProxySet(join_image_ids(image_ids), image_count, findings)
+    return ProxySet(create_synthetic_image_ids(image_count), image_count, findings)
 
 
 def read_proxy_set(path: Path, options: ColumnOptions, findings: Sequence[str] = ()) -> ProxySet:

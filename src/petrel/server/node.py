@@ -31,6 +31,7 @@ from petrel.metadata.records import (
     LATEST_VERSION,
     MEMBERSHIP,
     PAUSE,
+    PROXY_SETS,
     ROUNDS,
     SCREENING,
     SETTINGS,
@@ -204,6 +205,7 @@ def list_steps(services: Services) -> list[Loop]:
     return [
         Loop(health.check_quorum, pause_seconds=0.5, idle_seconds=0, needs_cluster=False),
         Loop(migrate_if_coordinating, [CLUSTER], needs_cluster=False),
+        Loop(services.proxy_sets.supply_first_image_ids, [PROXY_SETS], idle_seconds=3600),
         Loop(services.keys.check_generations, [KEYS], idle_seconds=3600),
         Loop(quota.check_quota, uploading, 2, lambda: quota.alarm_reason, needs_cluster=False),
         Loop(
@@ -243,7 +245,7 @@ def list_steps(services: Services) -> list[Loop]:
         Loop(blobs.fetch_latest_teacher, [LATEST_VERSION, EPOCHS]),
         Loop(
             blobs.reconcile_blobs,
-            [ARCHIVE, HISTORY_FILES, FIRST_KEPT_VERSION, EPOCHS],
+            [ARCHIVE, PROXY_SETS, HISTORY_FILES, FIRST_KEPT_VERSION, EPOCHS],
             1,
             lambda: blobs.has_repairs,
         ),

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import numpy as np
 from cachetools import LRUCache
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from petrel import aggregation
 from petrel.aggregation.vote_formats import VOTE_FORMATS
-from petrel.metadata.records import Attempt, Round, SavedUpload
+from petrel.metadata.records import Attempt, ProxySet, Round, SavedUpload
 from petrel.metadata.rounds import RoundRule
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import Membership
@@ -18,7 +18,8 @@ from petrel.placement.placement import Placement
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.reference_labels import ReferenceLabels
-from petrel.server.config import ProxySetConfig
+from petrel.server.concurrency import SingleFlight, run_on_cpu
+from petrel.server.proxy_sets import ProxySets
 from petrel.storage.encryption import Keyring, SliceCipher
 from petrel.storage.fragment_store import FileName
 from petrel.storage.layout import Layout, get_layout
@@ -31,7 +32,7 @@ REFERENCE_LABELS_PURPOSE = "reference-labels"
 class RoundPlan:
     geometry: Geometry
     placement: Placement
-    sample_indices: NDArray[np.int64]
+    proxy_set: ProxySet
     reference_labels: ReferenceLabels | None
 
 
@@ -47,31 +48,51 @@ class StoredUpload:
 class RoundPlanner:
     def __init__(
         self,
-        proxy_set: ProxySetConfig,
+        proxy_sets: ProxySets,
         keyring: Keyring,
         find_encrypted_labels: Callable[[str], bytes | None],
     ) -> None:
         """`find_encrypted_labels` looks up a record of REFERENCE_LABELS."""
         self.rule = RoundRule(
             aggregation.ALGORITHM_VERSION,
-            len(proxy_set.findings),
             _compute_default_min_uploads,
-            self._compute_fault_budgets,
+            aggregation.compute_fault_budgets,
         )
-        self._proxy_set = proxy_set
+        self._proxy_sets = proxy_sets
         self._keyring = keyring
         self._find_encrypted_labels = find_encrypted_labels
         self._uploads = LRUCache[int, dict[str, StoredUpload]](CACHED_ROUND_COUNT)
         """By round number and attempt ID."""
         self._get_cached_plan = lru_cache(CACHED_ROUND_COUNT)(self._create_plan)
+        self._samples = LRUCache[int, NDArray[np.int64]](CACHED_ROUND_COUNT)
+        self._sample_loads = SingleFlight[int, NDArray[np.int64]]()
 
     def get_plan(self, round_: Round) -> RoundPlan:
         return self._get_cached_plan(
-            round_.number,
+            round_.proxy_set_number,
             round_.settings.aggregation,
             round_.membership,
             round_.code_table_version,
             round_.reference_labels_id,
+        )
+
+    async def load_sample_indices(self, round_: Round) -> NDArray[np.int64]:
+        """Return the rows of the round's secret sample. Raises ApiError."""
+        if (indices := self._samples.get(round_.number)) is None:
+            indices = await self._sample_loads.run(
+                round_.number, partial(self._select_sample, round_)
+            )
+            self._samples[round_.number] = indices
+        return indices
+
+    async def _select_sample(self, round_: Round) -> NDArray[np.int64]:
+        proxy_set = self._proxy_sets.get_set(round_.proxy_set_number)
+        return await run_on_cpu(
+            aggregation.select_sample_indices,
+            self._keyring.get_secret(round_.number),
+            round_.number,
+            await self._proxy_sets.read_image_keys(proxy_set),
+            round_.settings.aggregation,
         )
 
     def describe_attempt(self, round_: Round, site_index: int, attempt: Attempt) -> StoredUpload:
@@ -108,16 +129,14 @@ class RoundPlanner:
 
     def _create_plan(
         self,
-        round_number: int,
+        proxy_set_number: int,
         settings: AggregationSettings,
         membership: Membership,
         code_table_version: int,
         reference_labels_id: str | None,
     ) -> RoundPlan:
-        image_count, finding_count = self._proxy_set.image_count, self.rule.finding_count
-        sample_indices = aggregation.select_sample_indices(
-            self._keyring.get_secret(round_number), round_number, image_count, settings
-        )
+        proxy_set = self._proxy_sets.get_set(proxy_set_number)
+        image_count, finding_count = proxy_set.shape
         vote_format = VOTE_FORMATS[code_table_version]
         shard_image_count = vote_format.get_shard_image_count(image_count, finding_count, settings)
         labels = self._load_reference_labels(reference_labels_id) if reference_labels_id else None
@@ -125,30 +144,16 @@ class RoundPlanner:
             image_count,
             finding_count,
             shard_image_count,
-            len(sample_indices),
+            min(settings.sample_image_count, image_count),
             vote_format,
             len(labels.image_indices) if labels else 0,
         )
-        return RoundPlan(geometry, Placement(membership), sample_indices, labels)
+        return RoundPlan(geometry, Placement(membership), proxy_set, labels)
 
     def _load_reference_labels(self, labels_id: str) -> ReferenceLabels:
         if (encrypted := self._find_encrypted_labels(labels_id)) is None:
             raise ConflictError("the round is archived, and its reference labels are deleted")
         return ReferenceLabels.from_bytes(self._keyring.unseal(REFERENCE_LABELS_PURPOSE, encrypted))
-
-    def _compute_fault_budgets(
-        self, rosters: list[list[int]], settings: AggregationSettings
-    ) -> list[int]:
-        is_approved = build_roster_matrix(rosters, self.rule.finding_count)
-        return aggregation.compute_fault_budgets(is_approved, settings)
-
-
-def build_roster_matrix(rosters: list[list[int]], finding_count: int) -> NDArray[np.bool_]:
-    """Return [site, finding]: whether the site's roster has the finding."""
-    is_approved = np.zeros((len(rosters), finding_count), np.bool_)
-    for row, roster in zip(is_approved, rosters, strict=True):
-        row[roster] = True
-    return is_approved
 
 
 @lru_cache(maxsize=8)

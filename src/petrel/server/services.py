@@ -34,6 +34,7 @@ from petrel.server.history.versions import VersionRecorder
 from petrel.server.membership_changes import MembershipChanges
 from petrel.server.migration import Migration
 from petrel.server.node_reports import NodeReporter
+from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.coordinator import Coordinator
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.publisher import Publisher
@@ -102,13 +103,14 @@ class Services:
         self.store = store = MetadataStore(self.etcd, self.supervisor)
         self.keys = keys = ClusterKeys(directory.path, store, peers)
         self.keyring = keyring = Keyring(config.cluster_id, keys.list_secrets)
+        self.epoch = epoch = StorageEpoch(index, store)
+        self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch, self.get_membership)
+        self.proxy_sets = proxy_sets = ProxySets(directory, store, blobs)
         self.planner = planner = RoundPlanner(
-            config.proxy_set,
+            proxy_sets,
             keyring,
             lambda name: store.snapshot.get(records.REFERENCE_LABELS, name),
         )
-        self.epoch = epoch = StorageEpoch(index, store)
-        self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch, self.get_membership)
         self.archive = archive = Archive(store, blobs)
         self.receipts = Receipts(store, blobs, archive, keyring)
         self.migration = Migration(store, blobs, archive, keyring, config.first_membership)
@@ -121,7 +123,7 @@ class Services:
         )
         self.resources = PipelineResources(peers, budget, data.temporary_path)
         self.gateway = Gateway(
-            config.proxy_set,
+            proxy_sets,
             store,
             self.receipts,
             planner,
@@ -135,13 +137,10 @@ class Services:
             peers, store, planner, reader, cache, lambda: bool(self.gateway.sessions)
         )
         self.standby_preparer = StandbyPreparer(peers, store, planner, reader, cache)
-        cell_count = config.proxy_set.image_count * len(config.proxy_set.findings)
-        self.attempt_budget = AttemptBudget(store, cell_count)
+        self.attempt_budget = AttemptBudget(store, proxy_sets.get_current_cell_count)
         self.resume_router = ResumeRouter(peers, self.gateway, keyring)
         self.workspaces = workspaces = Workspaces(store, planner, reader, keyring)
-        self.parents = parents = ParentStateCache(
-            store, blobs, config.proxy_set.image_count, len(config.proxy_set.findings)
-        )
+        self.parents = parents = ParentStateCache(store, blobs, proxy_sets)
         self.assembly = assembly = TeacherAssembly(workspaces, parents, blobs, epoch)
         self.worker = Worker(peers, store, workspaces, parents, assembly, blobs, keyring)
         self.scan_worker = ScanWorker(

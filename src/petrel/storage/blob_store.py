@@ -22,7 +22,8 @@ BLOCK_SIZE = 2**18
 WRITEBACK_BYTES = 2**20
 
 VersionKind = Literal["codes", "patch", "delta", "provisional", "residuals"]
-BlobKind = Literal[VersionKind, "state", "statistics", "receipts", "index", "keys", "history"]
+ProxySetKind = Literal["image-ids", "image-keys"]
+BlobKind = Literal[VersionKind, "state", "statistics", "receipts", "index", "keys", "history", ProxySetKind]
 VERSION_KINDS: tuple[BlobKind, ...] = get_args(VersionKind)
 FILE_NAME_PATTERN = re.compile(rf"({'|'.join(get_args(BlobKind))})-(\d+)-([0-9a-f]{{64}})")
 

@@ -43,7 +43,7 @@ def read_proxy_table(
         if not findings:
             _check_finding_columns(selection)
             findings = list(selection.names.values())
-        _check_finding_names(findings)
+        check_finding_names(findings)
         return image_ids, list(findings)
 
 
@@ -93,7 +93,7 @@ def _describe_metadata(table: SourceTable, column_index: int) -> str | None:
     return f"{table.describe_cell(int(is_invalid.argmax()), column_index)} is outside [-1, 1]"
 
 
-def _check_finding_names(findings: Sequence[str]) -> None:
+def check_finding_names(findings: Sequence[str]) -> None:
     if not 1 <= len(findings) <= MAX_FINDING_COUNT:
         raise TableError(
             f"the table has {len(findings)} finding columns; expected 1 to {MAX_FINDING_COUNT}, "

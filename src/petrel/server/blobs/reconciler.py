@@ -18,6 +18,7 @@ from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
 from petrel.server.concurrency import run_on_disk
 from petrel.server.epoch import StorageEpoch
 from petrel.server.history.files import get_blob_name
+from petrel.server.proxy_sets import list_proxy_set_blobs
 from petrel.storage.blob_store import BlobName
 
 RECONCILE_INTERVAL_SECONDS = 60
@@ -66,6 +67,7 @@ class BlobReconciler:
         state = (
             pointers[-1:],
             snapshot.get_all(HISTORY_FILES),
+            snapshot.count_records(records.PROXY_SETS),
             get_first_kept_version(snapshot),
             self._epoch.value,
             time.monotonic() // RECONCILE_INTERVAL_SECONDS,
@@ -123,6 +125,8 @@ class BlobReconciler:
         ]
         names += map(get_run_name, snapshot.get(records.KEY_INDEX) or [])
         names += map(get_blob_name, snapshot.get_all(HISTORY_FILES).values())
+        for proxy_set in snapshot.get_all(records.PROXY_SETS).values():
+            names += list_proxy_set_blobs(proxy_set)
         for version in list_versions(snapshot):
             if version.manifest.version >= first_kept_version:
                 names += list_version_blobs(version)

@@ -17,7 +17,7 @@ from petrel.rpc.tasks import FanOut
 from petrel.server import methods
 from petrel.server.concurrency import SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
-from petrel.storage.blob_store import BlobKind, BlobMissingError, BlobName, BlobStore
+from petrel.storage.blob_store import BLOCK_SIZE, BlobKind, BlobMissingError, BlobName, BlobStore
 
 TRANSFER_CHUNK_SIZE = 2**21
 LOCAL_WRITE_TIMEOUT_SECONDS = 1.0
@@ -93,6 +93,10 @@ class ReplicatedBlobs:
             return await run_on_disk(self.store.read_range, name, start, stop)
         await self.ensure_blob(name)
         return await run_on_disk(self.store.read_range, name, start, stop)
+
+    async def read_block(self, name: BlobName, offset: int) -> bytes:
+        """Return the bytes from `offset` to the end of its block. Raises ApiError."""
+        return await self.read_range(name, offset, (offset // BLOCK_SIZE + 1) * BLOCK_SIZE)
 
     async def scrub_blob(self, name: BlobName) -> None:
         """Hash the local copy again, and fetch the blob if that copy is absent or damaged."""

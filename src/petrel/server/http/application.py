@@ -3,6 +3,7 @@
 from aiohttp import web
 from cryptography import x509
 
+from petrel.protocol.upload_body import get_max_body_size
 from petrel.server.http.access import Authorizer
 from petrel.server.http.admission import SCHEDULER, STORE, admit_request
 from petrel.server.http.endpoints import EndpointHandlers
@@ -18,10 +19,12 @@ from petrel.server.http.operator.history import HistoryHandlers
 from petrel.server.http.operator.incidents import IncidentHandlers
 from petrel.server.http.operator.metrics import MetricsHandlers
 from petrel.server.http.operator.nodes import NodeHandlers
+from petrel.server.http.operator.proxy_sets import ProxySetUpdateHandlers
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.operator.quality import QualityHandlers
 from petrel.server.http.operator.status import StatusHandlers
 from petrel.server.http.probes import DocumentHandlers, ProbeHandlers
+from petrel.server.http.proxy_sets import ProxySetHandlers
 from petrel.server.http.rounds import RoundHandlers
 from petrel.server.http.router import Router, translate_errors
 from petrel.server.http.routes import get_routes
@@ -37,7 +40,9 @@ def create_application(services: Services) -> web.Application:
     application = web.Application(middlewares=[admit_request, translate_errors])
     application[STORE] = services.store
     # The labels are half of that size, which leaves as much for image IDs and retries.
-    application[SCHEDULER] = CpuScheduler(free_response_bytes=services.gateway.max_body_size)
+    application[SCHEDULER] = CpuScheduler(
+        lambda: get_max_body_size(*services.proxy_sets.get_newest_set().shape)
+    )
     authority_path = services.directory.peer_certificates.authority_path
     authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
     endpoints = EndpointHandlers(
@@ -55,16 +60,16 @@ def create_application(services: Services) -> web.Application:
 
 def _create_handlers(services: Services) -> list[object]:
     config, store, archive = services.directory.config, services.store, services.archive
-    keyring, rule, findings = services.keyring, services.planner.rule, config.proxy_set.findings
+    keyring, rule, proxy_sets = services.keyring, services.planner.rule, services.proxy_sets
     get_time = services.schedule_monitor.get_time
-    actions = OperatorActions(store, findings, get_time)
-    publications = PublicationReader(store, services.blobs, keyring)
+    actions = OperatorActions(store, proxy_sets, get_time)
+    publications = PublicationReader(store, proxy_sets, services.blobs, keyring)
     reporter = services.node_reporter
     return [
         ProbeHandlers(services.health),
-        RoundHandlers(services.directory, store, services.receipts, services.keys, get_time),
+        ProxySetHandlers(config.cluster_id, store, proxy_sets, services.blobs),
+        RoundHandlers(store, services.receipts, services.keys, get_time),
         UploadHandlers(
-            config.proxy_set.id,
             store,
             services.gateway,
             services.resume_router,
@@ -75,9 +80,12 @@ def _create_handlers(services: Services) -> list[object]:
         SiteReportHandlers(store, services.receipts, services.upload_checker),
         SeenVersionHandlers(store, archive, services.keys, get_time),
         TeacherHandlers(store, archive, services.blobs),
-        StatusHandlers(config, store, archive, rule, reporter, publications, actions, get_time),
-        AdministrationHandlers(store, findings, actions),
-        FindingHandlers(config.proxy_set, store, keyring, rule, actions),
+        StatusHandlers(
+            config, store, proxy_sets, archive, rule, reporter, publications, actions, get_time
+        ),
+        AdministrationHandlers(store, proxy_sets, actions),
+        ProxySetUpdateHandlers(store, proxy_sets, services.blobs, keyring, actions),
+        FindingHandlers(proxy_sets, store, keyring, rule, actions),
         HistoryHandlers(store, archive, actions),
         QualityHandlers(store, services.version_recorder, services.site_recorder, actions),
         BackupHandlers(store, services.blobs, services.blob_reconciler, keyring, actions),

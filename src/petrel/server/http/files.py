@@ -37,11 +37,12 @@ async def send_file(
     read_block: RangeReader,
     idle_timeout_seconds: float,
     media_type: str = BINARY_MEDIA_TYPE,
+    is_immutable: bool = True,
 ) -> web.StreamResponse:
     headers = {
         "ETag": f'"{etag}"',
         "Accept-Ranges": "bytes",
-        "Cache-Control": "private, max-age=31536000, immutable",
+        "Cache-Control": "private, max-age=31536000, immutable" if is_immutable else "no-cache",
     }
     if any(tag.value in (etag, "*") for tag in request.if_none_match or ()):
         return web.Response(status=304, headers=headers)

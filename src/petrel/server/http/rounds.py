@@ -1,4 +1,4 @@
-"""The routes that describe the proxy set, the caller, the current round and receipts."""
+"""The routes that describe the current round and receipts."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -10,24 +10,18 @@ from aiohttp import web
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import records, rounds
-from petrel.metadata.rounds import get_limits
+from petrel.metadata import rounds
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.protocol.messages import (
     ROUND_STATE_HEADER,
     ROUND_WAIT_HEADER,
-    ProxySetInfo,
     Receipt,
     RoundInfo,
-    SiteInfo,
 )
 from petrel.protocol.privacy_settings import get_privacy_settings
 from petrel.server.blobs.receipts import Receipts
 from petrel.server.cluster_keys import ClusterKeys
-from petrel.server.concurrency import run_on_disk
-from petrel.server.config import IMAGE_IDS_FILE, NodeDirectory
 from petrel.server.http.access import ALL_ROLES, SITES, Caller
-from petrel.server.http.files import RANGE_HEADER, describe_file_responses, send_file
 from petrel.server.http.openapi import Content
 from petrel.server.http.responses import (
     create_json_response,
@@ -36,64 +30,16 @@ from petrel.server.http.responses import (
 from petrel.server.http.round_delays import describe_wait
 from petrel.server.http.routes import route
 from petrel.server.http.uploads import IdempotencyKey, RoundNumber, check_idempotency_key
-from petrel.storage.blob_store import BLOCK_SIZE
-from petrel.storage.disk import translate_disk_errors
 
 RECEIPT_RESPONSES = {200: Content("The receipt, with `teacher_version` once published.", Receipt)}
 
 
 @dataclass(frozen=True)
 class RoundHandlers:
-    directory: NodeDirectory
     store: MetadataStore
     receipts: Receipts
     keys: ClusterKeys
     get_time: Callable[[], datetime]
-
-    @route("GET", "/v1/proxy-set", ALL_ROLES)
-    async def get_proxy_set(self) -> ProxySetInfo:
-        """The identity, size and findings of the proxy set."""
-        proxy_set = self.directory.config.proxy_set
-        url = "/v1/proxy-set/image-ids"
-        return ProxySetInfo(proxy_set.id, proxy_set.image_count, proxy_set.findings, url)
-
-    @route(
-        "GET",
-        "/v1/proxy-set/image-ids",
-        ALL_ROLES,
-        responses=describe_file_responses("One ID per line.", "text/plain"),
-        raw_headers=[RANGE_HEADER],
-    )
-    async def get_image_ids(self, request: web.Request) -> web.StreamResponse:
-        """The image IDs, in the row order of uploads and teachers."""
-        path = self.directory.path / IMAGE_IDS_FILE
-
-        def read_block(offset: int) -> bytes:
-            with translate_disk_errors(), path.open("rb") as file:
-                file.seek(offset)
-                return file.read(BLOCK_SIZE)
-
-        with translate_disk_errors():
-            size = path.stat().st_size
-        etag = self.directory.config.proxy_set.id
-        timeout_seconds = get_limits(self.store.snapshot).idle_timeout_seconds
-        return await send_file(
-            request,
-            size,
-            etag,
-            lambda at: run_on_disk(read_block, at),
-            timeout_seconds,
-            "text/plain",
-        )
-
-    @route("GET", "/v1/site", SITES)
-    async def get_site(self, caller: Caller) -> SiteInfo:
-        """The caller's name and approved findings."""
-        config = self.directory.config
-        roster = self.store.snapshot.get_all(records.SITES)[caller.name].roster
-        findings = config.proxy_set.findings
-        approved = findings if roster is None else [findings[index] for index in roster]
-        return SiteInfo(caller.name, config.cluster_id, approved)
 
     @route(
         "GET", "/v1/rounds/current", ALL_ROLES, responses={200: Content("The round.", RoundInfo)}

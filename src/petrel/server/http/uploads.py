@@ -13,12 +13,13 @@ from aiohttp.http import HttpProcessingError
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata.attempts import UploadRequest
 from petrel.metadata.rounds import get_limits, get_newest_round
 from petrel.protocol import messages
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
-from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE
+from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, get_max_body_size
 from petrel.rpc.tasks import spawn_task
 from petrel.server.blobs.receipts import Receipts, compute_key_digests
 from petrel.server.http import digests
@@ -43,7 +44,9 @@ IdempotencyKey = Annotated[
     str, Meta(min_length=1, max_length=messages.MAX_IDEMPOTENCY_KEY_BYTES), "Equal in each retry."
 ]
 KeyHeader = Annotated[IdempotencyKey, Header(messages.IDEMPOTENCY_KEY_HEADER)]
-ProxySetHeader = Annotated[str, Header(messages.PROXY_SET_HEADER), "The proxy set's `id`."]
+ProxySetHeader = Annotated[
+    str, Header(messages.PROXY_SET_HEADER), "The `id` of the body's proxy set."
+]
 LengthHeader = Annotated[
     int, Meta(ge=1), Header(messages.UPLOAD_LENGTH_HEADER), "Bytes in the whole body."
 ]
@@ -76,7 +79,6 @@ PREDICTIONS = Content(
 
 @dataclass(frozen=True)
 class UploadHandlers:
-    proxy_set_id: str
     store: MetadataStore
     gateway: Gateway
     resume_router: ResumeRouter
@@ -111,7 +113,7 @@ class UploadHandlers:
         try:
             await self.gateway.admit_body(session.attempt_id)
             accept_body(request, is_stored=session.is_storing)
-            while chunk := await self._read_chunk(request):
+            while chunk := await read_chunk(request, self.store.snapshot):
                 await self.gateway.append_chunk(session, session.offset, chunk, is_last=False)
             commit = self.gateway.append_chunk(session, session.offset, b"", is_last=True)
             return _create_outcome_response(await _shield_from_disconnect(commit))
@@ -197,9 +199,10 @@ class UploadHandlers:
         content_id = None if declared_sha256 is None else secrets.token_hex(8)
         content_hash, is_complete = hashlib.sha256(), False
         while not is_complete:
-            chunk = await self._read_chunk(request)
+            chunk = await read_chunk(request, self.store.snapshot)
             if offset + len(chunk) == length:
-                chunk += await self._read_chunk(request)  # Surplus bytes must prevent the commit.
+                # Surplus bytes must prevent the commit.
+                chunk += await read_chunk(request, self.store.snapshot)
             is_complete = not chunk or request.content.at_eof() or offset + len(chunk) == length
             if declared_sha256 is not None:
                 content_hash.update(chunk)
@@ -225,14 +228,10 @@ class UploadHandlers:
         previous_id: str | None = None,
     ) -> UploadSession:
         check_idempotency_key(messages.IDEMPOTENCY_KEY_HEADER, key)
-        if proxy_set_id != self.proxy_set_id:
-            raise ApiError(
-                ErrorCode.PROXY_SET_MISMATCH,
-                f"{messages.PROXY_SET_HEADER} differs; expected {self.proxy_set_id}",
-            )
         sha256 = digests.get_upload_digest(request.headers, has_content=request.method == "PUT")
         is_movable = request.method == "POST" and previous_id is None
-        body = BodyDescription(request.content_type, length, sha256, is_movable)
+        body = BodyDescription(request.content_type, length, sha256, is_movable, proxy_set_id)
+        max_body_size = get_max_body_size(*self.gateway.find_proxy_set(body).shape)
         newest = get_newest_round(self.store.snapshot)
         limit = get_limits(self.store.snapshot).attempts_per_minute
         self.attempt_limiter.consume_token(caller.token_sha256, limit, newest.number)
@@ -240,7 +239,7 @@ class UploadHandlers:
         upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digests)
         # A .npy body cannot be smaller than its cells, even if its length is unknown.
         is_compact = body.media_type in MAGIC_BY_MEDIA_TYPE
-        body_length = length or (0 if is_compact else self.gateway.max_body_size)
+        body_length = length or (0 if is_compact else max_body_size)
         self.attempt_budget.check_attempt(caller.name, body_length, None)
         queue_seconds = get_connection(request).queue_seconds
         session = await self.gateway.start_upload(upload, body, previous_id)
@@ -261,20 +260,21 @@ class UploadHandlers:
             snapshot = await self.store.read_snapshot()
             return find_gateway(snapshot, round_number, caller.name, upload_id)
 
-    async def _read_chunk(self, request: web.Request) -> bytes:
-        """Return the next bytes of the body, or none at its end."""
-        try:
-            if chunk := request.content.read_nowait():
-                return chunk
-            limits = get_limits(self.store.snapshot)
-            async with asyncio.timeout(limits.idle_timeout_seconds):
-                return await request.content.readany()
-        except TimeoutError:
-            raise ApiError(
-                ErrorCode.BODY_TIMEOUT, "no bytes arrived for limits.idle_timeout_seconds"
-            ) from None
-        except (ConnectionError, HttpProcessingError, web.RequestPayloadError):
-            raise ApiError(ErrorCode.TRUNCATED_BODY, "the body ended early") from None
+
+async def read_chunk(request: web.Request, snapshot: Snapshot) -> bytes:
+    """Return the next bytes of the body, or none at its end."""
+    try:
+        if chunk := request.content.read_nowait():
+            return chunk
+        limits = get_limits(snapshot)
+        async with asyncio.timeout(limits.idle_timeout_seconds):
+            return await request.content.readany()
+    except TimeoutError:
+        raise ApiError(
+            ErrorCode.BODY_TIMEOUT, "no bytes arrived for limits.idle_timeout_seconds"
+        ) from None
+    except (ConnectionError, HttpProcessingError, web.RequestPayloadError):
+        raise ApiError(ErrorCode.TRUNCATED_BODY, "the body ended early") from None
 
 
 def check_idempotency_key(name: str, key: str) -> None:

@@ -5,6 +5,7 @@ Clients in debt together get at most SHARED_CPU_FRACTION of one core, however ma
 """
 
 import asyncio
+from collections.abc import Callable
 
 from petrel.server.listener.loop_load import LoopLoad
 from petrel.server.listener.token_bucket import TokenBucket
@@ -68,9 +69,9 @@ class CpuAccount:
 
 
 class CpuScheduler:
-    def __init__(self, free_response_bytes: int) -> None:
+    def __init__(self, get_free_response_bytes: Callable[[], int]) -> None:
         self.loop_load = LoopLoad()
-        self._free_response_bytes = free_response_bytes
+        self._get_free_response_bytes = get_free_response_bytes
         self._accounts: dict[str, CpuAccount] = {}
         self._round_number = 0
         self._waiting_client_count = 0
@@ -86,7 +87,7 @@ class CpuScheduler:
 
     def get_account(self, client: str) -> CpuAccount:
         if client not in self._accounts:
-            self._accounts[client] = CpuAccount(self, self._free_response_bytes)
+            self._accounts[client] = CpuAccount(self, self._get_free_response_bytes())
         return self._accounts[client]
 
     async def wait_for_repayment(self, debt_seconds: float) -> float:

@@ -10,6 +10,7 @@ from petrel.aggregation.vote_formats import VOTE_FORMATS
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round, SavedUpload
+from petrel.metadata.rounds import get_finding_keys
 from petrel.protocol.errors import (
     ConflictError,
     IncompatibleError,
@@ -52,9 +53,12 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks], np.bool_)
     is_excluded = np.zeros_like(may_vote)
     rows = {site_index: row for row, site_index in enumerate(site_indices)}
+    finding_keys = get_finding_keys(snapshot, round_)
     for exclusion in unseal_exclusions(keyring, closure.sealed_exclusions, number):
         if exclusion.site_index in rows:
-            is_excluded[rows[exclusion.site_index], exclusion.finding_index] = True
+            is_excluded[rows[exclusion.site_index], finding_keys.index(exclusion.finding_key)] = (
+                True
+            )
     inputs = RoundInputs(
         number,
         round_.settings.aggregation,

@@ -19,13 +19,13 @@ class Exclusion(NamedTuple):
     """The site is excluded on the finding up to and including `last_round`."""
 
     site_index: int
-    finding_index: int
+    finding_key: int
     last_round: int
 
 
 class _Group(NamedTuple):
     last_round: int
-    finding_index: int
+    finding_key: int
     site_mask: bytes
     """One bit per site index, most significant first."""
 
@@ -41,7 +41,7 @@ def seal_exclusions(keyring: Keyring, exclusions: list[Exclusion]) -> bytes:
     """Beyond MAX_ENCODED_BYTES, leave out the exclusions that would expire first."""
     groups = defaultdict(list)
     for exclusion in exclusions:
-        groups[exclusion.last_round, exclusion.finding_index].append(exclusion.site_index)
+        groups[exclusion.last_round, exclusion.finding_key].append(exclusion.site_index)
     results, size = [], 0
     for key, site_indices in sorted(groups.items(), reverse=True):
         result = _Group(*key, np.packbits(np.bincount(site_indices)).tobytes())
@@ -60,8 +60,8 @@ def unseal_exclusions(keyring: Keyring, sealed: bytes | None, round_number: int)
     if isinstance(stored, list):
         return [exclusion for exclusion in stored if exclusion.last_round >= round_number]
     return [
-        Exclusion(site_index, finding_index, last_round)
-        for last_round, finding_index, site_mask in stored.results
+        Exclusion(site_index, finding_key, last_round)
+        for last_round, finding_key, site_mask in stored.results
         if last_round >= round_number
         for site_index in np.flatnonzero(np.unpackbits(np.frombuffer(site_mask, np.uint8))).tolist()
     ]
@@ -81,7 +81,7 @@ def add_exclusions(
     if not found:
         return None
     current = unseal_exclusions(keyring, sealed, round_number + 1) + found
-    newest = {(entry.site_index, entry.finding_index): entry for entry in current}
+    newest = {(entry.site_index, entry.finding_key): entry for entry in current}
     return seal_exclusions(keyring, list(newest.values()))
 
 

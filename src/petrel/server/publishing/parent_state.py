@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import math
 from dataclasses import dataclass
 from functools import partial
 
@@ -12,12 +13,14 @@ from petrel.aggregation.state import State, estimate_state
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
-from petrel.metadata.records import Version
+from petrel.metadata.records import ProxySet, Version
+from petrel.metadata.rounds import list_rounds
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.teacher_files import apply_patch
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
+from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.teacher_slices import STATE_DTYPE, decode_state
 
 # A new version's state is decoded once the downloads of that version have had time to finish.
@@ -30,57 +33,74 @@ class ParentState:
 
     cells: State
     sha256: str | None
+    is_converted: bool = False
+    """Whether the version has another proxy set, so that no patch can start from its codes."""
 
 
 class ParentStateCache:
     """Keeps one state, 2 bytes per cell. Its key is a digest, which a retraction cannot outdate."""
 
-    def __init__(
-        self, store: MetadataStore, blobs: ReplicatedBlobs, image_count: int, finding_count: int
-    ) -> None:
+    def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs, proxy_sets: ProxySets) -> None:
         self._store = store
         self._blobs = blobs
-        self._shape = (image_count, finding_count)
+        self._proxy_sets = proxy_sets
         self._states: dict[tuple[str | None, ...], ParentState] = {}
         self._loads = SingleFlight[tuple[str | None, ...], ParentState]()
 
-    async def preload_latest(self) -> None:
-        latest = get_latest_teacher(self._store.snapshot)
-        if latest is not None and _get_key(latest) not in self._states:
-            self._states.clear()
-            await asyncio.sleep(PRELOAD_DELAY_SECONDS_PER_CELL * self._shape[0] * self._shape[1])
-            if latest == get_latest_teacher(self._store.snapshot):
-                await self.load_state(latest.manifest.version)
+    def get_next_proxy_set(self) -> ProxySet:
+        """Return the set of the next round to be published."""
+        rounds = list_rounds(self._store.snapshot)
+        next_round = next((each for each in rounds if not each.is_finished), rounds[-1])
+        return self._proxy_sets.get_set(next_round.proxy_set_number)
 
-    async def load_state(self, version_number: int) -> ParentState:
-        """Return the state of a version, or of none for 0. Raises ApiError."""
+    async def preload_latest(self) -> None:
+        latest, proxy_set = get_latest_teacher(self._store.snapshot), self.get_next_proxy_set()
+        if latest is not None and _get_key(latest, proxy_set) not in self._states:
+            self._states.clear()
+            await asyncio.sleep(PRELOAD_DELAY_SECONDS_PER_CELL * math.prod(proxy_set.shape))
+            if latest == get_latest_teacher(self._store.snapshot):
+                await self.load_state(latest.manifest.version, proxy_set.number)
+
+    async def load_state(self, version_number: int, proxy_set_number: int) -> ParentState:
+        """Return the state of a version, or of none for 0, on a proxy set. Raises ApiError."""
+        proxy_set = self._proxy_sets.get_set(proxy_set_number)
         if version_number == 0:
-            return ParentState(np.zeros(self._shape, STATE_DTYPE), None)
+            return ParentState(np.zeros(proxy_set.shape, STATE_DTYPE), None)
         version = self._store.snapshot.get(records.VERSIONS, version_number) or (
             await self._store.read_snapshot()
         ).get(records.VERSIONS, version_number)
         if version is None:
             raise ConflictError(f"version {version_number} has no smoothing state")
-        key = _get_key(version)
+        key = _get_key(version, proxy_set)
         return self._states.get(key) or await self._loads.run(
-            key, partial(self._read_state, version)
+            key, partial(self._read_state, version, proxy_set)
         )
 
-    async def restore_state(self, version: Version) -> State:
-        """Return the state of any version that is not pruned. Raises ApiError.
+    async def restore_state(self, version: Version, proxy_set: ProxySet) -> State:
+        """Return the state of any version that is not pruned, on `proxy_set`. Raises ApiError.
 
         Without its residuals, each center is taken to be the published code.
         """
         number, blobs = version.manifest.version, get_teacher_blobs(version.manifest)
         is_archived = self._store.snapshot.get(records.VERSIONS, number) is None
         if version.state_kind == "residuals" and not is_archived:
-            return (await self.load_state(number)).cells
+            return (await self.load_state(number, proxy_set.number)).cells
         codes = await self._blobs.read_range(blobs["codes"])
         provisional = blobs.get("provisional")
         patch = await self._blobs.read_range(provisional) if provisional else None
-        return (await run_on_cpu(_estimate_state, codes, patch)).reshape(self._shape)
+        cells = await run_on_cpu(_estimate_state, codes, patch)
+        return await self._arrange_cells(cells, version, proxy_set)
 
-    async def _read_state(self, version: Version) -> ParentState:
+    async def _arrange_cells(self, cells: State, version: Version, target: ProxySet) -> State:
+        """Return the flat `cells` of `version` as [image, finding] of `target`."""
+        if version.manifest.proxy_set == target.id:
+            return cells.reshape(target.shape)
+        source = self._proxy_sets.find_set(version.manifest.proxy_set)
+        assert source is not None
+        mapping = await self._proxy_sets.load_mapping(source, target)
+        return await run_on_cpu(mapping.convert_cells, cells.reshape(source.shape), 0)
+
+    async def _read_state(self, version: Version, proxy_set: ProxySet) -> ParentState:
         name, teacher_blobs = get_state_name(version), get_teacher_blobs(version.manifest)
         if name is None:
             raise ConflictError(f"version {version.manifest.version} has no smoothing state")
@@ -91,16 +111,18 @@ class ParentStateCache:
             codes = await self._blobs.read_range(teacher_blobs["codes"])
             provisional = await self._blobs.read_range(teacher_blobs["provisional"])
             cells = await run_on_cpu(_decode_files, codes, provisional, content)
+        cells = await self._arrange_cells(cells, version, proxy_set)
         cells.flags.writeable = False
         sha256 = await run_on_cpu(lambda: hashlib.sha256(cells.data).hexdigest())
-        state = ParentState(cells.reshape(self._shape), sha256)
-        self._states = {_get_key(version): state}
+        state = ParentState(cells, sha256, version.manifest.proxy_set != proxy_set.id)
+        self._states = {_get_key(version, proxy_set): state}
         return state
 
 
-def _get_key(version: Version) -> tuple[str | None, ...]:
+def _get_key(version: Version, proxy_set: ProxySet) -> tuple[str | None, ...]:
     manifest = version.manifest
-    return version.state_sha256, manifest.codes_sha256, manifest.provisional_sha256
+    digests = (version.state_sha256, manifest.codes_sha256, manifest.provisional_sha256)
+    return *digests, manifest.proxy_set, proxy_set.id
 
 
 def _decode_files(codes: bytes, provisional: bytes, residuals: bytes) -> State:

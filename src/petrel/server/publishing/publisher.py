@@ -25,7 +25,7 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.config import NodeConfig
 from petrel.server.methods import BuildKey, SyncOutcome, TeacherDigests
-from petrel.server.publishing.closed_round import ClosedRound, get_statistics_purpose
+from petrel.server.publishing.closed_round import get_statistics_purpose
 from petrel.server.publishing.manifests import describe_files
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.publishing.task_scheduler import dispatch_tasks
@@ -95,7 +95,7 @@ class Publisher:
             timer.end_stage("statistics_commit")
         key = BuildKey(number, parent_version, statistics_sha256)
         digests, acknowledgements = await self._build_teacher(workspace, key, timer)
-        manifest = self._create_manifest(workspace.closed, parent, digests)
+        manifest = self._create_manifest(workspace, parent, digests)
         version = Version(
             msgspec.Raw(msgspec.json.encode(self._keys.sign_document(manifest))),
             digests.files["residuals"],
@@ -206,9 +206,9 @@ class Publisher:
         return syncs.results
 
     def _create_manifest(
-        self, closed: ClosedRound, parent: Manifest | None, digests: TeacherDigests
+        self, workspace: RoundWorkspace, parent: Manifest | None, digests: TeacherDigests
     ) -> Manifest:
-        proxy_set, inputs = self._config.proxy_set, closed.inputs
+        closed, inputs = workspace.closed, workspace.closed.inputs
         snapshot = self._store.snapshot
         privacy = aggregation.describe_privacy(
             inputs.settings, parent.version + 1 if parent else 1, parent.privacy if parent else None
@@ -218,16 +218,13 @@ class Publisher:
             version=publication.get_next_version(snapshot),
             round=closed.round.number,
             parent_version=parent.version if parent else None,
-            proxy_set=proxy_set.id,
-            image_count=proxy_set.image_count,
-            findings=proxy_set.findings,
             privacy=publication.add_lost_privacy(snapshot, privacy),
             parent_signature=parent.signature if parent else None,
             published_at=datetime.now(UTC),
             privacy_settings=get_privacy_settings(closed.round.settings),
             algorithm_version=ALGORITHM_VERSION,
             retractions=parent.retractions if parent else [],
-            **describe_files(digests, proxy_set.image_count),
+            **describe_files(digests, workspace.plan.proxy_set),
         )
 
 

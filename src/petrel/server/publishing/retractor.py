@@ -49,11 +49,12 @@ class Retractor:
     ) -> tuple[Version, Acknowledgements]:
         """Return the signed child of `latest`, and the nodes that synced it. Raises ApiError."""
         restored = await self._find_restored_version(snapshot, latest, first_version)
-        parent = await self._parents.load_state(latest.version)
+        proxy_set = self._parents.get_next_proxy_set()
+        parent = await self._parents.load_state(latest.version, proxy_set.number)
         if restored is None:
             state = np.zeros_like(parent.cells)
         else:
-            state = await self._parents.restore_state(restored)
+            state = await self._parents.restore_state(restored, proxy_set)
         digests, names = await self._write_files(state, parent, latest.round)
         acknowledgements = await self._blobs.distribute_blobs(names)
         repeats_first_releases = await run_on_cpu(has_later_first_release, state, parent.cells)
@@ -68,7 +69,7 @@ class Retractor:
             privacy=publication.add_lost_privacy(snapshot, privacy),
             published_at=now,
             retractions=[*latest.retractions, retraction][-MAX_LISTED_RETRACTION_COUNT:],
-            **describe_files(digests, latest.image_count),
+            **describe_files(digests, proxy_set),
         )
         document = msgspec.Raw(msgspec.json.encode(self._keys.sign_document(manifest)))
         return Version(document, digests.files["residuals"], restored_number), acknowledgements

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
+from functools import partial
 
 import numpy as np
 
@@ -26,6 +27,7 @@ class RoundJob:
         self.closed = closed
         self.geometry = planner.get_plan(closed.round).geometry
         self.placement = planner.get_plan(closed.round).placement
+        self.load_sample_indices = partial(planner.load_sample_indices, closed.round)
         self._reader = reader
         self._uploads = [planner.describe_upload(closed.round, u) for u in closed.uploads]
         self._sample: Codes | None = None

@@ -13,7 +13,7 @@ from petrel.aggregation.collusion_scan import Selection
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import publication, records
 from petrel.metadata.records import Round
-from petrel.metadata.rounds import list_backlog, list_rounds
+from petrel.metadata.rounds import get_finding_keys, list_backlog, list_rounds
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ApiError, PostponedError
 from petrel.rpc.peers import Peers
@@ -62,7 +62,8 @@ class _Progress:
     failure_count: int = 0
     selections: dict[int, Selection] | None = None
     """By finding index, until the finding has been searched."""
-    exclusions: list[Exclusion] = field(default_factory=list)
+    pairs: list[tuple[int, int]] = field(default_factory=list)
+    """The (site index, finding index) pairs to exclude."""
 
 
 class ScanCoordinator:
@@ -112,7 +113,7 @@ class ScanCoordinator:
         while progress.failure_count < MAX_FAILURE_COUNT:
             if await self._run_scan(progress):
                 break
-        return [(entry.site_index, entry.finding_index) for entry in progress.exclusions]
+        return progress.pairs
 
     async def _attempt_scan(self, round_: Round) -> bool:
         """Return whether the scan has completed."""
@@ -121,7 +122,10 @@ class ScanCoordinator:
             self._progress = _Progress(request)
             await wait_for_downloads(self._store)
         if has_completed := await self._run_scan(self._progress):
-            await self._finish_scan(round_.number, self._progress.exclusions)
+            keys = get_finding_keys(self._store.snapshot, round_)
+            last_round = round_.number + round_.settings.aggregation.exclusion_round_count
+            found = [Exclusion(site, keys[i], last_round) for site, i in self._progress.pairs]
+            await self._finish_scan(round_.number, found)
             SCANS.labels("completed").inc()
         elif self._progress.failure_count >= MAX_FAILURE_COUNT:
             await self._skip_round(round_.number, f"{MAX_FAILURE_COUNT} attempts failed")
@@ -161,13 +165,12 @@ class ScanCoordinator:
             )
             progress.selections = dict(zip(findings, merged, strict=True))
         selections = progress.selections
-        last_round = request.round_number + scan.inputs.settings.exclusion_round_count
         batch_size = FIRST_SCAN_SEARCH_COUNT if request.precedes_publication else 1
         while batch := list(selections)[:batch_size]:
             self._worker.yield_to_round(request)
             searches = (run_on_cpu(scan.select_exclusions, i, selections[i]) for i in batch)
             for finding, sites in zip(batch, await asyncio.gather(*searches), strict=True):
-                progress.exclusions += [Exclusion(site, finding, last_round) for site in sites]
+                progress.pairs += [(site, finding) for site in sites]
                 del selections[finding]
 
     async def _skip_round(self, number: int, reason: str) -> None:

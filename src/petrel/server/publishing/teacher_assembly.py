@@ -38,7 +38,12 @@ class TeacherAssembly:
             raise ConflictError(f"round {key.round_number} is finished")
         if key not in workspace.builds:
             workspace.builds[key] = TeacherBuild(
-                key, workspace.plan.geometry, self._parents, self._blobs, self._epoch
+                key,
+                workspace.plan.geometry,
+                workspace.plan.proxy_set.number,
+                self._parents,
+                self._blobs,
+                self._epoch,
             )
         return workspace.builds[key]
 

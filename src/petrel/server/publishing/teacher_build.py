@@ -37,6 +37,7 @@ class TeacherBuild:
         self,
         key: BuildKey,
         geometry: Geometry,
+        proxy_set_number: int,
         parents: ParentStateCache,
         blobs: ReplicatedBlobs,
         epoch: StorageEpoch,
@@ -46,6 +47,7 @@ class TeacherBuild:
         """By shard index: this node's computing and sending of the slice."""
         self._key = key
         self._geometry = geometry
+        self._proxy_set_number = proxy_set_number
         self._parents = parents
         self._blobs = blobs
         self._epoch = epoch
@@ -115,7 +117,7 @@ class TeacherBuild:
 
     async def _write_files(self) -> SyncOutcome:
         store, number = self._blobs.store, self._key.round_number
-        parent = await self._parents.load_state(self._key.parent_version)
+        parent = await self._parents.load_state(self._key.parent_version, self._proxy_set_number)
         builder = await run_on_disk(TeacherBuilder, self._geometry, parent, store)
         while builder.shard_count < self._geometry.shard_count:
             indices = range(builder.shard_count, builder.shard_count + MAX_BATCH_SLICE_COUNT)

@@ -24,7 +24,7 @@ class TeacherBuilder:
         self.shard_count = 0
         """The number of slices appended so far."""
         kinds: list[BlobKind] = ["codes", "provisional", "residuals"]
-        if parent.sha256 is not None:
+        if parent.sha256 is not None and not parent.is_converted:
             kinds += ["patch", "delta"]
         self.writers = {kind: store.create_writer() for kind in kinds}
         self._geometry = geometry

@@ -93,13 +93,14 @@ class Worker:
 
     async def _compute_analysis(self, workspace: RoundWorkspace, request: AnalysisRequest) -> bytes:
         index, started_at = request.finding_index, time.monotonic()
-        (sample, reference), parent = await asyncio.gather(
+        (sample, reference), sample_indices, parent = await asyncio.gather(
             workspace.job.read_finding_sample(index),
-            self._parents.load_state(request.parent_version),
+            workspace.job.load_sample_indices(),
+            self._parents.load_state(request.parent_version, workspace.plan.proxy_set.number),
         )
         plan, read_sample = workspace.plan, workspace.plan.geometry.vote_format.read_sample
         votes, levels = read_sample(sample)
-        finding = aggregation.FindingSample(votes, parent.cells[plan.sample_indices, index], levels)
+        finding = aggregation.FindingSample(votes, parent.cells[sample_indices, index], levels)
         if plan.reference_labels:
             positions, labels = plan.reference_labels.select_finding(index)
             reference_votes = read_sample(reference)[0].take(positions, axis=1)
@@ -183,7 +184,7 @@ class Worker:
             return await run_on_cpu(combine_votes)
 
     async def _load_inputs(self, workspace: RoundWorkspace, key: BuildKey) -> ShardInputs:
-        parent = await self._parents.load_state(key.parent_version)
+        parent = await self._parents.load_state(key.parent_version, workspace.plan.proxy_set.number)
         statistics = await read_statistics_blob(
             key.round_number, key.statistics_sha256, self._blobs, self._keyring
         )

@@ -8,12 +8,12 @@ import structlog
 
 from petrel import aggregation
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Transaction
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records, rounds
 from petrel.metadata.records import Round, SavedUpload, Screening
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.fragments.reader import FragmentReader
-from petrel.server.round_plans import RoundPlanner, build_roster_matrix
+from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 
 NEAR_TIME = timedelta(seconds=3)
@@ -81,10 +81,9 @@ class Scheduler:
             return
         started_at = time.monotonic()
         if round_.settings.aggregation.enable_screening:
-            rosters = rounds.get_rosters(snapshot, round_.number, rule)
             suspended = rounds.get_suspended_sites(snapshot)
             uploads = [u for name, u in snapshot.get_all(table).items() if name not in suspended]
-            if await self._count_passing(round_, uploads, rosters, min_uploads) < min_uploads:
+            if await self._count_passing(snapshot, round_, uploads, min_uploads) < min_uploads:
                 self._failed_inputs, self._failed_at = inputs, time.monotonic()
                 logger.info("too few uploads pass screening", round=round_.number)
                 await asyncio.sleep(SCREENING_PAUSE_FACTOR * (time.monotonic() - started_at))
@@ -104,19 +103,21 @@ class Scheduler:
 
     async def _count_passing(
         self,
+        snapshot: Snapshot,
         round_: Round,
         uploads: list[SavedUpload],
-        rosters: dict[int, list[int]],
         min_uploads: int,
     ) -> int:
         planner, rule = self._planner, self._planner.rule
         samples = await self._reader.read_samples(
             [planner.describe_upload(round_, upload) for upload in uploads]
         )
-        may_vote = build_roster_matrix([rosters[u.site_index] for u in uploads], rule.finding_count)
+        site_indices, rosters = rounds.get_rosters(snapshot, round_)
+        rows = {site_index: row for row, site_index in enumerate(site_indices)}
+        may_vote = rosters[[rows[upload.site_index] for upload in uploads]]
 
         def count_passing() -> int:
-            budgets = rule.compute_fault_budgets([*rosters.values()], round_.settings.aggregation)
+            budgets = rule.compute_fault_budgets(rosters, round_.settings.aggregation)
             # An upload that agrees with a fault budget of others agrees with an honest one.
             min_peer_counts = [min(budget, min_uploads - 1) for budget in budgets]
             geometry = planner.get_plan(round_).geometry

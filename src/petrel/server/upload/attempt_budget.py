@@ -6,6 +6,7 @@ counts the attempts of all gateways in its mirror, so a site gains nothing by ch
 
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from petrel.etcd.store import MetadataStore
@@ -32,9 +33,9 @@ class _History:
 
 
 class AttemptBudget:
-    def __init__(self, store: MetadataStore, cell_count: int) -> None:
+    def __init__(self, store: MetadataStore, get_cell_count: Callable[[], int]) -> None:
         self._store = store
-        self._cell_count = cell_count
+        self._get_cell_count = get_cell_count
         self._shared_cells = TokenBucket(SHARED_BURST_CELLS, SHARED_CELLS_PER_SECOND)
         self._round_number = 0
         self._histories = defaultdict[str, _History](_History)
@@ -54,7 +55,7 @@ class AttemptBudget:
         live_attempts = self._store.snapshot.get(self._select_attempts(), site_name) or []
         history = self._histories[site_name]
         history.attempt_ids.update(attempt.id for attempt in live_attempts)
-        is_sparse = body_length * MAX_CELLS_PER_BYTE < self._cell_count
+        is_sparse = body_length * MAX_CELLS_PER_BYTE < self._get_cell_count()
         age_seconds = time.monotonic() - history.started_at
         free_count = (FREE_ATTEMPT_COUNT + age_seconds // FREE_ATTEMPT_INTERVAL_SECONDS) // (
             FREE_ATTEMPT_COUNT if is_sparse else 1
@@ -71,7 +72,7 @@ class AttemptBudget:
                 "without a receipt, and the node's capacity for further ones is in use",
             )
         if attempt_id is not None:
-            self._shared_cells.charge(self._cell_count)
+            self._shared_cells.charge(self._get_cell_count())
 
     def _select_attempts(self) -> Table[list[records.Attempt]]:
         """Return the newest round's table, and forget the histories of earlier rounds."""

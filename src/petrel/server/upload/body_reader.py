@@ -2,11 +2,14 @@
 
 from collections import deque
 
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, SliceCutter
+import numpy as np
+
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, EightBitFormat, SliceCutter
 from petrel.placement.geometry import Geometry
+from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
-from petrel.protocol.votes import Rows, get_block_image_count
+from petrel.protocol.votes import Probabilities, Rows, get_block_image_count
 
 # Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
 MAX_JOINED_CHUNK_BYTES = 4096
@@ -75,27 +78,50 @@ class BodyReader:
             stored_slice, images
         )
 
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self._geometry.image_count, self._geometry.finding_count
+
+    @property
+    def has_block(self) -> bool:
+        images = self._get_next_block()
+        if self._header is None or not images:
+            return False
+        return self._received_size >= self._header.get_offset(images.stop)
+
+    def read_probabilities(self) -> Probabilities:
+        """Return the next block [finding, image], instead of shards; requires `has_block`."""
+        header, data, images = self._take_block()
+        if header.has_votes:
+            rows = header.decode_votes(data, images)
+            return decode_codes(EightBitFormat().convert_block(rows, len(images)))
+        values = header.decode_values(data, images)
+        if values.dtype == np.uint8:
+            return decode_codes(values.view(np.uint8))
+        return values.view(np.float16)
+
     def _read_block(self) -> None:
-        assert self._header is not None
-        header, vote_format, start = (
-            self._header,
-            self._geometry.vote_format,
-            self._next_image_index,
-        )
-        images = range(start, min(start + self._block_image_count, self._geometry.image_count))
-        data = self._take_bytes(header.get_offset(images.stop) - header.get_offset(start))
+        (header, data, images), vote_format = self._take_block(), self._geometry.vote_format
         if header.has_votes:
             rows = vote_format.convert_block(header.decode_votes(data, images), len(images))
         else:
             rows = vote_format.encode_block(header.decode_values(data, images))
         self._cutter.add_block(rows, len(images))
+
+    def _get_next_block(self) -> range:
+        return range(self._next_image_index, self._geometry.image_count)[: self._block_image_count]
+
+    def _take_block(self) -> tuple[BodyHeader, bytes, range]:
+        assert self._header is not None
+        header, images = self._header, self._get_next_block()
         self._next_image_index = images.stop
+        size = header.get_offset(images.stop) - header.get_offset(images.start)
+        return header, self._take_bytes(size), images
 
     def _check_size(self) -> None:
         if self._header is None:
-            shape = (self._geometry.image_count, self._geometry.finding_count)
             prefix = b"".join(self._chunks)[:MAX_HEADER_BYTES]
-            self._header = parse_header(prefix, self._media_type, shape)
+            self._header = parse_header(prefix, self._media_type, self.shape)
             self._take_bytes(self._header.size)
         expected = self._header.get_offset(self._geometry.image_count)
         if max(self._length or 0, self._received_size) > expected:

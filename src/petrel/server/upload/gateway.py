@@ -15,7 +15,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import attempts, records
 from petrel.metadata.attempts import AlreadySaved, UploadRequest
-from petrel.metadata.records import Attempt, Round, SavedUpload, Site
+from petrel.metadata.records import Attempt, ProxySet, Round, SavedUpload, Site
 from petrel.metadata.rounds import get_newest_round
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import (
@@ -25,16 +25,17 @@ from petrel.protocol.errors import (
     OutcomeUnconfirmedError,
     StorageFullError,
 )
-from petrel.protocol.messages import Receipt
+from petrel.protocol.messages import PROXY_SET_HEADER, Receipt
 from petrel.protocol.upload_body import get_max_body_size
 from petrel.server.blobs.receipts import Receipts, encrypt_receipt
 from petrel.server.cluster_keys import ClusterKeys
-from petrel.server.config import ProxySetConfig
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.methods import UploadOutcome
+from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload.adoption import restore_body
 from petrel.server.upload.body_reader import BodyReader
+from petrel.server.upload.conversion import ConvertingPipeline
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
 from petrel.server.upload.session import BodyDescription, UploadSession
 from petrel.server.upload.states import Aborted, Storing, VerifyingRetry
@@ -51,7 +52,7 @@ logger = structlog.get_logger()
 class Gateway:
     def __init__(
         self,
-        proxy_set: ProxySetConfig,
+        proxy_sets: ProxySets,
         store: MetadataStore,
         receipts: Receipts,
         planner: RoundPlanner,
@@ -62,8 +63,7 @@ class Gateway:
     ) -> None:
         self.sessions: dict[str, UploadSession] = {}
         """By attempt ID, from before the attempt's registration until it is no longer live."""
-        self.max_body_size = get_max_body_size(proxy_set.image_count, len(proxy_set.findings))
-        self._proxy_set = proxy_set
+        self._proxy_sets = proxy_sets
         self._store = store
         self._receipts = receipts
         self._planner = planner
@@ -73,6 +73,18 @@ class Gateway:
         self._keyring = keyring
         self._keys = keys
 
+    def find_proxy_set(self, body: BodyDescription) -> ProxySet:
+        """Raises PROXY_SET_MISMATCH."""
+        current = self._proxy_sets.get_current_set()
+        if body.proxy_set_id is None:
+            return current
+        if (proxy_set := self._proxy_sets.find_set(body.proxy_set_id)) is None:
+            raise ApiError(
+                ErrorCode.PROXY_SET_MISMATCH,
+                f"{PROXY_SET_HEADER} names no set of this cluster; expected {current.id}",
+            )
+        return proxy_set
+
     async def start_upload(
         self, request: UploadRequest, body: BodyDescription, previous_id: str | None = None
     ) -> UploadSession:
@@ -80,13 +92,14 @@ class Gateway:
 
         It may adopt the stripes of the attempt `previous_id`, if that declared the same body.
         """
-        if body.length is not None and body.length > self.max_body_size:
+        max_body_size = get_max_body_size(*self.find_proxy_set(body).shape)
+        if body.length is not None and body.length > max_body_size:
             raise ApiError(
                 ErrorCode.BODY_TOO_LARGE,
                 f"the body has {body.length} bytes; a float16 or float32 array of this proxy set "
-                f"has at most {self.max_body_size}",
+                f"has at most {max_body_size}",
             )
-        session = UploadSession(secrets.token_hex(16), request, body, self.max_body_size)
+        session = UploadSession(secrets.token_hex(16), request, body, max_body_size)
         self.sessions[session.attempt_id] = session
         holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
         body_digest = self._compute_body_digest(request, body)
@@ -99,7 +112,7 @@ class Gateway:
             if isinstance(admission, AlreadySaved):
                 session.change_state(VerifyingRetry(admission.round_number))
             else:
-                self._start_storing(session, attempt, previous_id, *admission)
+                await self._start_storing(session, attempt, previous_id, *admission)
         return session
 
     async def admit_body(self, attempt_id: str) -> None:
@@ -195,7 +208,7 @@ class Gateway:
 
         return await self._decide_unless_saved(request, resolve_in_etcd())
 
-    def _start_storing(
+    async def _start_storing(
         self,
         session: UploadSession,
         attempt: Attempt,
@@ -204,14 +217,7 @@ class Gateway:
         site: Site,
     ) -> None:
         self._check_holders(attempt.holders, round_.membership)
-        plan = self._planner.get_plan(round_)
-        pipeline = Pipeline(
-            self._resources,
-            plan,
-            self._planner.describe_attempt(round_, site.index, attempt),
-            BodyReader(plan.geometry, session.body.media_type, session.body.length),
-            create_vote_hasher(self._keyring.get_secret(round_.number)),
-        )
+        pipeline = await self._create_pipeline(session.body, round_, site, attempt)
         previous = attempts.find_predecessor(
             self._store.snapshot, session.request, attempt, previous_id
         )
@@ -219,6 +225,25 @@ class Gateway:
             self._planner.describe_attempt(round_, site.index, previous) if previous else None
         )
         session.change_state(Storing(site.index, pipeline, predecessor))
+
+    async def _create_pipeline(
+        self, body: BodyDescription, round_: Round, site: Site, attempt: Attempt
+    ) -> Pipeline:
+        plan, proxy_set = self._planner.get_plan(round_), self.find_proxy_set(body)
+        image_count, finding_count = proxy_set.shape
+        geometry = replace(plan.geometry, image_count=image_count, finding_count=finding_count)
+        arguments = (
+            self._resources,
+            plan,
+            await self._planner.load_sample_indices(round_),
+            self._planner.describe_attempt(round_, site.index, attempt),
+            BodyReader(geometry, body.media_type, body.length),
+            create_vote_hasher(self._keyring.get_secret(round_.number)),
+        )
+        if proxy_set.id == plan.proxy_set.id:
+            return Pipeline(*arguments)
+        mapping = await self._proxy_sets.load_mapping(proxy_set, plan.proxy_set)
+        return ConvertingPipeline(*arguments, mapping)
 
     def _compute_body_digest(self, request: UploadRequest, body: BodyDescription) -> str | None:
         """Without a declared SHA-256, nothing would verify adopted bytes."""
@@ -295,13 +320,16 @@ class Gateway:
             if session.attempt_id in attempts.list_needed_attempts(snapshot, request.round_number):
                 raise
             return await self._resolve_aborted_attempt(request)
+        # The receipt counts only if its round is still the open one.
+        proxy_set, current = self.find_proxy_set(session.body), self._proxy_sets.get_current_set()
         unsigned = Receipt(
             request.site_name,
             request.round_number,
             request.idempotency_key,
-            self._proxy_set.id,
+            proxy_set.id,
             sha256,
             datetime.now(UTC),
+            None if current.id == proxy_set.id else current.id,
         )
         document = msgspec.json.encode(self._keys.sign_document(unsigned))
         upload = SavedUpload(

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from blake3 import blake3
 
+from petrel.aggregation.vote_formats import Indices
 from petrel.metadata.epochs import Acknowledgements
 from petrel.protocol.errors import ApiError
 from petrel.rpc.peers import Peers
@@ -51,6 +52,8 @@ class PipelineResources:
         self.free_buffer_bytes = budget.buffer_bytes
         self.input_slots = PrioritySemaphore(INPUT_BYTES_PER_ITERATION)
         self.transfer_slots = PrioritySemaphore(budget.transfer_bytes)
+        self.conversion_slots = asyncio.Semaphore(1)
+        """A ConvertingPipeline holds a slot while its whole body is in memory."""
 
     @property
     def waiting_count(self) -> int:
@@ -64,6 +67,7 @@ class Pipeline:
         self,
         resources: PipelineResources,
         plan: RoundPlan,
+        sample_indices: Indices,
         upload: StoredUpload,
         reader: BodyReader,
         vote_hasher: blake3,
@@ -71,7 +75,9 @@ class Pipeline:
         self.layout = upload.layout
         self.reader = reader
         self._resources = resources
-        self._encoder = StripeEncoder(plan, upload, vote_hasher, resources.temporary_directory)
+        self._encoder = StripeEncoder(
+            plan, sample_indices, upload, vote_hasher, resources.temporary_directory
+        )
         self._writer = StripeWriter(resources.peers, resources.outboxes, upload)
         self._transfers: deque[asyncio.Task[None]] = deque()
         self._charged_bytes = 0

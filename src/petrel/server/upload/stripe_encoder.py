@@ -23,10 +23,16 @@ class StripeEncoder:
     """A batch is a few consecutive stripes. Its slices are in memory until `spill_batch`."""
 
     def __init__(
-        self, plan: RoundPlan, upload: StoredUpload, vote_hasher: blake3, temporary_directory: Path
+        self,
+        plan: RoundPlan,
+        sample_indices: Indices,
+        upload: StoredUpload,
+        vote_hasher: blake3,
+        temporary_directory: Path,
     ) -> None:
         self.vote_hasher = vote_hasher
         self._plan = plan
+        self._sample_indices = sample_indices
         self._upload = upload
         self._temporary_directory = temporary_directory
         self._sample_parts: list[Rows] = []
@@ -54,7 +60,7 @@ class StripeEncoder:
         plaintext = rows.reshape(-1).data
         self.vote_hasher.update(plaintext)
         images = geometry.get_image_range(shard_index)
-        self._sample_parts += self._extract_votes(rows, images, self._plan.sample_indices)
+        self._sample_parts += self._extract_votes(rows, images, self._sample_indices)
         if labels := self._plan.reference_labels:
             self._reference_parts += self._extract_votes(rows, images, labels.image_indices)
         stripe, position = layout.locate_slice(shard_index)

@@ -12,6 +12,7 @@ from petrel.protocol.cluster_key import PROOF_HEADER
 from petrel.server.http.access import OBSERVERS, OPERATORS, Caller
 from petrel.server.http.openapi import Parameter
 from petrel.server.http.routes import Handler, route
+from petrel.server.proxy_sets import ProxySets
 
 Result = TypeVar("Result")
 
@@ -29,7 +30,7 @@ def operator_route(method: str, path: str) -> Callable[[Handler], Handler]:
 @dataclass(frozen=True)
 class OperatorActions:
     store: MetadataStore
-    findings: list[str]
+    proxy_sets: ProxySets
     get_time: Callable[[], datetime]
 
     async def run_action(
@@ -47,7 +48,8 @@ class OperatorActions:
 
         def decide_and_authorize(transaction: Transaction) -> Result:
             result = decide(transaction, *arguments, caller.name, now)
-            authorize_writes(transaction, caller.signed_challenge, self.findings, now, key_reason)
+            findings = self.proxy_sets.list_findings_by_key()
+            authorize_writes(transaction, caller.signed_challenge, findings, now, key_reason)
             return result
 
         return await self.store.run_transaction(decide_and_authorize)

@@ -10,13 +10,18 @@ from petrel.protocol.settings import flatten_settings
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.proxy_sets import ProxySets
 
 
 @dataclass(frozen=True)
 class AdministrationHandlers:
     store: MetadataStore
-    findings: list[str]
+    proxy_sets: ProxySets
     actions: OperatorActions
+
+    @property
+    def findings(self) -> list[str]:
+        return self.proxy_sets.list_findings_by_key()
 
     @operator_route("GET", "sites")
     async def list_sites(self) -> list[SiteDetails]:

@@ -20,7 +20,7 @@ from petrel.server.http.files import RANGE_HEADER, describe_file_responses, send
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE
 from petrel.server.http.operator.actions import OperatorActions
 from petrel.server.http.routes import route
-from petrel.storage.blob_store import BLOCK_SIZE, BlobName, parse_blob_name
+from petrel.storage.blob_store import parse_blob_name
 from petrel.storage.encryption import Keyring
 
 
@@ -62,9 +62,6 @@ class BackupHandlers:
         """One of those files. Its name has its SHA-256, so only a committed file can be named."""
         if (blob := parse_blob_name(name)) is None:
             raise NotFoundError(f"no file is named {name}")
-        size, read_block = await self.blobs.ensure_blob(blob), partial(self._read_block, blob)
+        size, read_block = await self.blobs.ensure_blob(blob), partial(self.blobs.read_block, blob)
         timeout_seconds = get_limits(self.store.snapshot).idle_timeout_seconds
         return await send_file(request, size, blob.sha256, read_block, timeout_seconds)
-
-    async def _read_block(self, name: BlobName, offset: int) -> bytes:
-        return await self.blobs.read_range(name, offset, (offset // BLOCK_SIZE + 1) * BLOCK_SIZE)

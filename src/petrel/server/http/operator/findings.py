@@ -17,17 +17,17 @@ from petrel.protocol.reference_labels import (
     ReferenceLabelsChange,
     ReferenceLabelsReport,
 )
-from petrel.server.config import ProxySetConfig
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
 from petrel.storage.encryption import Keyring
 
 
 @dataclass(frozen=True)
 class FindingHandlers:
-    proxy_set: ProxySetConfig
+    proxy_sets: ProxySets
     store: MetadataStore
     keyring: Keyring
     rule: RoundRule
@@ -37,12 +37,14 @@ class FindingHandlers:
     async def list_findings(self) -> list[FindingReport]:
         """Each finding's roster size and quorum in the newest round."""
         snapshot = await self.store.read_snapshot()
-        return reports.describe_unpublished_findings(snapshot, self.proxy_set.findings, self.rule)
+        findings = self.proxy_sets.get_current_set().findings
+        return reports.describe_unpublished_findings(snapshot, findings, self.rule)
 
     @operator_route("GET", "reference-labels")
     async def count_reference_labels(self) -> ReferenceLabelsReport:
         """The number of reference labels of each finding. The labels are never returned."""
-        snapshot, findings = await self.store.read_snapshot(), self.proxy_set.findings
+        snapshot = await self.store.read_snapshot()
+        findings = self.proxy_sets.get_newest_set().findings
         zeros = [0] * len(findings)
         empty_set = records.ReferenceLabelSet("", 0, zeros, zeros)
         label_set = snapshot.get(records.NEXT_REFERENCE_LABELS) or empty_set
@@ -58,21 +60,24 @@ class FindingHandlers:
         self, caller: Caller, body: ReferenceLabelsChange
     ) -> ReferenceLabelsReport:
         """Replace or remove the reference labels, from the next round."""
-        if body.proxy_set != self.proxy_set.id:
-            raise ConflictError(f"proxy_set is not the cluster's, which is {self.proxy_set.id}")
-        labels = ReferenceLabels.from_change(body)
-        labels.check_fit(self.proxy_set.image_count, self.proxy_set.findings)
-        content = msgspec.msgpack.encode(body)
-        label_set = records.ReferenceLabelSet(
-            self.keyring.compute_digest(REFERENCE_LABELS_PURPOSE, content.hex()).hex(),
-            len(labels.image_indices),
-            labels.count_labels(POSITIVE),
-            labels.count_labels(NEGATIVE),
-        )
-        await self.actions.run_action(
-            caller,
-            replace_reference_labels,
-            label_set if label_set.image_count else None,
-            self.keyring.seal(REFERENCE_LABELS_PURPOSE, content),
-        )
+        if body.proxy_set != (newest := self.proxy_sets.get_newest_set()).id:
+            raise ConflictError(f"proxy_set is not the cluster's newest, which is {newest.id}")
+        sealed = seal_reference_labels(self.keyring, ReferenceLabels.from_change(body), newest)
+        await self.actions.run_action(caller, replace_reference_labels, newest.number, *sealed)
         return await self.count_reference_labels()
+
+
+def seal_reference_labels(
+    keyring: Keyring, labels: ReferenceLabels, proxy_set: records.ProxySet
+) -> tuple[records.ReferenceLabelSet | None, bytes]:
+    """Return the record, or None without images, and the ciphertext. Raises InvalidInputError."""
+    labels.check_fit(proxy_set.image_count, proxy_set.findings)
+    content = msgspec.msgpack.encode(labels.to_change(proxy_set.id))
+    label_set = records.ReferenceLabelSet(
+        keyring.compute_digest(REFERENCE_LABELS_PURPOSE, content.hex()).hex(),
+        len(labels.image_indices),
+        labels.count_labels(POSITIVE),
+        labels.count_labels(NEGATIVE),
+    )
+    encrypted = keyring.seal(REFERENCE_LABELS_PURPOSE, content)
+    return label_set if label_set.image_count else None, encrypted

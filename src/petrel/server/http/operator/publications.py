@@ -10,10 +10,12 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import Closure
+from petrel.metadata.rounds import get_finding_keys
 from petrel.protocol.admin_messages import FindingReport
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.operator import reports
+from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.closed_round import read_statistics
 from petrel.server.publishing.exclusions import unseal_exclusions
 from petrel.storage.encryption import Keyring
@@ -41,8 +43,11 @@ async def read_site_categories(
 
 
 class PublicationReader:
-    def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs, keyring: Keyring) -> None:
+    def __init__(
+        self, store: MetadataStore, proxy_sets: ProxySets, blobs: ReplicatedBlobs, keyring: Keyring
+    ) -> None:
         self._store = store
+        self._proxy_sets = proxy_sets
         self._blobs = blobs
         self._keyring = keyring
         self._cached: Publication | None = None
@@ -52,7 +57,8 @@ class PublicationReader:
     ) -> list[tuple[int, int]]:
         """Return the round's excluded (site index, finding index) pairs. Raises ApiError."""
         exclusions = unseal_exclusions(self._keyring, closure.sealed_exclusions, number)
-        pairs = {(exclusion.site_index, exclusion.finding_index) for exclusion in exclusions}
+        keys = get_finding_keys(snapshot, snapshot.get_all(records.ROUNDS)[str(number)])
+        pairs = {(each.site_index, keys.index(each.finding_key)) for each in exclusions}
         first_version = snapshot.get(records.VERSIONS, 1)
         if first_version and first_version.manifest.round == number:
             # Only the statistics record the scan that precedes version 1.
@@ -77,9 +83,10 @@ class PublicationReader:
         )
         assert round_ is not None and closure is not None, "the latest round is never archived"
         categories = await read_site_categories(snapshot, number, self._blobs, self._keyring)
+        findings = self._proxy_sets.get_set(round_.proxy_set_number).findings
         self._cached = Publication(
             latest.manifest,
-            reports.describe_published_findings(round_, latest.manifest, closure, categories),
+            reports.describe_published_findings(round_, findings, latest.manifest, closure, categories),
             categories,
         )
         return self._cached

@@ -118,8 +118,8 @@ def describe_unpublished_findings(
 ) -> list[FindingReport]:
     """Predict the gaps from the rosters alone, as if every vote of the newest round counted."""
     round_ = get_newest_round(snapshot)
-    rosters = list(get_rosters(snapshot, round_.number, rule).values())
-    sizes = Counter(index for roster in rosters for index in roster)
+    _, rosters = get_rosters(snapshot, round_)
+    sizes = rosters.sum(axis=0).tolist()
     budgets = rule.compute_fault_budgets(rosters, round_.settings.aggregation)
     return [
         _describe_finding(finding, None, Counter({ELIGIBLE: sizes[index]}), budgets[index], round_)
@@ -128,17 +128,22 @@ def describe_unpublished_findings(
 
 
 def describe_published_findings(
-    round_: Round, manifest: Manifest, closure: Closure, categories: dict[str, list[str]]
+    round_: Round,
+    findings: Sequence[str],
+    manifest: Manifest,
+    closure: Closure,
+    categories: dict[str, list[str]],
 ) -> list[FindingReport]:
+    """`findings` are the round's. After a retraction, `manifest` may have a later proxy set."""
     return [
         _describe_finding(
             finding,
-            manifest.coverage[index],
+            manifest.coverage[manifest.findings.index(finding)],
             Counter(row[index] for row in categories.values()),
             closure.fault_budgets[index],
             round_,
         )
-        for index, finding in enumerate(manifest.findings)
+        for index, finding in enumerate(findings)
     ]
 
 

@@ -24,12 +24,14 @@ from petrel.server.http.operator.nodes import list_pending_steps
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.round_delays import find_remedy
 from petrel.server.node_reports import NodeReporter
+from petrel.server.proxy_sets import ProxySets
 
 
 @dataclass(frozen=True)
 class StatusHandlers:
     config: NodeConfig
     store: MetadataStore
+    proxy_sets: ProxySets
     archive: Archive
     rule: RoundRule
     node_reporter: NodeReporter
@@ -64,7 +66,7 @@ class StatusHandlers:
                 publication.findings
                 if publication
                 else reports.describe_unpublished_findings(
-                    snapshot, self.config.proxy_set.findings, rule
+                    snapshot, self.proxy_sets.get_current_set().findings, rule
                 )
             ),
         )
@@ -108,9 +110,11 @@ class StatusHandlers:
         await self.store.read_snapshot()
         if publication := await self.publications.read_latest():
             return messages.SiteCategories(
-                publication.manifest.round, self.config.proxy_set.findings, publication.sites
+                publication.manifest.round,
+                [f.finding for f in publication.findings],
+                publication.sites,
             )
-        return messages.SiteCategories(None, self.config.proxy_set.findings, {})
+        return messages.SiteCategories(None, self.proxy_sets.get_current_set().findings, {})
 
     def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:
         remedy = find_remedy(snapshot, round_, self.rule, self.get_time())

@@ -1,0 +1,74 @@
+"""`petrel proxy-set update`. The site distribution does not have this module."""
+
+from pathlib import Path
+
+import click
+
+from petrel.cli.column_options import finding_names_option, pass_column_options
+from petrel.cli.operator_support import (
+    Output,
+    needs_confirmation,
+    pass_operator_client,
+    yes_option,
+)
+from petrel.client.operator import OperatorClient
+from petrel.protocol.proxy_set_updates import ProxySetChange
+from petrel.provisioning.proxy_sets import read_proxy_set
+from petrel.tables.options import ColumnOptions
+
+
+@click.command()
+@click.argument(
+    "path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path)
+)
+@finding_names_option
+@pass_column_options
+@click.option("--dry-run", "is_dry_run", is_flag=True, help="Only print what would change.")
+@yes_option
+@pass_operator_client
+def update(
+    client: OperatorClient,
+    path: Path,
+    finding_names: tuple[str, ...],
+    column_options: ColumnOptions,
+    is_dry_run: bool,
+) -> Output:
+    """Replace the proxy set from the next round. For operators.
+
+    FILE is the whole new set, as for `petrel cluster init --proxy-set`. An image that it lacks is
+    withdrawn for ever. Once an upload is saved, this needs the cluster key.
+    """
+    click.echo(f"Reading {path}.", err=True)
+    successor = read_proxy_set(path, column_options, finding_names)
+    click.echo(f"Sending {successor.image_count:,} image IDs.", err=True)
+    request = client.prepare_proxy_set_update(successor.image_id_file, successor.findings)
+    if is_dry_run or needs_confirmation():
+        click.echo("Comparing them with the earlier sets.", err=True)
+        preview = client.update_proxy_set(request, is_preview=True)
+        if is_dry_run or preview.id == preview.predecessor:
+            return preview, _describe_change(preview, "would apply")
+        click.confirm(f"{_describe_change(preview, 'would apply')}\nContinue?", abort=True)
+    click.echo("Storing the set on a majority of the nodes.", err=True)
+    change = client.update_proxy_set(request)
+    return change, _describe_change(change, "applies")
+
+
+def _describe_change(change: ProxySetChange, verb: str) -> str:
+    if change.id == change.predecessor:
+        return f"No change: the cluster has proxy set {change.id} from round {change.first_round}."
+    order = "; the columns are reordered" if change.has_moved_findings else ""
+    lines = [
+        f"Proxy set {change.id} {verb} from round {change.first_round}.",
+        f"  Images: {change.image_count:,}, with {change.added_image_count:,} added and "
+        f"{change.moved_image_count:,} in another row",
+        f"  Withdrawn for ever: {change.withdrawn_image_count:,} images, of which "
+        f"{change.withdrawn_reference_image_count:,} have reference labels",
+        f"  Added findings: {', '.join(change.added_findings) or 'none'}{order}",
+        "Noise does not fully protect these scores:",
+        f"  Range images: {change.new_range_image_count:,} kept images become one, so that "
+        f"{change.range_image_count / change.image_count:.1%} of the set is or was one",
+        f"  Secret pool: {change.pool_image_count:,} images. It keeps its members where it can, "
+        "and replaces withdrawn ones",
+        "Each site abstains on what is new until it runs `petrel proxy-set accept`.",
+    ]
+    return "\n".join(lines)

@@ -1,0 +1,107 @@
+"""What the cluster reports for a token, and the proxy sets that it names, with their caches."""
+
+import logging
+from functools import partial
+from urllib.parse import quote
+
+import msgspec
+
+from petrel.client.errors import ProblemError, TransportError
+from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info, load_proxy_set
+from petrel.client.state import StateDirectory
+from petrel.client.transport import Transport
+from petrel.protocol.errors import ErrorCode
+from petrel.protocol.messages import ProxySetInfo, SiteInfo
+from petrel.protocol.proxy_set import CellMapping
+
+logger = logging.getLogger(__name__)
+
+
+class Enrolment(msgspec.Struct, frozen=True):
+    """`proxy_set` is the site's accepted set. An operator has no `site`, and the current set."""
+
+    site: SiteInfo | None
+    proxy_set: ProxySetInfo
+    is_current: bool = True
+    """Whether the open round has that set."""
+
+    def list_warnings(self) -> list[str]:
+        if self.proxy_set.successor is None or self.site is None:
+            return []
+        return [
+            "The cluster has a new proxy set. This site's uploads and teachers keep the order of "
+            "the set that it accepted, so it abstains on what is new. Score `petrel proxy-set "
+            "export --newest`, and then run `petrel proxy-set accept`."
+        ]
+
+
+class EnrolmentReader:
+    def __init__(self, transport: Transport, state: StateDirectory, token: str) -> None:
+        self._transport = transport
+        self._state = state
+        self._path = state.get_token_path(token)
+        self._proxy_set: ProxySet | None = None
+        self._mappings: dict[tuple[str, str], CellMapping] = {}
+
+    def read_stored(self) -> Enrolment | None:
+        return self._state.read_record(self._path, Enrolment)
+
+    def refresh_enrolment(self) -> Enrolment:
+        """Ask the cluster, and fall back to the stored answer.
+
+        Files can then be checked offline, and a retried upload always reaches its record.
+        """
+        stored = self.read_stored()
+        try:
+            enrolment = self._fetch_enrolment(retry_seconds=0 if stored else None)
+            if stored and stored.site and stored.proxy_set.number > enrolment.proxy_set.number:
+                # A restore has lost the acceptance, but the site's arrays keep their order.
+                return self.accept_proxy_set(stored.proxy_set.id)
+        except (ProblemError, TransportError) as error:
+            if stored is None:
+                raise
+            logger.info("Using the cached proxy set: %s", error)
+            return stored
+        if enrolment != stored:
+            self._state.write_record(self._path, enrolment)
+        return enrolment
+
+    def accept_proxy_set(self, proxy_set_id: str) -> Enrolment:
+        self._transport.send_request("POST", f"/v1/proxy-sets/{quote(proxy_set_id, '')}/accept")
+        enrolment = self._fetch_enrolment(retry_seconds=None)
+        self._state.write_record(self._path, enrolment)
+        return enrolment
+
+    def load_accepted_set(self, enrolment: Enrolment) -> ProxySet:
+        if self._proxy_set is None or self._proxy_set.id != enrolment.proxy_set.id:
+            self._proxy_set = load_proxy_set(enrolment.proxy_set, self._transport, self._state)
+        return self._proxy_set
+
+    def load_set(self, proxy_set_id: str) -> ProxySet:
+        """Return any set of the cluster; one that is cached needs no connection."""
+        if self._proxy_set is not None and self._proxy_set.id == proxy_set_id:
+            return self._proxy_set
+        path = self._state.get_proxy_set_path(proxy_set_id).with_suffix(".json")
+        if (info := self._state.read_record(path, ProxySetInfo)) is None:
+            info = fetch_proxy_set_info(self._transport, proxy_set_id)
+            self._state.write_record(path, info)
+        return load_proxy_set(info, self._transport, self._state)
+
+    def load_mapping(self, source_id: str, target: ProxySet) -> CellMapping:
+        if (key := (source_id, target.id)) not in self._mappings:
+            self._mappings = {key: self.load_set(source_id).build_mapping(target)}
+        return self._mappings[key]
+
+    def _fetch_enrolment(self, retry_seconds: float | None) -> Enrolment:
+        send_get = partial(self._transport.send_request, "GET", retry_seconds=retry_seconds)
+        current = send_get("/v1/proxy-set").decode(ProxySetInfo)
+        try:
+            site = send_get("/v1/site").decode(SiteInfo)
+        except ProblemError as error:
+            if error.code is not ErrorCode.FORBIDDEN:
+                raise
+            return Enrolment(None, current)
+        if site.proxy_set in (None, current.id):
+            return Enrolment(site, current)
+        accepted = send_get(f"/v1/proxy-sets/{site.proxy_set}").decode(ProxySetInfo)
+        return Enrolment(site, accepted, is_current=False)

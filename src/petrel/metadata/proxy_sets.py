@@ -1,0 +1,91 @@
+"""The transactions on proxy sets. A round keeps the set that was the newest when it opened."""
+
+from collections.abc import Sequence
+from datetime import datetime
+from typing import NamedTuple
+
+from msgspec.structs import asdict, replace
+
+from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.metadata import records
+from petrel.metadata.audit_log import record_action
+from petrel.metadata.enrolment import read_newest_round
+from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.membership import get_membership
+from petrel.metadata.publication import require_copies
+from petrel.metadata.records import ProxySet, ReferenceLabelSet
+from petrel.metadata.reference_labels import store_reference_labels
+from petrel.protocol.errors import ConflictError
+from petrel.protocol.proxy_set_updates import ProxySetChange
+
+
+def record_first_proxy_set(
+    transaction: Transaction, first: ProxySet, acknowledgements: Acknowledgements
+) -> None:
+    """Refer to the first set's image IDs. Idempotent. Raises ApiError."""
+    if transaction.get(records.PROXY_SETS, 0) is None:
+        _put_proxy_set(transaction, first, acknowledgements)
+
+
+class LabelConversion(NamedTuple):
+    """The reference labels of the next round, before and after a change of the proxy set."""
+
+    previous: ReferenceLabelSet | None
+    converted: ReferenceLabelSet | None
+    encrypted_labels: bytes
+
+
+def add_successor(
+    transaction: Transaction,
+    successor: ProxySet,
+    acknowledgements: Acknowledgements,
+    change: ProxySetChange,
+    labels: LabelConversion,
+    actor: str,
+    now: datetime,
+) -> ProxySetChange:
+    """Apply `successor` from the next round; return `change` with that round. Idempotent.
+
+    Raises ConflictError unless all that it was derived from is unchanged.
+    """
+    if (stored := transaction.get(records.PROXY_SETS, successor.number)) is not None:
+        if stored.id != successor.id:
+            raise ConflictError("another update of the proxy set came first; repeat the command")
+        return replace(change, first_round=stored.first_round)
+    predecessor = transaction.snapshot.get_all(records.PROXY_SETS)[str(successor.number - 1)]
+    first_round = read_newest_round(transaction).number + 1
+    if successor.first_round <= predecessor.first_round < first_round:
+        raise ConflictError("the previous update took effect meanwhile; repeat the command")
+    if transaction.get(records.NEXT_REFERENCE_LABELS) != labels.previous:
+        raise ConflictError("the reference labels changed meanwhile; repeat the command")
+    _put_proxy_set(transaction, replace(successor, first_round=first_round), acknowledgements)
+    store_reference_labels(transaction, labels.converted, labels.encrypted_labels)
+    change = replace(change, first_round=first_round)
+    record_action(transaction, now, actor, "proxy-set.update", **asdict(change))
+    return change
+
+
+def accept_proxy_set(transaction: Transaction, site_name: str, number: int) -> None:
+    """Idempotent. The number only increases, which bounds the writes of a site."""
+    if (transaction.get(records.ACCEPTED_PROXY_SETS, site_name) or 0) < number:
+        transaction.put(records.ACCEPTED_PROXY_SETS, site_name, number)
+
+
+def get_accepted_proxy_set(
+    snapshot: Snapshot, proxy_sets: Sequence[ProxySet], site_name: str
+) -> ProxySet:
+    """A site starts with the set of its first round."""
+    first_round = snapshot.get_all(records.SITES)[site_name].first_round
+    initial = max(each.number for each in proxy_sets if each.first_round <= first_round)
+    return proxy_sets[max(initial, snapshot.get(records.ACCEPTED_PROXY_SETS, site_name) or 0)]
+
+
+def _put_proxy_set(
+    transaction: Transaction, proxy_set: ProxySet, acknowledgements: Acknowledgements
+) -> None:
+    # Nodes delete the unreferenced blobs of archived rounds.
+    if transaction.get(records.ROUNDS, proxy_set.blob_round) is None:
+        raise ConflictError(f"round {proxy_set.blob_round} is archived; repeat the command")
+    transaction.require_unchanged(records.MEMBERSHIP)
+    require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
+    transaction.put(records.PROXY_SETS, proxy_set.number, proxy_set)

@@ -1,0 +1,130 @@
+"""The operator API that replaces the proxy set."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records
+from petrel.metadata.proxy_sets import LabelConversion, add_successor
+from petrel.metadata.records import ReferenceLabelSet
+from petrel.metadata.rounds import get_newest_round, get_settings
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, InvalidInputError
+from petrel.protocol.proxy_set import compute_proxy_set_id
+from petrel.protocol.proxy_set_updates import (
+    MAX_IMAGE_ID_FILE_BYTES,
+    ProxySetChange,
+    ProxySetUpdate,
+    StoredImageIds,
+)
+from petrel.protocol.reference_labels import ReferenceLabels
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu, run_on_disk, run_with_fsync
+from petrel.server.http.access import OPERATORS, Caller
+from petrel.server.http.openapi import Content
+from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.operator.findings import seal_reference_labels
+from petrel.server.http.routes import route
+from petrel.server.http.uploads import read_chunk
+from petrel.server.proxy_set_successors import Successor, SuccessorPlanner
+from petrel.server.proxy_sets import ProxySets
+from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
+from petrel.storage.blob_store import BlobName, parse_blob_name
+from petrel.storage.encryption import Keyring
+
+
+@dataclass(frozen=True)
+class ProxySetUpdateHandlers:
+    store: MetadataStore
+    proxy_sets: ProxySets
+    blobs: ReplicatedBlobs
+    keyring: Keyring
+    actions: OperatorActions
+    update_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """An update holds two sets' image IDs in memory."""
+
+    @route(
+        "PUT",
+        "/v1/admin/proxy-set/image-ids",
+        OPERATORS,
+        raw_body=Content("UTF-8, with a newline after each ID.", media_types=["text/plain"]),
+    )
+    async def store_image_ids(self, request: web.Request) -> StoredImageIds:
+        """Store the image IDs of a successor. It changes nothing yet."""
+        if request.content_length is None or request.content_length > MAX_IMAGE_ID_FILE_BYTES:
+            raise ApiError(
+                ErrorCode.BODY_TOO_LARGE,
+                f"expected a Content-Length of at most {MAX_IMAGE_ID_FILE_BYTES}",
+            )
+        writer = await run_on_disk(self.blobs.store.create_writer)
+        while chunk := await read_chunk(request, self.store.snapshot):
+            await run_on_disk(writer.append, chunk)
+        number = get_newest_round(self.store.snapshot).number
+        name = await run_with_fsync(self.blobs.store.commit, writer, "image-ids", number)
+        await self.blobs.distribute_blobs([name])
+        return StoredImageIds(str(name))
+
+    @operator_route("POST", "proxy-set")
+    async def update_proxy_set(self, caller: Caller, body: ProxySetUpdate) -> ProxySetChange:
+        """Replace the proxy set from the next round, or with `is_preview` only describe that.
+
+        The newest set itself changes nothing, but supplies image IDs that a new cluster lacks.
+        """
+        if (name := parse_blob_name(body.image_ids)) is None or name.kind != "image-ids":
+            raise InvalidInputError(f"image_ids is {body.image_ids}; expected stored image IDs")
+        async with self.update_lock:
+            new_id = await run_on_cpu(
+                compute_proxy_set_id, await self.blobs.read_range(name), body.findings
+            )
+            await self.proxy_sets.supply_first_image_ids()
+            snapshot = await self.store.read_snapshot()
+            if (newest := self.proxy_sets.get_newest_set()).id == new_id:
+                if newest.image_ids_sha256 is None:
+                    await self.proxy_sets.record_first_image_ids(name)
+                return ProxySetChange(new_id, new_id, newest.first_round, newest.image_count)
+            if body.predecessor != newest.id:
+                raise ConflictError(f"predecessor is not the newest proxy set, {newest.id}")
+            return await self._add_successor(caller, body, new_id, name, snapshot)
+
+    async def _add_successor(
+        self, caller: Caller, body: ProxySetUpdate, new_id: str, name: BlobName, snapshot: Snapshot
+    ) -> ProxySetChange:
+        successor = await SuccessorPlanner(self.proxy_sets, self.blobs).plan_successor(
+            new_id,
+            name,
+            body.findings,
+            get_newest_round(snapshot),
+            get_settings(snapshot).aggregation,
+        )
+        previous = snapshot.get(records.NEXT_REFERENCE_LABELS)
+        label_set, encrypted = self._convert_labels(snapshot, previous, successor)
+        counts = [each.image_count if each else 0 for each in (previous, label_set)]
+        change = replace(successor.change, withdrawn_reference_image_count=counts[0] - counts[1])
+        if body.is_preview:
+            return change
+        keys_name = await run_with_fsync(
+            self.blobs.store.write_blob, "image-keys", name.round_number, successor.image_key_file
+        )
+        acknowledgements = await self.blobs.distribute_blobs([name, keys_name])
+        labels = LabelConversion(previous, label_set, encrypted)
+        return await self.actions.run_action(
+            caller, add_successor, successor.record, acknowledgements, change, labels
+        )
+
+    def _convert_labels(
+        self, snapshot: Snapshot, label_set: ReferenceLabelSet | None, successor: Successor
+    ) -> tuple[ReferenceLabelSet | None, bytes]:
+        if label_set is None:
+            return None, b""
+        encrypted = snapshot.get_all(records.REFERENCE_LABELS)[label_set.id]
+        content = self.keyring.unseal(REFERENCE_LABELS_PURPOSE, encrypted)
+        try:
+            labels = ReferenceLabels.from_bytes(content).convert_labels(successor.mapping)
+            return seal_reference_labels(self.keyring, labels, successor.record)
+        except InvalidInputError as error:
+            raise ConflictError(
+                f"the reference labels do not fit the new set: {error}. Replace or clear them first"
+            ) from error

@@ -1,0 +1,106 @@
+"""The routes of the proxy sets, and of a site's enrolment, which names the set that it accepted."""
+
+from dataclasses import dataclass
+from functools import partial
+from typing import Annotated
+
+from aiohttp import web
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
+from petrel.metadata.proxy_sets import accept_proxy_set
+from petrel.metadata.records import ProxySet
+from petrel.metadata.rounds import get_limits
+from petrel.protocol.errors import ConflictError, NotFoundError
+from petrel.protocol.messages import ProxySetInfo, SiteInfo
+from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.http.access import ALL_ROLES, SITES, Caller
+from petrel.server.http.files import RANGE_HEADER, describe_file_responses, send_file
+from petrel.server.http.routes import route
+from petrel.server.proxy_sets import ProxySets, get_image_ids_name
+
+ANONYMOUS_SDK_USER_AGENT = "python-urllib3/"
+
+ProxySetId = Annotated[str, "A proxy set's `id`."]
+image_ids_route = partial(
+    route,
+    "GET",
+    roles=ALL_ROLES,
+    responses=describe_file_responses("One ID per line.", "text/plain"),
+    raw_headers=[RANGE_HEADER],
+)
+
+
+@dataclass(frozen=True)
+class ProxySetHandlers:
+    cluster_id: str
+    store: MetadataStore
+    proxy_sets: ProxySets
+    blobs: ReplicatedBlobs
+
+    @route("GET", "/v1/proxy-set", ALL_ROLES)
+    async def get_current_proxy_set(self, request: web.Request, caller: Caller) -> ProxySetInfo:
+        """The identity, size and findings of the open round's proxy set."""
+        return self.proxy_sets.describe_set(self._select_current_set(request, caller))
+
+    @image_ids_route("/v1/proxy-set/image-ids")
+    async def get_current_image_ids(
+        self, request: web.Request, caller: Caller
+    ) -> web.StreamResponse:
+        """That set's image IDs, in the row order of uploads and teachers."""
+        proxy_set = self._select_current_set(request, caller)
+        return await self._send_image_ids(request, proxy_set, is_immutable=False)
+
+    @route("GET", "/v1/proxy-sets/{id}", ALL_ROLES)
+    async def get_proxy_set(self, id: ProxySetId) -> ProxySetInfo:
+        """Any proxy set that the cluster has had, or will have from the next round."""
+        return self.proxy_sets.describe_set(self._find_set(id))
+
+    @image_ids_route("/v1/proxy-sets/{id}/image-ids")
+    async def get_image_ids(self, request: web.Request, id: ProxySetId) -> web.StreamResponse:
+        """That set's image IDs."""
+        return await self._send_image_ids(request, self._find_set(id), is_immutable=True)
+
+    @route("POST", "/v1/proxy-sets/{id}/accept", SITES)
+    async def accept_proxy_set(self, caller: Caller, id: ProxySetId) -> SiteInfo:
+        """Record that the caller's arrays now have the order of this later set."""
+        number = self._find_set(id).number
+        if number < (accepted := self.proxy_sets.get_accepted_set(caller.name)).number:
+            raise ConflictError(f"this site has already accepted the later proxy set {accepted.id}")
+        await self.store.run_transaction(accept_proxy_set, caller.name, number)
+        await self.store.read_snapshot()
+        return await self.get_site(caller)
+
+    @route("GET", "/v1/site", SITES)
+    async def get_site(self, caller: Caller) -> SiteInfo:
+        """The caller's name, approved findings and accepted proxy set."""
+        roster = self.store.snapshot.get_all(records.SITES)[caller.name].roster
+        findings = self.proxy_sets.list_findings_by_key()
+        approved = findings if roster is None else [findings[key] for key in roster]
+        accepted = self.proxy_sets.get_accepted_set(caller.name)
+        return SiteInfo(caller.name, self.cluster_id, approved, accepted.id)
+
+    def _select_current_set(self, request: web.Request, caller: Caller) -> ProxySet:
+        """An SDK without its own User-Agent labels any array with the set that it gets here."""
+        is_site = self.store.snapshot.get_all(records.TOKENS)[caller.token_sha256].role == "site"
+        if is_site and request.headers.get("User-Agent", "").startswith(ANONYMOUS_SDK_USER_AGENT):
+            return self.proxy_sets.get_accepted_set(caller.name)
+        return self.proxy_sets.get_current_set()
+
+    def _find_set(self, proxy_set_id: str) -> ProxySet:
+        if (proxy_set := self.proxy_sets.find_set(proxy_set_id)) is None:
+            raise NotFoundError(f"the cluster has no proxy set {proxy_set_id[:64]}")
+        return proxy_set
+
+    async def _send_image_ids(
+        self, request: web.Request, proxy_set: ProxySet, is_immutable: bool
+    ) -> web.StreamResponse:
+        if proxy_set.image_ids_sha256 is None:
+            await self.proxy_sets.supply_first_image_ids()
+            await self.store.read_snapshot()
+        name = get_image_ids_name(self.proxy_sets.get_set(proxy_set.number))
+        size, read_block = await self.blobs.ensure_blob(name), partial(self.blobs.read_block, name)
+        timeout_seconds = get_limits(self.store.snapshot).idle_timeout_seconds
+        return await send_file(
+            request, size, proxy_set.id, read_block, timeout_seconds, "text/plain", is_immutable
+        )
