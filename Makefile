@@ -9,6 +9,7 @@ SLOW_TESTS := \
 	tests/admin/test_key_rotation.py \
 	tests/admin/test_node_commands.py \
 	tests/admin/test_openapi.py \
+	tests/admin/test_proxy_set_update.py \
 	tests/client/test_site_installation.py \
 	tests/history/test_pilot.py \
 	tests/history/test_quality.py \

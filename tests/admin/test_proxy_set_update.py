@@ -1,0 +1,198 @@
+"""Replacing the proxy set of a running cluster."""
+
+import io
+
+import msgspec
+import numpy as np
+import pytest
+
+from petrel import Client
+from petrel.aggregation import Aggregator
+from petrel.client.errors import PredictionError, ProblemError
+from petrel.client.operator import OperatorClient
+from petrel.protocol.codes import decode_codes, encode_by_finding
+from petrel.protocol.credentials import write_credentials
+from petrel.protocol.errors import ErrorCode
+from petrel.protocol.messages import Receipt
+from petrel.protocol.proxy_set import CellMapping
+from petrel.server.config import read_secrets
+from tests.admin.operator_support import (
+    SMALL_NETWORK_SETTINGS,
+    create_predictions,
+    run_command,
+    run_json_command,
+)
+from tests.admin.small_network import SHAPE, start_small_network
+from tests.admin.test_backup import lose_every_disk, start_restored_nodes
+from tests.shell_blocks import run_shell_block
+
+SAMPLE_SETTINGS = {"aggregation.sample_image_count": 200}
+OLD_IDS = [f"image-{index:07d}" for index in range(SHAPE[0])]
+OLD_FINDINGS = ["finding-00", "finding-01"]
+NEW_IDS = np.random.default_rng(0).permutation([*OLD_IDS[20:], *map(str, range(70))]).tolist()
+NEW_FINDINGS = ["finding-01", "added", "finding-00"]
+MAPPING = CellMapping(
+    np.array([OLD_IDS.index(name) if name in OLD_IDS else -1 for name in NEW_IDS]),
+    np.array([1, -1, 0]),
+)
+IS_KEPT = MAPPING.rows >= 0
+
+
+def convert_to_new_order(values):
+    """A reference that shares no code with CellMapping."""
+    converted = np.full((len(NEW_IDS), 3), np.nan, values.dtype)
+    for row, name in enumerate(NEW_IDS):
+        if name in OLD_IDS:
+            converted[row, [2, 0]] = values[OLD_IDS.index(name)]
+    return converted
+
+
+def write_table(directory, image_ids=NEW_IDS, findings=NEW_FINDINGS):
+    path, row_end = directory / "proxy-set.csv", "," * len(findings) + "\n"
+    path.write_text(f"image_id,{','.join(findings)}\n" + "".join(i + row_end for i in image_ids))
+    return path
+
+
+def put_array(client, round_number, proxy_set_id, values):
+    np.save(body := io.BytesIO(), values)
+    headers = {"Idempotency-Key": f"put-{round_number}", "Petrel-Proxy-Set": proxy_set_id}
+    path, transport = f"/v1/rounds/{round_number}/upload", client.transport
+    return transport.call_with_retries(
+        lambda endpoint: transport.send_once(
+            endpoint, "PUT", path, headers=headers, body=body.getvalue()
+        )
+    ).decode(Receipt)
+
+
+def create_aggregator(network, reference_labels):
+    rosters = np.ones((9, 2), bool)
+    rosters[7, 0] = False
+    settings = SMALL_NETWORK_SETTINGS | SAMPLE_SETTINGS
+    secret = read_secrets(network.cluster.get_node_directory(0)).cluster_secret
+    network.operator.approve_findings(["site-7"], ["finding-01"])
+    network.operator.set_reference_labels(reference_labels)
+    network.operator.abandon_round(1)
+    return Aggregator(
+        9,
+        *SHAPE,
+        rosters,
+        settings={name: value for name, value in settings.items() if "aggregation" in name},
+        secret=bytes.fromhex(secret),
+        reference_labels=reference_labels,
+    )
+
+
+def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, caplog):
+    with start_small_network(tmp_path, 3, SAMPLE_SETTINGS) as network:
+        operator, clients = network.operator, [network.create_client(i) for i in range(8)]
+        old_values = {i: create_predictions(SHAPE, i).astype(np.float16) for i in range(8)}
+        reference_labels = np.full(SHAPE, np.nan)
+        reference_labels[:100] = old_values[0][:100] > 0.2
+        aggregator = create_aggregator(network, reference_labels)
+        old_id = operator.get_proxy_set().id
+        network.upload_round(change=lambda index, _: old_values[index])
+
+        run_shell_block("proxy-set.md", 0, tmp_path)
+        write_table(tmp_path)
+        output = run_shell_block("proxy-set.md", 1, tmp_path)
+
+        assert "applies from round 3" in output and "350, with 70 added" in output
+        assert "20 images, of which 20 have reference labels" in output
+        network.close_round(2)
+        first = clients[1].get_latest_teacher()
+        expected = aggregator.combine_round(old_values, round_number=2)
+        assert np.array_equal(first.labels, expected, equal_nan=True)
+        aggregator.change_proxy_set(MAPPING.rows, MAPPING.columns)
+        run_shell_block("proxy-set.md", 2, tmp_path)
+        new_id = [clients[index].accept_proxy_set().id for index in (3, 4, 5, 6)][0]
+        for round_number in (3, 4):
+            uploads = {index: convert_to_new_order(values) for index, values in old_values.items()}
+            for index in (0, 3, 4, 5, 6):
+                added = create_predictions(uploads[index].shape, index).astype(np.float16)
+                uploads[index] = np.where(np.isnan(uploads[index]), added, uploads[index])
+                assert clients[index].upload_predictions(uploads[index]).round_proxy_set is None
+            receipts = [put_array(clients[2], round_number, old_id, old_values[2])]
+            for index in (1, 7):
+                receipts.append(clients[index].upload_predictions(old_values[index]))
+                rounded = decode_codes(encode_by_finding(old_values[index])).T
+                uploads[index] = convert_to_new_order(rounded)
+            assert {(r.proxy_set, r.round_proxy_set) for r in receipts} == {(old_id, new_id)}
+            network.close_round(round_number)
+            teacher = clients[0].wait_for_teacher(round_number, timeout=120)
+            assert (teacher.image_ids, teacher.findings) == (NEW_IDS, NEW_FINDINGS)
+            assert np.array_equal(teacher.labels, aggregator.combine_round(uploads), equal_nan=True)
+            assert (teacher.manifest.patch_sha256 is None) == (round_number == 3)
+            assert not np.isnan(teacher.labels[IS_KEPT][:, [0, 2]]).any()
+        assert "petrel proxy-set accept" in caplog.text
+        assert not np.isnan(clients[0].get_latest_teacher(include_provisional=True).labels).any()
+
+        # The accepted set belongs to the site, not to its state directory.
+        with Client(network.credentials[1], state_directory=tmp_path / "empty") as fresh:
+            for client in (clients[1], fresh):
+                view = client.get_latest_teacher()
+                assert view.image_ids == OLD_IDS and np.isnan(view.labels[:20]).all()
+                kept = convert_to_new_order(view.labels)[IS_KEPT][:, [0, 2]]
+                assert np.array_equal(kept, teacher.labels[IS_KEPT][:, [0, 2]])
+                view.save(tmp_path / "view.npy")
+            assert np.array_equal(fresh.get_cached_teacher().codes, view.codes)
+        with pytest.raises(PredictionError, match="shape"):
+            clients[1].upload_predictions(uploads[0])
+        with pytest.raises(ProblemError) as refusal:
+            put_array(clients[2], 5, "0" * 64, old_values[2])
+        assert refusal.value.code is ErrorCode.PROXY_SET_MISMATCH
+        old = clients[0].get_teacher(1)
+        assert old.image_ids == OLD_IDS and np.array_equal(old.codes, first.codes)
+        assert clients[7].get_site().findings == ["finding-01"]
+        categories = operator.get_site_categories()
+        assert categories.findings == NEW_FINDINGS
+        assert categories.sites["site-7"][1:] == ["not_approved"] * 2
+        assert network.list_actions().count("proxy-set.update") == 1
+
+
+def test_refusals_retraction_and_restore(tmp_path):
+    with start_small_network(tmp_path, 3) as network, network.create_client() as client:
+        operator, admin_path = network.operator, network.cluster.admin_credentials_path
+
+        def update(*table, credentials_path=admin_path, exit_code=1):
+            path = write_table(tmp_path, *table)
+            return run_command(credentials_path, "proxy-set", "update", path, exit_code=exit_code)
+
+        network.publish_round()
+        first = client.get_latest_teacher()
+        token_path = tmp_path / "token.toml"
+        write_credentials(token_path, operator.credentials)
+        assert "needs the cluster key" in update(credentials_path=token_path)
+        assert "cannot be removed" in update(NEW_IDS, ["finding-00"])
+        labels = np.full(SHAPE, np.nan)
+        labels[[0, 50], 0] = 1, 0
+        operator.set_reference_labels(labels)
+        assert "reference labels do not fit" in update()
+        operator.set_reference_labels(None)
+        # No round opens with this set, so it withdraws nothing.
+        update(OLD_IDS[:10], OLD_FINDINGS, exit_code=0)
+        assert "applies from round 3" in update(exit_code=0)
+        assert "No change" in update(exit_code=0)
+        network.publish_round()
+        assert "withdrawn earlier, such as 'image-0000003'" in update([*NEW_IDS, OLD_IDS[3]])
+        network.publish_round()
+
+        operator.retract_teachers(2, "test")
+
+        expected = convert_to_new_order(first.labels)
+        assert np.array_equal(client.get_teacher(4).labels, expected, equal_nan=True)
+        assert [f.finding for f in operator.get_status().findings] == NEW_FINDINGS
+        run_command(admin_path, "backup", "create", tmp_path / "backup")
+        client.accept_proxy_set()
+        with pytest.raises(ProblemError, match="already accepted"):
+            client.accept_proxy_set(first.proxy_set.id)
+        lose_every_disk(network)
+        run_command(admin_path, "backup", "restore", tmp_path / "backup", network.cluster.directory)
+        start_restored_nodes(network)
+
+        assert client.get_proxy_set().image_ids == NEW_IDS
+        with Client(network.credentials[1], state_directory=tmp_path / "empty") as fresh:
+            assert fresh.get_teacher(1).image_ids == OLD_IDS
+            assert fresh.get_teacher(4).image_ids == NEW_IDS
+        assert "withdrawn earlier" in update([*NEW_IDS, OLD_IDS[3]])
+        network.operator.resume_rounds()
+        assert network.publish_round(range(1, 8)) > 1000

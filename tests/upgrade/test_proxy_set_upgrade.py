@@ -1,0 +1,56 @@
+"""A proxy set's update on a cluster that the last release created, with that release's client."""
+
+import numpy as np
+
+from petrel import Client
+from tests.upgrade.released_cluster import SHAPE, ReleasedCluster, create_predictions
+
+SETTINGS = {
+    "round.min_uploads": 5,
+    "aggregation.min_contributors": 4,
+    "aggregation.max_faulty_fraction": 0,
+    "aggregation.quorum_margin": 2,
+    "aggregation.noise_sigma_logits": 0.01,
+}
+
+
+def test_released_client_keeps_its_order_until_it_accepts(tmp_path, release_python):
+    with ReleasedCluster(tmp_path / "cluster", release_python, SETTINGS) as cluster:
+        cluster.enrol_sites()
+
+        def run_released_client(index, *arguments, check=True):
+            path = cluster.get_site_path(index)
+            return cluster.run_command(release_python, path, *arguments, check=check)
+
+        def publish_round(number):
+            for index in range(6):
+                np.save(tmp_path / "upload.npy", create_predictions(1, index + 20))
+                run_released_client(index, "upload", tmp_path / "upload.npy")
+            cluster.end_round(number, "close")
+            with Client(cluster.sites[9], state_directory=tmp_path / "state") as client:
+                return client.wait_for_teacher(number, timeout=120)
+
+        for index in range(cluster.node_count):
+            cluster.kill_node(index)
+        for index in range(cluster.node_count):
+            cluster.upgrade_node(index)
+        cluster.wait_until_ready()
+        first = publish_round(1)
+        # Only the order changes, which no check of a shape would notice.
+        image_id_file = "".join(f"{name}\n" for name in first.image_ids[::-1]).encode()
+        operator = cluster.operator
+        change = operator.update_proxy_set(
+            operator.prepare_proxy_set_update(image_id_file, first.findings[::-1])
+        )
+        cluster.end_round(2, "abandon")
+
+        second = publish_round(3)
+
+        assert second.manifest.proxy_set == change.id and second.labels.shape == SHAPE
+        assert np.abs(second.labels - first.labels)[100:].mean() < 0.02
+        download = ["download", "--output", tmp_path / "teacher.npy"]
+        assert "another proxy set" in run_released_client(0, *download, check=False).stderr
+        cluster.send_request(cluster.sites[0], "POST", f"/v1/proxy-sets/{change.id}/accept")
+        run_released_client(0, *download)
+        labels = np.load(tmp_path / "teacher.npy")
+        assert np.array_equal(labels[::-1, ::-1], second.labels, equal_nan=True)
