@@ -162,7 +162,7 @@ def test_invalid_options_write_nothing(tmp_path, options, message):
 def test_saved_variants_give_the_same_proxy_set(tmp_path, content):
     initialize_from_csv(tmp_path / "clean", CLEAN_PROXY_SET.encode())
     result = initialize_from_csv(tmp_path / "variant", content.encode())
-    assert "cannot change later: Edema, Lung Opacity\n" in result.output
+    assert "cannot be removed later: Edema, Lung Opacity\n" in result.output
     clean, variant = (NodeDirectory(tmp_path / name / "node-0") for name in ("clean", "variant"))
     assert variant.config.proxy_set == clean.config.proxy_set
     assert variant.config.proxy_set.findings == ["Edema", "Lung Opacity"]

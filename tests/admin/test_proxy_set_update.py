@@ -2,14 +2,12 @@
 
 import io
 
-import msgspec
 import numpy as np
 import pytest
 
 from petrel import Client
 from petrel.aggregation import Aggregator
 from petrel.client.errors import PredictionError, ProblemError
-from petrel.client.operator import OperatorClient
 from petrel.protocol.codes import decode_codes, encode_by_finding
 from petrel.protocol.credentials import write_credentials
 from petrel.protocol.errors import ErrorCode
@@ -20,7 +18,6 @@ from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
     create_predictions,
     run_command,
-    run_json_command,
 )
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.admin.test_backup import lose_every_disk, start_restored_nodes

@@ -104,7 +104,9 @@ def test_upload_that_an_8_bit_client_left_unresolved_counts_once(
     round_number = network.get_round_number()
     fail_from_first_patch(interceptor, should_forward=True)
     with monkeypatch.context() as patch, pytest.raises(OutcomeUnknownError):
-        patch.setattr(site, "build_body", lambda _, __, loaded: build_codes_body(loaded.codes))
+        patch.setattr(
+            site, "build_body", lambda _, __, loaded, *___: build_codes_body(loaded.codes)
+        )
         Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
     with Client(credentials) as client:
         receipt = client.upload_predictions(PREDICTIONS)

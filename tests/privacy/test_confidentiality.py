@@ -112,6 +112,7 @@ class Observer:
                         round=round_number if is_read else UNOPENED_ROUND,
                         version=round_number,
                         upload_id=upload_id,
+                        id=self._proxy_set_id,
                         file="dashboard.js",
                         name=backup_files[0] if backup_files else "absent",
                         token_sha256="0" * 64,

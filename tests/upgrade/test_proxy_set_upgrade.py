@@ -3,6 +3,7 @@
 import numpy as np
 
 from petrel import Client
+from tests.release import install_release
 from tests.upgrade.released_cluster import SHAPE, ReleasedCluster, create_predictions
 
 SETTINGS = {
@@ -14,7 +15,8 @@ SETTINGS = {
 }
 
 
-def test_released_client_keeps_its_order_until_it_accepts(tmp_path, release_python):
+def test_released_client_keeps_its_order_until_it_accepts(tmp_path):
+    release_python = install_release(tmp_path)
     with ReleasedCluster(tmp_path / "cluster", release_python, SETTINGS) as cluster:
         cluster.enrol_sites()
 

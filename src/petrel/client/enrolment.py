@@ -40,6 +40,7 @@ class EnrolmentReader:
         self._transport = transport
         self._state = state
         self._path = state.get_token_path(token)
+        self._has_fetched = False
         self._proxy_set: ProxySet | None = None
         self._mappings: dict[tuple[str, str], CellMapping] = {}
 
@@ -62,9 +63,28 @@ class EnrolmentReader:
                 raise
             logger.info("Using the cached proxy set: %s", error)
             return stored
+        self._has_fetched = True
         if enrolment != stored:
             self._state.write_record(self._path, enrolment)
         return enrolment
+
+    def confirm_enrolment(self, proxy_set_id: str) -> Enrolment:
+        """Return the enrolment for a teacher of that set; ask the cluster only if it may differ.
+
+        Another machine of the site may have accepted a successor that the stored record lacks.
+        """
+        stored = self.read_stored()
+        if self._has_fetched and stored and stored.proxy_set.id == proxy_set_id:
+            return self.refresh_enrolment() if stored.proxy_set.successor else stored
+        return self.refresh_enrolment()
+
+    def preload_sets(self) -> None:
+        """Load what the next teacher will need."""
+        if (stored := self.read_stored()) is not None:
+            enrolment = self.confirm_enrolment(stored.proxy_set.id)
+            accepted = self.load_accepted_set(enrolment)
+            if not enrolment.is_current and (successor := enrolment.proxy_set.successor):
+                self.load_mapping(successor, accepted)
 
     def accept_proxy_set(self, proxy_set_id: str) -> Enrolment:
         self._transport.send_request("POST", f"/v1/proxy-sets/{quote(proxy_set_id, '')}/accept")

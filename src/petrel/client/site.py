@@ -326,11 +326,8 @@ class Client:
         the result marks them.
         """
         # Whatever does not depend on the new version is loaded before the wait.
-        if (enrolment := self._enrolments.read_stored()) is not None:
-            accepted = self._enrolments.load_accepted_set(enrolment)
-            if not enrolment.is_current and (successor := enrolment.proxy_set.successor):
-                with suppress(PetrelError), self.transport.override_retry_seconds(0):
-                    self._enrolments.load_mapping(successor, accepted)
+        with suppress(ProblemError, TransportError), self.transport.override_retry_seconds(0):
+            self._enrolments.preload_sets()
         waiter = ManifestWaiter(
             self.transport,
             round_number,
@@ -381,14 +378,7 @@ class Client:
         patch: StartedDownload | None = None,
     ) -> Teacher:
         codes = self._teachers.fetch_codes(manifest, on_progress, patch)
-        enrolment = self._enrolments.read_stored()
-        # Only with the cluster's newest set can the site not have accepted a later one elsewhere.
-        if (
-            enrolment is None
-            or enrolment.proxy_set.id != manifest.proxy_set
-            or enrolment.proxy_set.successor
-        ):
-            enrolment = self._enrolments.refresh_enrolment()
+        enrolment = self._enrolments.confirm_enrolment(manifest.proxy_set)
         for warning in enrolment.list_warnings():
             logger.warning("%s", warning)
         return self._build_teacher(manifest, codes, include_provisional, on_progress, enrolment)

@@ -136,7 +136,7 @@ class ProxySets:
     async def _store_first_image_ids(self) -> None:
         if (content := await run_on_disk(self._find_first_image_ids)) is None:
             self._may_have_first_image_ids = False
-            logger.warning("image IDs missing", remedy="run `petrel proxy-set update FILE`")
+            logger.warning("proxy set incomplete", remedy="run `petrel proxy-set update FILE`")
             return
         number = get_newest_round(self._store.snapshot).number
         name = await run_with_fsync(self._blobs.store.write_blob, "image-ids", number, content)
