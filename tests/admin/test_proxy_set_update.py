@@ -101,7 +101,7 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
         assert np.array_equal(first.labels, expected, equal_nan=True)
         aggregator.change_proxy_set(MAPPING.rows, MAPPING.columns)
         run_shell_block("proxy-set.md", 2, tmp_path)
-        new_id = [clients[index].accept_proxy_set().id for index in (3, 4, 5, 6)][0]
+        [new_id] = {clients[index].accept_proxy_set().id for index in (3, 4, 5, 6)}
         for round_number in (3, 4):
             uploads = {index: convert_to_new_order(values) for index, values in old_values.items()}
             for index in (0, 3, 4, 5, 6):

@@ -59,9 +59,12 @@ class ProxySetUpdateHandlers:
                 ErrorCode.BODY_TOO_LARGE,
                 f"expected a Content-Length of at most {MAX_IMAGE_ID_FILE_BYTES}",
             )
-        writer = await run_on_disk(self.blobs.store.create_writer)
+        writer, is_terminated = await run_on_disk(self.blobs.store.create_writer), False
         while chunk := await read_chunk(request, self.store.snapshot):
             await run_on_disk(writer.append, chunk)
+            is_terminated = chunk.endswith(b"\n")
+        if not is_terminated:
+            raise InvalidInputError("the body must have a newline after each image ID")
         number = get_newest_round(self.store.snapshot).number
         name = await run_with_fsync(self.blobs.store.commit, writer, "image-ids", number)
         await self.blobs.distribute_blobs([name])
