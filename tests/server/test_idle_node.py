@@ -26,6 +26,8 @@ def count_etcd_reads(cluster):
 
 def test_idle_node_sends_etcd_little_besides_the_leader_probe(tmp_path):
     with LocalCluster(tmp_path, 1) as cluster:
+        # A new cluster is not idle until it has stored its image IDs.
+        cluster.operator.download_proxy_set()
         started_at, initial_count = time.monotonic(), count_etcd_reads(cluster)
         time.sleep(5)
         read_count = count_etcd_reads(cluster) - initial_count
