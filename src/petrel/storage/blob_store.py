@@ -23,7 +23,9 @@ WRITEBACK_BYTES = 2**20
 
 VersionKind = Literal["codes", "patch", "delta", "provisional", "residuals"]
 ProxySetKind = Literal["image-ids", "image-keys"]
-BlobKind = Literal[VersionKind, "state", "statistics", "receipts", "index", "keys", "history", ProxySetKind]
+BlobKind = Literal[
+    VersionKind, "state", "statistics", "receipts", "index", "keys", "history", ProxySetKind
+]
 VERSION_KINDS: tuple[BlobKind, ...] = get_args(VersionKind)
 FILE_NAME_PATTERN = re.compile(rf"({'|'.join(get_args(BlobKind))})-(\d+)-([0-9a-f]{{64}})")
 

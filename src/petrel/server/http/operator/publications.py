@@ -86,7 +86,9 @@ class PublicationReader:
         findings = self._proxy_sets.get_set(round_.proxy_set_number).findings
         self._cached = Publication(
             latest.manifest,
-            reports.describe_published_findings(round_, findings, latest.manifest, closure, categories),
+            reports.describe_published_findings(
+                round_, findings, latest.manifest, closure, categories
+            ),
             categories,
         )
         return self._cached
