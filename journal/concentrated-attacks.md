@@ -31,6 +31,7 @@ Redescending flattens the honest votes' restoring force, and colluders simply vo
 | The fold's limit from the cell's total weight, not from chance | 13 excluded sites of 49 kept 1.2 to 2.3 on `digits` | 1.1 to 1.8: little gain, but one formula for both limits |
 | A contrast of at least 3 for every exclusion | 62 honest sites of `tabular` excluded at 1,000,000 images; theirs was 2.1 | None in the same six rounds |
 | Members must be nearer to their mean than to the rest, and a group is not searched twice | Up to 14 honest sites excluded beside the colluders of a finding | Up to 3 |
+| No second search on the signs of the votes | 26 honest sites of `backbones` (seed 404) excluded beside 36 colluders who lowered their level. Balanced sizes from the start: 0.21 to 0.59 | Those colluders are a family: 0.16 to 0.37. The search is about half as long |
 
 With no attack, nobody was excluded in three rounds of 55 networks of 40 to 600 sites, seeds 0 and 404.
 

@@ -68,16 +68,12 @@ class ScanModel:
 
 
 def fit_model(
-    sample: Codes,
-    rows: NDArray[np.intp],
-    group_size: int,
-    generator: np.random.Generator,
-    bound: float,
+    sample: Codes, rows: NDArray[np.intp], group_size: int, generator: np.random.Generator
 ) -> ScanModel:
     """Fit the model to `rows` of `sample` [site, image], in time linear in the sites."""
     images = generator.permutation(sample.shape[1])[: MAX_SAMPLE_VOTE_COUNT // len(rows)]
     sample = sample[rows].take(images, axis=1)
-    calibration = fit_calibration(sample, bound)
+    calibration = fit_calibration(sample)
     whitening = _fit_whitening(*calibration.compute_patterns(sample), generator)
     directions = whitening.compute_directions(_find_groups(whitening, group_size, generator))
     return ScanModel(rows, group_size, sample, calibration, whitening, directions)

@@ -9,6 +9,8 @@ from petrel.protocol.codes import NAN_CODE, Codes
 
 MIN_IMAGE_DEVIATION = 0.25
 """Relative to a typical image. It keeps near-unanimous images from being magnified."""
+MAX_PATTERN = 2.5
+"""In standard deviations."""
 MIN_CORRELATION = 0.2
 EPSILON = 1e-6
 
@@ -20,8 +22,6 @@ class Calibration:
     gains: Floats
     offsets: Floats
     inverse_deviations: Floats
-    bound: float
-    """Patterns are clipped to this many deviations. A bound below 1 is then scaled up to 1."""
 
     def compute_patterns(self, votes: Codes) -> tuple[Floats, Floats]:
         """Return the patterns and the 0-or-1 mask of the votes [site, image]; abstentions are 0."""
@@ -34,9 +34,8 @@ class Calibration:
         patterns *= mask
         patterns *= self.inverse_deviations
         variances = sum_squares(patterns) / (np.ones(len(mask), np.float32) @ mask + EPSILON)
-        patterns *= (variances + MIN_IMAGE_DEVIATION**2) ** -0.5 / min(self.bound, 1)
-        limit = max(self.bound, 1)
-        return patterns.clip(-limit, limit, out=patterns), mask
+        patterns *= (variances + MIN_IMAGE_DEVIATION**2) ** -0.5
+        return patterns.clip(-MAX_PATTERN, MAX_PATTERN, out=patterns), mask
 
     def compute_means(self, masked_values: Floats, mask: Floats) -> Floats:
         """Return each image's mean; sites that are noisier than the median site weigh less."""
@@ -45,7 +44,7 @@ class Calibration:
         return np.asarray(weights @ masked_values / (weights @ mask + EPSILON))
 
 
-def fit_calibration(sample: Codes, bound: float) -> Calibration:
+def fit_calibration(sample: Codes) -> Calibration:
     """Regress each site of `sample` [site, image] on the mean of the calibrated votes."""
     mask = (sample != NAN_CODE).astype(np.float32)
     shares = mask / np.maximum(mask.sum(axis=1, keepdims=True), 1)
@@ -54,7 +53,7 @@ def fit_calibration(sample: Codes, bound: float) -> Calibration:
     centered = (codes - code_means) * mask
     variances = (shares * centered * centered).sum(axis=1, keepdims=True) + 1
     ones = np.ones_like(variances)
-    calibration = Calibration(ones, 0 * ones, ones, bound)
+    calibration = Calibration(ones, 0 * ones, ones)
     for _ in range(3):
         values = (calibration.gains * codes + calibration.offsets) * mask
         reference = calibration.compute_means(values, mask)[:, None]
@@ -69,7 +68,7 @@ def fit_calibration(sample: Codes, bound: float) -> Calibration:
         # Without the floor, a site that copies the consensus would be magnified without bound.
         errors = np.maximum(errors, max(float(np.quantile(errors, 0.25)), 1))
         offsets = level + reference_means - gains * code_means
-        calibration = Calibration(gains, offsets, errors**-0.5, bound)
+        calibration = Calibration(gains, offsets, errors**-0.5)
     return calibration
 
 

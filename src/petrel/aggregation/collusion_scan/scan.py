@@ -22,8 +22,6 @@ MIN_GROUP_SIZE = 4
 """A few honest sites with one architecture often err together."""
 MIN_IMAGE_COUNT = 100
 REMAINING_SITES_PER_FAULT = 3
-SIZE_BOUND, SIGN_BOUND = 2.5, 0.15
-"""Colluders whose deviations share their size on every image stand out only in their signs."""
 THRESHOLD_FACTORS = (0.9, 1.1)
 """The range of a secret factor, so that colluders cannot place the decision where one honest vote
 flips it."""
@@ -35,11 +33,8 @@ class GroupTest(NamedTuple):
     min_group_size: int
 
 
-TESTS = {
-    SIZE_BOUND: [GroupTest(20, 5, MIN_GROUP_SIZE), GroupTest(5, 14, 12)],
-    SIGN_BOUND: [GroupTest(20, 7, 12)],
-}
-"""By the patterns' bound. Small groups share signs, or a few images, by chance."""
+TESTS = (GroupTest(20, 5, MIN_GROUP_SIZE), GroupTest(5, 14, 12))
+"""Small groups share a few images by chance."""
 
 
 @dataclass(frozen=True)
@@ -61,15 +56,13 @@ class RoundScan:
 
     def fit_panel_model(self, finding_index: int) -> ScanModel:
         """Return the model that `add_shard` needs."""
-        return self._fit_model(finding_index, PANEL_SITE_COUNT, SIZE_BOUND)
+        return self._fit_model(finding_index, PANEL_SITE_COUNT)
 
     def select_exclusions(self, finding_index: int, selection: Selection) -> list[int]:
         """Return the indices of the sites to exclude, given the selection of all images."""
         if len(selection.votes) < MIN_IMAGE_COUNT:
             return []
-        # Signs name a group's members less precisely, so they are only the second resort.
-        rows = self._find_rows(finding_index, selection, SIZE_BOUND)
-        rows = rows or self._find_rows(finding_index, selection, SIGN_BOUND)
+        rows = self._find_rows(finding_index, selection)
         site_indices = [self.inputs.site_indices[row] for row in dict.fromkeys(rows)]
         return site_indices[: self._count_excludable_sites(finding_index)]
 
@@ -84,12 +77,11 @@ class RoundScan:
             for site_index in self.select_exclusions(finding_index, selection)
         ]
 
-    def _find_rows(self, finding_index: int, selection: Selection, bound: float) -> list[int]:
+    def _find_rows(self, finding_index: int, selection: Selection) -> list[int]:
         budget = self.inputs.fault_budgets[finding_index]
-        if not (tests := [test for test in TESTS[bound] if test.min_group_size <= budget]):
-            return []
+        tests = [test for test in TESTS if test.min_group_size <= budget]
         factor = self._create_generator("threshold", finding_index).uniform(*THRESHOLD_FACTORS)
-        model = self._fit_model(finding_index, len(self.sample), bound)
+        model = self._fit_model(finding_index, len(self.sample))
         search = GroupSearch(model, selection)
         return [
             row
@@ -109,14 +101,14 @@ class RoundScan:
         min_count = REMAINING_SITES_PER_FAULT * self.inputs.fault_budgets[finding_index]
         return len(self._list_rows(finding_index)) - min_count
 
-    def _fit_model(self, finding_index: int, max_site_count: int, bound: float) -> ScanModel:
+    def _fit_model(self, finding_index: int, max_site_count: int) -> ScanModel:
         generator, rows = (
             self._create_generator("model", finding_index),
             self._list_rows(finding_index),
         )
         panel = np.sort(generator.permutation(rows)[:max_site_count])
         group_size = ceil(self.inputs.fault_budgets[finding_index] * len(panel) / len(rows))
-        return fit_model(self.sample[:, finding_index], panel, group_size, generator, bound)
+        return fit_model(self.sample[:, finding_index], panel, group_size, generator)
 
     def _create_generator(self, purpose: str, finding_index: int) -> np.random.Generator:
         purpose = f"collusion scan {purpose} {finding_index}"
