@@ -5,6 +5,7 @@ PYTEST := $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfil
 # Excluded from `make test`, which must take under 10 minutes on 2 cores.
 SLOW_TESTS := \
 	tests/admin/test_backup.py \
+	tests/admin/test_containers.py \
 	tests/admin/test_incidents.py \
 	tests/admin/test_key_rotation.py \
 	tests/admin/test_node_commands.py \

@@ -117,7 +117,7 @@ def test_advertised_addresses_differ_from_bound_ones(tmp_path):
     options = ["--hosts=a.test,b.test", "--public-port=8443"]
     run_cluster_command("init", tmp_path, *options, "--endpoints=https://x.test,https://y.test/")
     config = NodeDirectory(tmp_path / "node-1").config
-    assert config.bind_host == "0.0.0.0"
+    assert config.bind_host == "::"
     assert (config.nodes[1].host, config.nodes[1].public_port) == ("b.test", 8443)
     assert read_credentials(tmp_path / "admin.toml").endpoints[1] == "https://y.test"
     certificate = x509.load_pem_x509_certificate((tmp_path / "node-1/public.crt").read_bytes())
@@ -131,6 +131,8 @@ def test_advertised_addresses_differ_from_bound_ones(tmp_path):
         ([], "exactly one of --nodes and --hosts"),
         (["--hosts=a.test,,b.test"], "host '' is invalid"),
         (["--hosts=a.test:80"], "host 'a.test:80' is invalid"),
+        (["--hosts=fe80::1%eth0"], "is invalid; expected a DNS name or an IP address"),
+        (["--hosts=::1", "--endpoints=https://[1:2]"], "expected https://HOST"),
         (["--hosts=a.test", "--endpoints=http://a.test"], "expected https://HOST"),
         (["--nodes=2", "--public-port=443"], "bound twice"),
         (["--nodes=3", "--base-port=65520"], "above 65535"),

@@ -96,7 +96,7 @@ def test_ids_and_ports_are_not_shared(node_index, address, message):
     ("hosts", "public_port", "host", "expected_ports"),
     [
         (["localhost"] * 2, None, None, (7020, 7021)),
-        (["a.test", "b.test"], 443, "c.test", (443, 7021)),
+        (["a.test", "b.test"], 443, "c.test", (443, 7001)),
         (["a.test", "b.test"], 443, "a.test", (7020, 7021)),
     ],
 )

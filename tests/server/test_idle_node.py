@@ -8,6 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import wait_until
 
 
 def count_etcd_reads(cluster):
@@ -24,10 +25,17 @@ def count_etcd_reads(cluster):
     )
 
 
+def count_reads_in_two_seconds(cluster):
+    initial_count = count_etcd_reads(cluster)
+    time.sleep(2)
+    return count_etcd_reads(cluster) - initial_count
+
+
 def test_idle_node_sends_etcd_little_besides_the_leader_probe(tmp_path):
     with LocalCluster(tmp_path, 1) as cluster:
-        # A new cluster is not idle until it has stored its image IDs.
+        # A new cluster is not idle until it has stored and confirmed its image IDs.
         cluster.operator.download_proxy_set()
+        wait_until(lambda: count_reads_in_two_seconds(cluster) <= 2, timeout=60)
         started_at, initial_count = time.monotonic(), count_etcd_reads(cluster)
         time.sleep(5)
         read_count = count_etcd_reads(cluster) - initial_count

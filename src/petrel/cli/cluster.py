@@ -3,7 +3,7 @@
 import signal
 import sys
 import time
-from ipaddress import IPv4Address
+from ipaddress import IPv4Address, IPv6Address, ip_address
 from pathlib import Path
 
 import click
@@ -29,7 +29,7 @@ from petrel.provisioning import (
 )
 from petrel.provisioning.certificates import DEFAULT_VALIDITY_DAYS
 from petrel.provisioning.node_processes import start_node_process, stop_node_processes
-from petrel.server.config import NodeDirectory
+from petrel.server.config import IMAGE_IDS_FILE, NodeDirectory
 from petrel.tables.options import ColumnOptions
 
 DEFAULT_IMAGE_COUNT = 10_000
@@ -59,13 +59,15 @@ def cluster() -> None:
     type=PORT,
     default=node_addresses.DEFAULT_BASE_PORT,
     show_default=True,
-    help="Node i uses four ports from this port + 10i.",
+    help="The i-th node of a host uses four ports from this port + 10i.",
 )
 @click.option("--public-port", type=PORT, help="One site-facing port for all nodes, such as 443.")
 @click.option(
     "--endpoints", metavar="URL1,URL2,...", help="The URL by which sites reach each node."
 )
-@click.option("--bind-host", type=IPv4Address, help="The address on which the nodes listen.")
+@click.option(
+    "--bind-host", type=ip_address, metavar="IP", help="The address on which the nodes listen."
+)
 @click.option(
     "--images",
     "image_count",
@@ -110,7 +112,7 @@ def initialize_cluster(
     base_port: int,
     public_port: int | None,
     endpoints: str | None,
-    bind_host: IPv4Address | None,
+    bind_host: IPv4Address | IPv6Address | None,
     image_count: int | None,
     finding_count: int | None,
     proxy_set_path: Path | None,
@@ -172,6 +174,11 @@ def initialize_cluster(
         click.echo(f"Start it with: petrel cluster up {directory}")
     else:
         click.echo("Copy each node directory to its host and start it with: petrel node run PATH")
+        if proxy_set_path and (directory / IMAGE_IDS_FILE).exists():
+            click.echo(
+                "The image IDs are too large for a node directory. Once the nodes run, send them "
+                f"with the same table options: petrel proxy-set update {proxy_set_path}"
+            )
 
 
 @cluster.command("up")

@@ -55,7 +55,7 @@ def update(
 
 def _describe_change(change: ProxySetChange, verb: str) -> str:
     if change.id == change.predecessor:
-        return f"No change: the cluster has proxy set {change.id} from round {change.first_round}."
+        return f"No change: the cluster has proxy set {change.id}, with its image IDs."
     order = "; the columns are reordered" if change.has_moved_findings else ""
     lines = [
         f"Proxy set {change.id} {verb} from round {change.first_round}.",

@@ -3,6 +3,7 @@
 admin.toml          the first operator's credentials
 authorities/        the site-facing and the peer certificate authority; no node needs their keys
                     (peer.key is also the cluster key of petrel.protocol.cluster_key)
+image-ids.txt       the first proxy set's image IDs, if they are too large for a node directory
 node-0/, ...        the node directories of petrel.server.config
 node-I/removed      marks the directory of a node that `petrel node remove` has removed
 """
@@ -38,6 +39,8 @@ from petrel.server import config
 from petrel.server.config import ConfigError, NodeConfig, NodeDirectory, NodeSecrets, ProxySetConfig
 
 ADMIN_CREDENTIALS_FILE = "admin.toml"
+MAX_NODE_IMAGE_ID_BYTES = 2**19
+"""Keeps a node directory under 1 MiB, the limit of a Kubernetes secret."""
 REMOVED_FILE = "removed"
 
 
@@ -125,7 +128,12 @@ def create_cluster_directory(
     Credentials also trust the PEM text `extra_ca_certificate`. Raises ConfigError, having written
     nothing, if `path` holds any part of a cluster.
     """
-    for pattern in (ADMIN_CREDENTIALS_FILE, AUTHORITY_DIRECTORY, "node-[0-9]*"):
+    for pattern in (
+        ADMIN_CREDENTIALS_FILE,
+        AUTHORITY_DIRECTORY,
+        config.IMAGE_IDS_FILE,
+        "node-[0-9]*",
+    ):
         for existing_path in path.glob(pattern):
             raise ConfigError(f"{existing_path} already exists; refusing to overwrite a cluster")
     cluster_id = secrets.token_hex(8)
@@ -145,9 +153,10 @@ def create_cluster_directory(
     common_files = {
         config.SECRETS_FILE: msgspec.toml.encode(node_secrets),
         config.SETTINGS_FILE: msgspec.json.format(msgspec.json.encode(settings)) + b"\n",
-        config.IMAGE_IDS_FILE: proxy_set.image_id_file,
         config.BOOTSTRAP_TOKEN_FILE: secrets.token_hex(32).encode(),
     }
+    if len(proxy_set.image_id_file) <= MAX_NODE_IMAGE_ID_BYTES:
+        common_files[config.IMAGE_IDS_FILE] = proxy_set.image_id_file
     try:
         path.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".init-", dir=path) as staging_directory:
@@ -168,6 +177,8 @@ def create_cluster_directory(
                 files = common_files | authorities.issue_node_files(node_index, address)
                 files[config.CONFIG_FILE] = msgspec.toml.encode(node_config)
                 write_directory(get_node_path(staging_path, node_index), files)
+            if config.IMAGE_IDS_FILE not in common_files:
+                write_private_file(staging_path / config.IMAGE_IDS_FILE, proxy_set.image_id_file)
             _write_authorities(staging_path / AUTHORITY_DIRECTORY, authorities)
             write_credentials(staging_path / ADMIN_CREDENTIALS_FILE, credentials)
             for staged_path in sorted(staging_path.iterdir()):

@@ -16,7 +16,7 @@ from petrel.rpc.addresses import NodeAddress
 from petrel.server import config
 from petrel.server.config import ConfigError, NodeConfig, NodeDirectory
 
-SHARED_FILES = (config.SECRETS_FILE, config.SETTINGS_FILE, config.IMAGE_IDS_FILE)
+SHARED_FILES = (config.SECRETS_FILE, config.SETTINGS_FILE)
 
 
 def plan_node_address(
@@ -28,7 +28,8 @@ def plan_node_address(
         host = first.host if node_addresses.is_loopback(first.host) else socket.gethostname()
     base_port = first.peer_port - 1
     is_new_host = all(address.host != host for address in addresses)
-    if len(addresses) == 1 or not is_new_host or addresses[1].peer_port != first.peer_port:
+    has_equal_ports = all(each.peer_port == first.peer_port for each in addresses)
+    if not (is_new_host and has_equal_ports) or node_addresses.is_loopback(host):
         base_port += node_addresses.PORTS_PER_NODE * len(addresses)
     has_public_port = is_new_host and first.public_port != first.peer_port - 1
     public_port = first.public_port if has_public_port else None
@@ -42,9 +43,10 @@ def create_node_directory(
     """Atomically create the directory of the last node of `addresses`. Raises ConfigError."""
     node_index, address = len(addresses) - 1, addresses[-1]
     template = NodeDirectory(list_node_paths(cluster_path)[-1])
-    has_default_bind_host = template.config.bind_host == node_addresses.get_default_bind_host(
-        template.config.nodes[template.config.node_index].host
-    )
+    template_host = template.config.nodes[template.config.node_index].host
+    default_bind_hosts = [node_addresses.get_default_bind_host(template_host)]
+    default_bind_hosts += [] if node_addresses.is_loopback(template_host) else ["0.0.0.0"]
+    has_default_bind_host = template.config.bind_host in default_bind_hosts
     node_config = replace(
         template.config,
         node_index=node_index,

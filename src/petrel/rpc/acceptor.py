@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
+from petrel.rpc.addresses import create_listening_socket
 from petrel.rpc.tasks import spawn_task
 
 LISTEN_BACKLOG = 1024
@@ -39,7 +40,7 @@ class PeerAcceptor:
         """The source host of each, oldest first."""
         self._failure_counts = Counter[str]()
         self._failure_second = 0
-        self._socket = socket.create_server(address, backlog=LISTEN_BACKLOG)
+        self._socket = create_listening_socket(*address, LISTEN_BACKLOG)
         self._socket.setblocking(False)
         self._resume_accepting()
 
@@ -58,7 +59,7 @@ class PeerAcceptor:
             self._failure_second, self._failure_counts = second, Counter()
         for _ in range(MAX_ACCEPT_BATCH_SIZE):
             try:
-                accepted, (host, _) = self._socket.accept()
+                accepted, (host, *_) = self._socket.accept()
             except BlockingIOError:
                 return
             except OSError:  # Without descriptors, the socket would stay readable.

@@ -1,5 +1,6 @@
 """How nodes reach and authenticate each other."""
 
+import socket
 import ssl
 from dataclasses import dataclass
 from datetime import datetime
@@ -7,6 +8,30 @@ from pathlib import Path
 
 import msgspec
 from cryptography import x509
+
+EVERY_ADDRESS = "::"
+"""As a bind host: every IPv4 address, and every IPv6 address if the machine has IPv6."""
+
+
+def format_url(host: str, port: int) -> str:
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
+def resolve_bind_host(bind_host: str) -> str:
+    """Return the IP address to listen on. Raises OSError."""
+    if bind_host == EVERY_ADDRESS and not socket.has_dualstack_ipv6():
+        return "0.0.0.0"
+    family = socket.AF_INET6 if ":" in bind_host else socket.AF_INET
+    return str(socket.getaddrinfo(bind_host, None, family)[0][4][0])
+
+
+def create_listening_socket(bind_host: str, port: int, backlog: int) -> socket.socket:
+    """Raises OSError."""
+    host = resolve_bind_host(bind_host)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server(
+        (host, port), family=family, backlog=backlog, dualstack_ipv6=host == EVERY_ADDRESS
+    )
 
 
 class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -26,11 +51,11 @@ class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def etcd_client_url(self) -> str:
-        return f"https://{self.host}:{self.etcd_client_port}"
+        return format_url(self.host, self.etcd_client_port)
 
     @property
     def etcd_peer_url(self) -> str:
-        return f"https://{self.host}:{self.etcd_peer_port}"
+        return format_url(self.host, self.etcd_peer_port)
 
 
 @dataclass(frozen=True)

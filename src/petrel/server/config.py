@@ -3,11 +3,11 @@
 node.toml           NodeConfig
 secrets.toml        NodeSecrets
 settings.json       the settings of the first round
-image-ids.txt       the proxy set's image IDs
+image-ids.txt       the first proxy set's image IDs, if they are small
 public.crt, .key    the certificate chain that sites see
 peer.crt, .key      the server and client certificate for peers and etcd
 peer-ca.crt         the authority of the peer certificates
-bootstrap-token     permits the first start; deleted afterwards
+bootstrap-token     permits the first start, if the node can delete it afterwards
 data/               all state, unless --data-directory names another path
 """
 
@@ -45,6 +45,8 @@ class ConfigError(PetrelError):
 
 
 class ProxySetConfig(msgspec.Struct, frozen=True):
+    """The first proxy set. etcd has its successors."""
+
     id: str
     image_count: int
     findings: list[str]

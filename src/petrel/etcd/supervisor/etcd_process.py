@@ -5,7 +5,6 @@ import contextlib
 import os
 import re
 import signal
-import socket
 import sys
 from collections import deque
 from dataclasses import dataclass
@@ -14,7 +13,7 @@ from pathlib import Path
 import structlog
 
 from petrel.etcd import quota
-from petrel.rpc.addresses import PeerCertificates
+from petrel.rpc.addresses import PeerCertificates, format_url, resolve_bind_host
 from petrel.rpc.node_list import NodeRegistry
 
 MAX_LOGGED_LINE_COUNT = 20
@@ -55,16 +54,14 @@ class EtcdOptions:
         """
         node = self.registry.node_list.addresses[self.node_index]
         # etcd binds to IP addresses only.
-        bind_address = str(socket.getaddrinfo(self.bind_host, None)[0][4][0])
-        if ":" in bind_address:
-            bind_address = f"[{bind_address}]"
+        bind_address = resolve_bind_host(self.bind_host)
         names = {url: f"peer{index}" for index, url in enumerate(peer_urls)}
         names[node.etcd_peer_url] = f"node{self.node_index}"
         options = {
             "name": names[node.etcd_peer_url],
             "data-dir": data_directory,
-            "listen-client-urls": f"https://{bind_address}:{node.etcd_client_port}",
-            "listen-peer-urls": f"https://{bind_address}:{node.etcd_peer_port}",
+            "listen-client-urls": format_url(bind_address, node.etcd_client_port),
+            "listen-peer-urls": format_url(bind_address, node.etcd_peer_port),
             "advertise-client-urls": node.etcd_client_url,
             "initial-advertise-peer-urls": node.etcd_peer_url,
             "initial-cluster": ",".join(f"{name}={url}" for url, name in names.items()),

@@ -1,5 +1,6 @@
 """What a member keeps on disk.
 
+bootstrap-token    permits the first start of a node whose own directory is read-only
 etcd/lock          held by the node and by its etcd process
 etcd/voter.json    present only if member/ belongs to a voter, or to a new node that is to be one
 etcd/nodes.json    the newest node list that the node knows, once that has changed
@@ -10,6 +11,7 @@ etcd/member/       etcd's own files
 """
 
 import asyncio
+import os
 import shutil
 import zlib
 from collections.abc import AsyncIterator
@@ -54,7 +56,7 @@ def _compute_checksum(history: History) -> int:
 class MemberDirectory:
     def __init__(self, path: Path, bootstrap_token_path: Path) -> None:
         self.path = path
-        self._token_path = bootstrap_token_path
+        self._token_paths = (bootstrap_token_path, path.parent / bootstrap_token_path.name)
         self._marker_path = path / "voter.json"
         self._history_path = path / "history.json"
         self._divergence_path = path / "diverged"
@@ -103,7 +105,7 @@ class MemberDirectory:
     def can_bootstrap(self) -> bool:
         """Return whether this node has certainly never seen a commit."""
         marker = self.read_marker()
-        return self._token_path.exists() and (marker is None or marker.member_id is None)
+        return bool(self._list_tokens()) and (marker is None or marker.member_id is None)
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.path).free
@@ -125,9 +127,13 @@ class MemberDirectory:
         """Mark the member as a voter and use up the bootstrap token. Idempotent."""
         if self.read_marker() != VoterMarker(member_id):
             self.write_marker(VoterMarker(member_id))
-        if self._token_path.exists():
-            self._token_path.unlink()
-            sync_directory(self._token_path.parent)
+        for token_path in self._list_tokens():
+            token_path.unlink()
+            sync_directory(token_path.parent)
+
+    def _list_tokens(self) -> list[Path]:
+        """A token that cannot be deleted does not count: it would permit a second history."""
+        return [p for p in self._token_paths if p.exists() and os.access(p.parent, os.W_OK)]
 
     def create_member(self, cluster_id: int, member_id: int) -> None:
         wal.create_empty_log(self._wal_directory, cluster_id, member_id)

@@ -12,6 +12,7 @@ from aiohttp.http import HttpVersion11, RawRequestMessage
 
 from petrel.metadata import records
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, ApiError, ErrorCode, InvalidInputError
+from petrel.rpc.addresses import create_listening_socket
 from petrel.server.config import (
     PUBLIC_CERTIFICATE_FILE,
     PUBLIC_KEY_FILE,
@@ -68,7 +69,7 @@ class PublicListener:
         assert self._runner.server is not None
         _defer_expectations(self._runner.server)
         address = (config.bind_host, config.nodes[config.node_index].public_port)
-        listening_socket = socket.create_server(address, backlog=LISTEN_BACKLOG)
+        listening_socket = create_listening_socket(*address, LISTEN_BACKLOG)
         listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
         acceptor = Acceptor(
             listening_socket, self._registry, self._start_connection, self._record_queue_delay

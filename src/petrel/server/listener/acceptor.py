@@ -116,7 +116,7 @@ class Acceptor:
                     break
             try:
                 # `accept` also builds a socket object, which doubles the cost of a silent one.
-                descriptor, (address, _) = self._listening_socket._accept()  # type: ignore[attr-defined]
+                descriptor, (address, *_) = self._listening_socket._accept()  # type: ignore[attr-defined]
             except BlockingIOError:
                 break
             except OSError as error:
