@@ -57,7 +57,7 @@ def compute_max_prevalence(sample_scores: Integers, positive_scores: Integers) -
 
     For every threshold t, P(score >= t) >= prevalence * P(score >= t | positive). That holds for
     any scores [image], if the labelled positives are typical. The negatives would give a lower
-    bound, but its sampling error alone can overstate a rare finding fiftyfold.
+    bound, but an error of a few percent in it would overstate a rare finding many times.
     """
     _, max_shares = _compute_tail_shares(sample_scores, positive_scores)
     min_recalls, _ = _compute_tail_shares(positive_scores, positive_scores)
