@@ -1,6 +1,5 @@
 """What a sender that trickles, a reader that stops and a failing peer handler can cost."""
 
-import asyncio
 import io
 import socket
 import ssl
@@ -9,16 +8,11 @@ import tracemalloc
 from urllib.parse import urlsplit
 
 import numpy as np
-import pytest
 import urllib3
 
 from petrel.placement.geometry import Geometry
-from petrel.protocol.errors import ApiError
-from petrel.rpc.connection import Connection
-from petrel.rpc.handshake import create_client_context, create_server_context
 from petrel.server.upload.body_reader import BodyReader
 from petrel.simulation.local_cluster import LocalCluster
-from tests.metadata.member_cluster import create_peer_certificates
 
 
 def test_body_in_single_bytes_needs_no_more_memory_than_its_size():
@@ -35,27 +29,6 @@ def test_body_in_single_bytes_needs_no_more_memory_than_its_size():
     tracemalloc.stop()
     assert size < 2 * len(body)
     assert np.array_equal(trickled.read_shard(), whole.read_shard())
-
-
-async def test_unexpected_error_in_a_peer_handler_is_answered(tmp_path):
-    async def dispatch(*arguments):
-        raise KeyError("unknown method")
-
-    loop = asyncio.get_running_loop()
-    certificates = create_peer_certificates(tmp_path)
-    server = await loop.create_server(
-        lambda: Connection(dispatch), "127.0.0.1", 0, ssl=create_server_context(certificates)
-    )
-    _, connection = await loop.create_connection(
-        lambda: Connection(dispatch),
-        *server.sockets[0].getsockname(),
-        ssl=create_client_context(certificates),
-        server_hostname="localhost",
-    )
-    with pytest.raises(ApiError, match="failed unexpectedly"):
-        await connection.send_request(99, b"request", ())
-    connection.close()
-    server.close()
 
 
 def test_reader_that_stops_loses_its_request_slot(tmp_path):

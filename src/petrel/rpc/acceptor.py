@@ -12,12 +12,13 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from petrel.rpc.addresses import create_listening_socket
+from petrel.rpc.channel import Channel, accept_channel
 from petrel.rpc.tasks import spawn_task
 
 LISTEN_BACKLOG = 1024
 MAX_ACCEPT_BATCH_SIZE = 256
 ACCEPT_PAUSE_SECONDS = 0.25
-# Each holds 256 KiB or more. A peer has one handshake at a time.
+# A peer has one handshake at a time.
 MAX_HANDSHAKE_COUNT = 128
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 # Of one address. Its further connections in that second are closed before any TLS.
@@ -31,7 +32,7 @@ class PeerAcceptor:
         self,
         address: tuple[str, int],
         tls_context: ssl.SSLContext,
-        create_protocol: Callable[[], asyncio.BaseProtocol],
+        create_protocol: Callable[[Channel], asyncio.BaseProtocol],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._tls_context = tls_context
@@ -87,13 +88,13 @@ class PeerAcceptor:
     async def _complete_handshake(self, accepted: socket.socket) -> None:
         accepted.setblocking(False)
         try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                channel = await accept_channel(accepted, self._tls_context)
             await self._loop.connect_accepted_socket(
-                self._create_protocol,
-                accepted,
-                ssl=self._tls_context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+                lambda: self._create_protocol(channel), accepted
             )
         except OSError:
+            accepted.close()
             if host := self._handshakes.get(accepted):
                 self._failure_counts[host] += 1
         finally:

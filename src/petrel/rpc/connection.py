@@ -1,7 +1,7 @@
-"""Multiplexed request and reply frames on one mutual-TLS connection.
+"""Multiplexed request and reply frames on one channel.
 
-A frame is FRAME_HEADER, a MessagePack message and a binary payload. The payload is received
-straight into its final buffer; docs/architecture.md explains why this is not HTTP.
+A frame is two encrypted records: FRAME_HEADER, and then a MessagePack message with a binary
+payload. docs/architecture.md explains why this is not HTTP.
 """
 
 import asyncio
@@ -12,10 +12,10 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import cast
 
 import msgspec
-import numpy as np
+from cryptography.exceptions import InvalidTag
 
 from petrel.protocol.errors import ApiError, ErrorRecord, UnavailableError
-from petrel.rpc import handshake
+from petrel.rpc.channel import TAG_SIZE, Channel, allocate_buffer
 from petrel.rpc.tasks import spawn_task
 
 FRAME_HEADER = struct.Struct("<BQII")
@@ -34,17 +34,17 @@ Dispatcher = Callable[[int, memoryview, memoryview], Awaitable[tuple[bytes, Payl
 class Connection(asyncio.BufferedProtocol):
     """Senders bound the bytes that they have in flight; the connection itself does not."""
 
-    def __init__(self, dispatch: Dispatcher) -> None:
+    def __init__(self, channel: Channel, dispatch: Dispatcher) -> None:
         self.received_at = 0.0
         self.request_count = 0
         self.report_loss: Callable[[], None] = lambda: None
-        self.protocol_version: int | None = None
+        self._channel = channel
         self._dispatch = dispatch
         self._peer_address: tuple[str, int] | None = None
         self._transport: asyncio.Transport | None = None
         self._replies: dict[int, asyncio.Future[tuple[memoryview, memoryview]]] = {}
         self._header: tuple[int, int, int, int] | None = None
-        self._buffer = memoryview(bytearray(FRAME_HEADER.size))
+        self._buffer = self._header_buffer = allocate_buffer(FRAME_HEADER.size + TAG_SIZE)
         self._received_size = 0
 
     @property
@@ -83,11 +83,6 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._peer_address = transport.get_extra_info("peername")
-        selected_name = transport.get_extra_info("ssl_object").selected_alpn_protocol()
-        self.protocol_version = handshake.parse_protocol_name(selected_name)
-        if self.protocol_version != handshake.PROTOCOL_VERSION:
-            cast(asyncio.Transport, transport).abort()
-            return
         self._transport = cast(asyncio.Transport, transport)
         # The accepting side sends no requests, so only keep-alive reveals a vanished peer.
         peer_socket = transport.get_extra_info("socket")
@@ -110,14 +105,18 @@ class Connection(asyncio.BufferedProtocol):
         if self._received_size < len(self._buffer):
             return
         self._received_size = 0
+        try:
+            record = self._channel.receiving_cipher.decrypt_record(self._buffer)
+        except InvalidTag:
+            self.close()
+            return
         if self._header is None:
-            self._header = FRAME_HEADER.unpack(self._buffer)
-            # Unlike bytearray, np.empty does not zero the buffer. A message is never empty.
-            self._buffer = np.empty(self._header[2] + self._header[3], np.uint8).data
+            self._header = FRAME_HEADER.unpack(record)
+            self._buffer = allocate_buffer(self._header[2] + self._header[3] + TAG_SIZE)
             return
         frame_type, request_id, message_size, _ = self._header
-        message, payload = self._buffer[:message_size], self._buffer[message_size:]
-        self._header, self._buffer = None, memoryview(bytearray(FRAME_HEADER.size))
+        message, payload = record[:message_size], record[message_size:]
+        self._header, self._buffer = None, self._header_buffer
         if frame_type > ERROR and self.is_open:
             spawn_task(self._answer_request(frame_type, request_id, message, payload))
         elif (reply := self._replies.get(request_id)) and not reply.done():
@@ -145,5 +144,9 @@ class Connection(asyncio.BufferedProtocol):
         self, frame_type: int, request_id: int, message: bytes, payload: Payload
     ) -> None:
         if self._transport is not None and not self._transport.is_closing():
-            header = FRAME_HEADER.pack(frame_type, request_id, len(message), sum(map(len, payload)))
-            self._transport.writelines([header + message, *payload])
+            body = b"".join([message, *payload])
+            header = FRAME_HEADER.pack(
+                frame_type, request_id, len(message), len(body) - len(message)
+            )
+            encrypt_record = self._channel.sending_cipher.encrypt_record
+            self._transport.writelines([encrypt_record(header), encrypt_record(body)])

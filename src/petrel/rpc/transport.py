@@ -1,6 +1,7 @@
 """Typed calls to other nodes, over one control and one bulk connection to each."""
 
 import asyncio
+import socket
 import ssl
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
@@ -12,6 +13,7 @@ from petrel.protocol.errors import IncompatibleError, UnavailableError
 from petrel.rpc import handshake
 from petrel.rpc.acceptor import PeerAcceptor
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
+from petrel.rpc.channel import VersionMismatchError, open_channel
 from petrel.rpc.connection import Connection, Dispatcher, Payload
 from petrel.rpc.methods import Method, Reply, Request
 from petrel.rpc.node_list import NodeRegistry
@@ -92,7 +94,7 @@ class PeerTransport:
         return PeerAcceptor(
             (bind_host, self.registry.node_list.addresses[self.node_index].peer_port),
             self._server_context,
-            lambda: Connection(self._dispatch_request),
+            lambda channel: Connection(channel, self._dispatch_request),
         )
 
     async def connect_node(
@@ -102,13 +104,16 @@ class PeerTransport:
         address = self.registry.node_list.addresses[node_index]
         for is_bulk in (True, False):
             try:
-                connection = await _open_connection(
-                    address, self._client_context, self._dispatch_request
+                connection = await open_connection(
+                    address.host, address.peer_port, self._client_context, self._dispatch_request
                 )
+            except VersionMismatchError as error:
+                self.protocol_versions[node_index] = error.protocol_version
+                raise
             except OSError:
                 self.protocol_versions[node_index] = None
                 raise
-            self.protocol_versions[node_index] = connection.protocol_version
+            self.protocol_versions[node_index] = handshake.PROTOCOL_VERSION
             cleanup.callback(connection.close)
             self._connections[node_index, is_bulk] = connection
         return self._connections[node_index, False], self._connections[node_index, True]
@@ -143,7 +148,9 @@ async def call_once(
     try:
         with ExitStack() as cleanup:
             async with asyncio.timeout(method.timeout_seconds):
-                connection = await _open_connection(address, context, _refuse_request)
+                connection = await open_connection(
+                    address.host, address.peer_port, context, _refuse_request
+                )
                 cleanup.callback(connection.close)
                 return (await _send_request(connection, method, request, ()))[0]
     except OSError as error:
@@ -152,13 +159,21 @@ async def call_once(
         ) from error
 
 
-async def _open_connection(
-    address: NodeAddress, context: ssl.SSLContext, dispatch: Dispatcher
+async def open_connection(
+    host: str, port: int, context: ssl.SSLContext, dispatch: Dispatcher
 ) -> Connection:
-    async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-        _, connection = await asyncio.get_running_loop().create_connection(
-            lambda: Connection(dispatch), address.host, address.peer_port, ssl=context
-        )
+    """Raises OSError."""
+    loop = asyncio.get_running_loop()
+    with ExitStack() as cleanup:
+        peer_socket = cleanup.enter_context(socket.socket())
+        peer_socket.setblocking(False)
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            await loop.sock_connect(peer_socket, (host, port))
+            channel = await open_channel(peer_socket, context, host)
+        cleanup.pop_all()
+    _, connection = await loop.create_connection(
+        lambda: Connection(channel, dispatch), sock=peer_socket
+    )
     return connection
 
 

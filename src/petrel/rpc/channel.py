@@ -1,0 +1,124 @@
+"""A peer connection's mutual TLS handshake, and the encryption of the frames that follow it.
+
+After it has verified the client's certificate, the server sends one fresh key per direction
+through TLS. Both sides then leave TLS, whose 16 KiB records would each cost several calls and GIL
+releases, and encrypt whole frames with AES-GCM (journal/burst.md).
+
+Invariant: the client is silent until it has the keys, and the server until it has a request, so no
+read of the handshake can consume a frame.
+"""
+
+import asyncio
+import itertools
+import secrets
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from petrel.rpc import handshake
+
+KEY_SIZE = 32
+NONCE_SIZE = 12
+TAG_SIZE = 16
+HANDSHAKE_READ_BYTES = 2**14
+
+Result = TypeVar("Result")
+
+
+class RecordCipher:
+    """One direction of one connection.
+
+    The nonce counts the records, so a replayed, dropped or reordered one raises InvalidTag.
+    """
+
+    def __init__(self, key: bytes) -> None:
+        self._aead = AESGCM(key)
+        self._nonces = (index.to_bytes(NONCE_SIZE) for index in itertools.count())
+
+    def encrypt_record(self, plaintext: bytes) -> memoryview:
+        record = allocate_buffer(len(plaintext) + TAG_SIZE)
+        self._aead.encrypt_into(next(self._nonces), plaintext, None, record)
+        return record
+
+    def decrypt_record(self, record: memoryview) -> memoryview:
+        plaintext = allocate_buffer(len(record) - TAG_SIZE)
+        self._aead.decrypt_into(next(self._nonces), record, None, plaintext)
+        return plaintext
+
+
+@dataclass(frozen=True)
+class Channel:
+    sending_cipher: RecordCipher
+    receiving_cipher: RecordCipher
+
+
+class VersionMismatchError(ConnectionError):
+    def __init__(self, protocol_version: int) -> None:
+        super().__init__(
+            f"the peer has protocol version {protocol_version}; expected "
+            f"{handshake.PROTOCOL_VERSION}"
+        )
+        self.protocol_version = protocol_version
+
+
+async def accept_channel(peer_socket: socket.socket, context: ssl.SSLContext) -> Channel:
+    """`peer_socket` must be non-blocking. Raises OSError."""
+    session = _TlsSession(peer_socket, context, None)
+    await session.complete_handshake()
+    client_key, server_key = secrets.token_bytes(KEY_SIZE), secrets.token_bytes(KEY_SIZE)
+    await session.run_operation(partial(session.tls.write, client_key + server_key))
+    return Channel(RecordCipher(server_key), RecordCipher(client_key))
+
+
+async def open_channel(peer_socket: socket.socket, context: ssl.SSLContext, host: str) -> Channel:
+    """`peer_socket` must be non-blocking. Raises OSError."""
+    session = _TlsSession(peer_socket, context, host)
+    await session.complete_handshake()
+    keys = await session.run_operation(partial(session.tls.read, 2 * KEY_SIZE))
+    if len(keys) != 2 * KEY_SIZE:
+        raise ConnectionError(f"{host} sent {len(keys)} bytes of keys; expected {2 * KEY_SIZE}")
+    return Channel(RecordCipher(keys[:KEY_SIZE]), RecordCipher(keys[KEY_SIZE:]))
+
+
+def allocate_buffer(size: int) -> memoryview:
+    """Unlike a bytearray, it is not zeroed."""
+    return np.empty(size, np.uint8).data
+
+
+class _TlsSession:
+    """`server_host` is None on the server."""
+
+    def __init__(
+        self, peer_socket: socket.socket, context: ssl.SSLContext, server_host: str | None
+    ) -> None:
+        peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._socket = peer_socket
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = context.wrap_bio(
+            self._incoming, self._outgoing, server_host is None, server_host
+        )
+
+    async def complete_handshake(self) -> None:
+        await self.run_operation(self.tls.do_handshake)
+        version = handshake.parse_protocol_name(self.tls.selected_alpn_protocol())
+        if version != handshake.PROTOCOL_VERSION:
+            raise VersionMismatchError(version)
+
+    async def run_operation(self, operation: Callable[[], Result]) -> Result:
+        loop = asyncio.get_running_loop()
+        while True:
+            try:
+                with suppress(ssl.SSLWantReadError):
+                    return operation()
+            finally:  # The output after an error is its alert.
+                await loop.sock_sendall(self._socket, self._outgoing.read())
+            if not (data := await loop.sock_recv(self._socket, HANDSHAKE_READ_BYTES)):
+                raise ConnectionResetError("the peer closed the connection in the handshake")
+            self._incoming.write(data)
