@@ -65,23 +65,10 @@ async def test_refused_uploads_are_movable_and_have_barely_begun(tmp_path, monke
     assert resources.waiting_count == 0
 
 
-async def test_any_upload_leaves_a_gateway_that_makes_no_progress(tmp_path):
-    peers = SimpleNamespace(node_index=0, statuses={1: NodeStatus(1, True, True, 1)})
-    resources = PipelineResources(peers, ResourceBudget(2, 2**33, 0), tmp_path)
-    await resources.input_slots.acquire("other", 2**30, (True, 0))
-    body, sessions = BodyDescription("", LENGTH, None, is_movable=False), {}
-    for name in "abcd":
-        sessions[name] = UploadSession(name, None, body, LENGTH)
-        sessions[name].change_state(Storing(0, create_pipeline(resources, name, None)))
-    tasks = [asyncio.create_task(session.wait_for_admission()) for session in sessions.values()]
-    await asyncio.sleep(0)
-    sessions["c"].add_wait_seconds(balancing.MIN_UNMOVABLE_WAIT_SECONDS)
-    await UploadBalancer(peers, resources, sessions).refuse_surplus_uploads()
-    resources.input_slots.release(2**30)
-    outcomes = await asyncio.gather(*tasks, return_exceptions=True)
-    assert [error and error.code for error in outcomes] == [
-        None,
-        None,
-        ErrorCode.ATTEMPT_ABORTED,
-        None,
-    ]
+@pytest.mark.parametrize(("counts", "expected"), [([3] * 9, False), ([0] * 8 + [4], True)])
+def test_background_work_pauses_until_the_slowest_gateway_has_no_backlog(counts, expected):
+    statuses = {
+        index: NodeStatus(index, True, True, 1, waiting_upload_count=count)
+        for index, count in enumerate(counts)
+    }
+    assert balancing.has_upload_backlog(SimpleNamespace(statuses=statuses)) is expected

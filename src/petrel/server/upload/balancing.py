@@ -1,7 +1,7 @@
 """Moving waiting uploads from a slow or popular gateway to the others.
 
-Every node stores a share of every upload, and that work cannot move. The gateway's work can: an
-upload that is refused starts again at the site's next endpoint.
+Every node stores a share of every upload, and that work cannot move. The gateway's work can: a
+resumable upload that is refused starts again at the site's next endpoint.
 """
 
 import time
@@ -21,11 +21,8 @@ TOLERATED_RATIO = 1.25
 TOLERATED_COUNT = 3
 # At the start of a burst, a short queue may only mean that its node is slow to accept connections.
 MIN_WAIT_SECONDS = 5.0
-# For a PUT, whose sender may not retry, and for an upload that has moved before. A proxy would give
-# up now, and the site's attempt budget has refilled.
-MIN_UNMOVABLE_WAIT_SECONDS = 60.0
 MAX_RECEIVED_FRACTION = 0.25
-MIN_BACKLOG_COUNT_PER_NODE = 2
+MIN_BACKLOG_COUNT = 4
 
 logger = structlog.get_logger()
 
@@ -37,9 +34,12 @@ def count_surplus_uploads(own_count: int, other_counts: Collection[int]) -> int:
 
 
 def has_upload_backlog(peers: Peers) -> bool:
-    """Whether uploads wait for the cluster, so that background work should pause."""
-    counts = [status.waiting_upload_count for status in peers.statuses.values()]
-    return bool(counts) and fmean(counts) >= MIN_BACKLOG_COUNT_PER_NODE
+    """Whether uploads wait at any node, so that background work should pause.
+
+    A burst ends at its slowest gateway, whose uploads need every node.
+    """
+    statuses = peers.statuses.values()
+    return any(status.waiting_upload_count >= MIN_BACKLOG_COUNT for status in statuses)
 
 
 class UploadBalancer:
@@ -51,7 +51,7 @@ class UploadBalancer:
         self._sessions = sessions
 
     async def refuse_surplus_uploads(self) -> None:
-        """Refuse those that have waited and have barely begun."""
+        """Refuse those that have waited, have barely begun, and were not refused before."""
         other_counts = [
             status.waiting_upload_count
             for index, status in self._peers.statuses.items()
@@ -62,12 +62,11 @@ class UploadBalancer:
         for session in sorted(self._sessions.values(), key=lambda session: session.offset):
             if refused_count == surplus_count:
                 break
-            is_movable = session.body.is_movable
-            min_wait_seconds = MIN_WAIT_SECONDS if is_movable else MIN_UNMOVABLE_WAIT_SECONDS
             if (
                 isinstance(session.state, Storing)
+                and session.body.is_movable
                 and session.offset <= MAX_RECEIVED_FRACTION * (session.body.length or 0)
-                and session.get_wait_seconds(now) >= min_wait_seconds
+                and session.get_wait_seconds(now) >= MIN_WAIT_SECONDS
             ):
                 detail = f"node {self._peers.node_index} is busier than the others; start again"
                 error = ApiError(ErrorCode.ATTEMPT_ABORTED, detail)
