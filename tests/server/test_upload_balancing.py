@@ -10,6 +10,7 @@ from petrel.rpc.methods import NodeStatus
 from petrel.server.resources import ResourceBudget
 from petrel.server.upload import balancing
 from petrel.server.upload.balancing import UploadBalancer, count_surplus_uploads
+from petrel.server.upload.body_hasher import BodyHasher
 from petrel.server.upload.pipeline import PipelineResources
 from petrel.server.upload.session import BodyDescription, UploadSession
 from petrel.server.upload.states import Storing
@@ -44,7 +45,7 @@ async def test_refused_uploads_are_movable_and_have_barely_begun(tmp_path, monke
     uploads |= {f"put-{index}": 0 for index in range(2)}
     for name, offset in uploads.items():
         body = BodyDescription("", LENGTH, None, is_movable=not name.startswith("put"))
-        session = sessions[name] = UploadSession(name, None, body, LENGTH)
+        session = sessions[name] = UploadSession(name, None, body, LENGTH, BodyHasher())
         session.change_state(Storing(0, create_pipeline(resources, name, None)))
         session.offset = offset
         tasks[name] = asyncio.create_task(send_chunk(session))

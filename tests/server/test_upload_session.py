@@ -3,6 +3,7 @@
 import pytest
 
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.upload.body_hasher import BodyHasher
 from petrel.server.upload.session import BodyDescription, UploadSession
 from petrel.server.upload.states import Aborted, Storing, VerifyingRetry
 
@@ -16,7 +17,7 @@ class CountingPipeline:
 
 @pytest.fixture
 def session():
-    return UploadSession("attempt", None, BodyDescription("", None, None), 100)
+    return UploadSession("attempt", None, BodyDescription("", None, None), 100, BodyHasher())
 
 
 async def test_aborted_upload_releases_its_pipeline_once_and_never_stores_again(session):
