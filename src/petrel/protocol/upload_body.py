@@ -61,7 +61,8 @@ class BodyHeader:
         """Return one block's rows [finding, byte]; raise ApiError for an invalid range."""
         shape = (votes.get_row_size(len(images)), len(self.finding_indices))
         rows = np.empty((self.shape[1], shape[0]), np.uint8)
-        rows[:] = votes.build_abstained_row(len(images))
+        if len(self.finding_indices) < len(rows):
+            rows[:] = votes.build_abstained_row(len(images))
         rows[self.finding_indices] = np.frombuffer(data, np.uint8).reshape(shape).T
         starts, stops = votes.get_ranges(rows).T
         if (is_invalid := (starts > stops) | (stops > votes.MAX_POSITION)).any():

@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from typing import Any
 
 import msgspec
+from aiohappyeyeballs import start_connection
 
 from petrel.protocol.errors import IncompatibleError, UnavailableError
 from petrel.rpc import handshake
@@ -165,10 +166,9 @@ async def open_connection(
     """Raises OSError."""
     loop = asyncio.get_running_loop()
     with ExitStack() as cleanup:
-        peer_socket = cleanup.enter_context(socket.socket())
-        peer_socket.setblocking(False)
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-            await loop.sock_connect(peer_socket, (host, port))
+            addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            peer_socket = cleanup.enter_context(await start_connection(addresses))
             channel = await open_channel(peer_socket, context, host)
         cleanup.pop_all()
     _, connection = await loop.create_connection(
