@@ -14,8 +14,7 @@ from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import publication, records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.membership import get_membership
-from petrel.metadata.publication import get_latest_teacher, require_copies
+from petrel.metadata.publication import get_latest_teacher, require_current_copies
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import list_rounds
 from petrel.protocol.errors import ConflictError
@@ -79,14 +78,13 @@ def list_alerts(snapshot: Snapshot) -> list[TeacherAlert]:
 
 def replace_files(transaction: Transaction, changes: Mapping[str, FileChange]) -> None:
     """Raises CONFLICT if another node was faster, or NOT_DURABLE."""
-    transaction.require_unchanged(records.MEMBERSHIP)
     for name, (previous, file, acknowledgements) in changes.items():
         if (current := transaction.get(HISTORY_FILES, name)) == file:
             continue
         # Nodes delete the unreferenced blobs of archived rounds.
         if current != previous or transaction.get(records.ROUNDS, file.round_number) is None:
             raise ConflictError(f"the history file {name!r} changed while it was extended")
-        require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
+        require_current_copies(transaction, acknowledgements)
         transaction.put(HISTORY_FILES, name, file)
 
 

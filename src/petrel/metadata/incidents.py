@@ -6,8 +6,7 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.membership import get_membership
-from petrel.metadata.publication import append_version, require_copies
+from petrel.metadata.publication import append_version, require_current_copies
 from petrel.metadata.records import Version
 from petrel.metadata.rounds import list_backlog
 from petrel.protocol.admin_messages import Pause
@@ -37,8 +36,7 @@ def publish_replacement(
     if transaction.get(records.VERSIONS, manifest.version) == replacement:
         return
     append_version(transaction, replacement)
-    transaction.require_unchanged(records.MEMBERSHIP)
-    require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
+    require_current_copies(transaction, acknowledgements)
     # Statistics compare the votes with the parent's state, which is now another one.
     transaction.require_no_puts(records.STATISTICS)
     for round_ in list_backlog(transaction.snapshot)[:1]:

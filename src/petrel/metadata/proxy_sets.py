@@ -11,8 +11,7 @@ from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.enrolment import read_newest_round
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.membership import get_membership
-from petrel.metadata.publication import require_copies
+from petrel.metadata.publication import require_current_copies
 from petrel.metadata.records import ProxySet, ReferenceLabelSet
 from petrel.metadata.reference_labels import store_reference_labels
 from petrel.protocol.errors import ConflictError
@@ -86,6 +85,5 @@ def _put_proxy_set(
     # Nodes delete the unreferenced blobs of archived rounds.
     if transaction.get(records.ROUNDS, proxy_set.blob_round) is None:
         raise ConflictError(f"round {proxy_set.blob_round} is archived; repeat the command")
-    transaction.require_unchanged(records.MEMBERSHIP)
-    require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
+    require_current_copies(transaction, acknowledgements)
     transaction.put(records.PROXY_SETS, proxy_set.number, proxy_set)

@@ -198,9 +198,8 @@ def archive_round(
         if transaction.get(records.VERSIONS, version.manifest.version) != version:
             raise ConflictError(f"version {version.manifest.version} changed during archival")
         transaction.delete(records.VERSIONS, version.manifest.version)
-    transaction.require_unchanged(records.MEMBERSHIP)
     for acknowledgements in acknowledgements_by_blob:
-        require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
+        require_current_copies(transaction, acknowledgements)
     transaction.put(records.ARCHIVE, get_page_index(number), pointer)
     transaction.put(records.KEY_INDEX, "", key_runs)
     transaction.delete(records.ROUNDS, number)
@@ -229,6 +228,12 @@ def _require_closed_round(transaction: Transaction, round_number: int) -> Round:
     if round_ is None or not round_.awaits_publication:
         raise ConflictError(f"round {round_number} does not await publication")
     return round_
+
+
+def require_current_copies(transaction: Transaction, acknowledgements: Acknowledgements) -> None:
+    """For a blob of no round. A change of the nodes would miss one that commits after it began."""
+    transaction.require_unchanged(records.MEMBERSHIP)
+    require_copies(transaction, acknowledgements, get_membership(transaction.snapshot))
 
 
 def require_copies(
