@@ -29,7 +29,9 @@ def test_demo_beats_the_plain_mean_and_training_alone(tmp_path):
     assert summary["student"]["auroc"] > summary["alone"]["auroc"] + 0.03
     assert summary["student"]["roster_auroc"] > summary["alone"]["roster_auroc"] + 0.01
     assert [path.name for path in tmp_path.iterdir()] == ["petrel-demo.html"]
-    assert f"{summary['teacher_auroc']:.3f}" in (tmp_path / "petrel-demo.html").read_text()
+    report = " ".join((tmp_path / "petrel-demo.html").read_text().split())
+    assert f"{summary['teacher_auroc']:.3f}" in report
+    assert "of the 15 bad sites" in report and "Inverted scores <td>3 <td>0" in report
 
 
 def test_machines_run_ranges_of_sites_but_never_beside_real_ones(tmp_path):

@@ -29,11 +29,13 @@ def demo(output_path: Path, round_count: int, seed: int, as_json: bool) -> None:
     # Bad sites would log the SDK's warnings about their own predictions.
     logging.getLogger("petrel.client").setLevel(logging.ERROR)
     population = create_demo_population(seed)
-    report = run_demo(population, round_count, lambda message: click.echo(message, err=as_json))
+    report, categories = run_demo(
+        population, round_count, lambda message: click.echo(message, err=as_json)
+    )
     if as_json:
         print_json(report)
     try:
-        output_path.write_text(render_report(population, report), encoding="utf-8")
+        output_path.write_text(render_report(population, report, categories), encoding="utf-8")
     except OSError as error:
         raise click.FileError(str(output_path), error.strerror) from error
     click.echo(f"Report: {output_path.resolve()}", err=as_json)

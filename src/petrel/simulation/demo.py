@@ -32,8 +32,11 @@ def create_demo_population(seed: int) -> Population:
 
 def run_demo(
     population: Population, round_count: int, report_progress: Callable[[str], None]
-) -> SimulationReport:
-    """Run every round in a temporary directory; no process or file outlives the call."""
+) -> tuple[SimulationReport, list[list[str]]]:
+    """Return the report, and the last round's categories by site index and finding index.
+
+    No process or file outlives the call.
+    """
     report_progress(f"Starting {NODE_COUNT} nodes (the first run may download etcd)")
     results = []
     with (
@@ -60,4 +63,6 @@ def run_demo(
             for round_number in range(1, round_count + 1):
                 results.append(simulation.run_round(round_number))
                 report_progress(format_summary(summarize_round(results[-1])))
-    return build_report(results)
+        categories = cluster.operator.get_site_categories().sites
+        rows = [categories[site.name] for site in cluster.operator.list_sites()]
+    return build_report(results), rows
