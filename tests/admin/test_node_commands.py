@@ -32,7 +32,7 @@ def test_clients_follow_a_move_with_their_credentials_and_a_restore_keeps_it(tmp
         [receipt] = network.upload_round([0])
         assert add_node(cluster)["endpoint"] == cluster.addresses[1].endpoint
         add_node(cluster)
-        assert "until that is complete, 0 may fail.\nRound 2" in run_command(admin, "status")
+        assert "Until that is complete, 0 may fail.\n  Round 2" in run_command(admin, "status")
         network.publish_round(range(1, 8))
         wait_until(lambda: run_json_command(admin, "status")["fault_tolerance"] == 1)
         with network.create_client(0) as client:

@@ -2,12 +2,10 @@
 
 import json
 import re
-import shutil
 from pathlib import Path
 
 import numpy as np
 import pytest
-from playwright.sync_api import expect, sync_playwright
 
 from petrel.client.errors import ProblemError
 from petrel.protocol.errors import ErrorCode
@@ -141,44 +139,6 @@ def test_metrics_match_the_cluster_the_alerts_and_the_manual(cluster):
         (REPOSITORY / p).read_text() for p in ("deploy/alerts.yml", "docs/monitoring.md")
     )
     assert set(re.findall(r"petrel_\w+", alerts)) <= names == set(re.findall(r"petrel_\w+", manual))
-
-
-@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
-def test_dashboard_in_a_browser(cluster):
-    viewer = cluster.operator.add_operator("viewer", "read-only")
-    expect.set_options(timeout=60_000)
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(ignore_https_errors=True)
-        errors = []
-        page.on("pageerror", errors.append)
-        page.goto(f"{viewer.endpoints[2]}/dashboard")
-
-        def sign_in(token):
-            page.get_by_label("Operator token").fill(token)
-            page.get_by_role("button", name="Open the dashboard").click()
-
-        sign_in(cluster.sites[0].token)
-        expect(page.get_by_role("alert")).to_contain_text("Sign-in failed")
-        sign_in(viewer.token)
-        expect(page.locator("#summary")).to_contain_text("Version 3")
-        expect(page.locator("#summary")).to_contain_text("3 of 3 ready")
-        expect(page.locator("#round")).to_contain_text(MISSING_SITE)
-        expect(page.locator("#findings")).to_contain_text(FINDINGS[3])
-        expect(page.locator("main b, main img")).to_have_count(0)
-        expect(page.get_by_title("Version 2: 75%")).to_be_visible()
-        expect(page.locator("#sites")).to_contain_text("site-0uncorrelatedCommon")
-        page.get_by_label("Find any site").fill("SITE-5")
-        expect(page.locator("#sites")).to_contain_text("site-5not approvedRare")
-
-        cluster.kill_node(1)
-        expect(page.locator("#nodes")).to_contain_text("Unreachable")
-        cluster.start_node(1)
-        expect(page.locator("#summary")).to_contain_text("3 of 3 ready")
-        cluster.operator.revoke_operator("viewer")
-        expect(page.get_by_label("Operator token")).to_be_visible()
-        expect(page.locator("main")).to_be_hidden()
-        assert not errors
 
 
 def test_abandoning_applies_the_schedule_and_the_settings_of_the_next_round(

@@ -3,14 +3,15 @@
 import time
 
 import click
+from msgspec.structs import replace
 
-from petrel.cli.history import format_alert
 from petrel.cli.operator_support import Output, format_table, format_time, pass_operator_client
 from petrel.cli.options import print_json
-from petrel.cli.round import format_pause, format_round
+from petrel.cli.round import format_round
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ClusterStatus, FindingReport, NodeReport
+from petrel.protocol.cluster_problems import ClusterProblem
 from petrel.protocol.errors import ErrorCode
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -26,7 +27,7 @@ POLL_INTERVAL_SECONDS = 0.5
 )
 @pass_operator_client
 def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
-    """Show the nodes, the round's progress, the latest version and its coverage."""
+    """Show the nodes, the round's progress, the latest version, and what is wrong."""
     try:
         status = _wait_for_nodes(client, wait_seconds or 0) or client.get_status()
     except ProblemError as error:
@@ -43,19 +44,16 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
             print_json(status)
         raise click.ClickException(
             f"nodes {diverged_nodes} hold commits that the cluster lacks\n"
-            f"{_format_nodes(status.nodes)}"
+            f"{_format_nodes_and_problems(status)}"
         )
     if status.fork and not click.get_current_context().params["as_json"]:
-        raise click.ClickException(
-            f"publication has stopped: {status.fork.reporter} saw a version "
-            f"{status.fork.manifest.version} that the cluster lacks; see `petrel teacher "
-            f"acknowledge-fork --help`\n{_format_nodes(status.nodes)}"
-        )
+        raise click.ClickException(f"publication has stopped\n{_format_nodes_and_problems(status)}")
     sections = [
-        _format_nodes(status.nodes) + _format_node_changes(status),
+        _format_nodes(status.nodes),
         _format_rounds(status),
         _format_teacher(status),
         _format_findings(status.findings),
+        *map(_format_problem, status.problems),
     ]
     return status, "\n\n".join(sections)
 
@@ -111,17 +109,18 @@ def _format_nodes(nodes: list[NodeReport]) -> str:
     return format_table(headers, rows)
 
 
-def _format_node_changes(status: ClusterStatus) -> str:
-    if not status.pending_node_steps:
-        return ""
-    summary = f"The nodes are changing; until that is complete, {status.fault_tolerance} may fail."
-    return "\n".join(["", summary, *status.pending_node_steps])
+def _format_problem(problem: ClusterProblem) -> str:
+    commands = [f"  {command}" for command in problem.commands]
+    title = f"{problem.severity.capitalize()}: {problem.title}"
+    return "\n  ".join([title, *problem.details, problem.remedy, *commands])
+
+
+def _format_nodes_and_problems(status: ClusterStatus) -> str:
+    return "\n\n".join([_format_nodes(status.nodes), *map(_format_problem, status.problems)])
 
 
 def _format_rounds(status: ClusterStatus) -> str:
-    lines = [format_round(status.round)]
-    if status.pause:
-        lines.append(format_pause(status.pause))
+    lines = [format_round(replace(status.round, remedy=None))]  # The problems have the remedy.
     if status.next_round_opens_at:
         opening_time = format_time(status.next_round_opens_at)
         lines.append(f"Its window opens at {opening_time}")
@@ -133,11 +132,10 @@ def _format_rounds(status: ClusterStatus) -> str:
 def _format_teacher(status: ClusterStatus) -> str:
     if (manifest := status.latest_teacher) is None:
         return "Teacher: no version is published yet"
-    summary = (
+    return (
         f"Teacher: version {manifest.version}, from round {manifest.round}, "
         f"published {format_time(manifest.published_at)}"
     )
-    return "\n".join([summary, *map(format_alert, status.alerts)])
 
 
 def _format_findings(findings: list[FindingReport]) -> str:
@@ -152,6 +150,4 @@ def _format_findings(findings: list[FindingReport]) -> str:
         )
         for finding in findings
     ]
-    table = format_table(["Finding", "Coverage", "Roster", "Fault budget", "Quorum", "Gap"], rows)
-    remedies = dict.fromkeys(finding.gap_remedy for finding in findings if finding.gap_remedy)
-    return "\n".join([table, *(f"Remedy: {remedy}" for remedy in remedies)])
+    return format_table(["Finding", "Coverage", "Roster", "Fault budget", "Quorum", "Gap"], rows)

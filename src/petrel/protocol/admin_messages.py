@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.cluster_problems import ClusterProblem
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.history_messages import TeacherAlert
 from petrel.protocol.messages import Manifest, RoundState
@@ -304,7 +305,10 @@ class ForkAcknowledgement(Request, frozen=True):
 
 
 class ClusterStatus(Struct, frozen=True):
-    """`round` is the newest round; `next_round_opens_at` is set until its window begins."""
+    """`round` is the newest round; `next_round_opens_at` is set until its window begins.
+
+    `problems` has the most severe first. `sites_checksum` changes with the list of sites.
+    """
 
     cluster_id: str
     server_time: datetime
@@ -320,6 +324,8 @@ class ClusterStatus(Struct, frozen=True):
     pause: Pause | None = None
     alerts: list[TeacherAlert] = []
     pending_node_steps: list[str] = []
+    problems: list[ClusterProblem] = []
+    sites_checksum: int = 0
 
 
 class SiteCategories(Struct, frozen=True):

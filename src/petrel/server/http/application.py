@@ -13,6 +13,7 @@ from petrel.server.http.operator.administration import AdministrationHandlers
 from petrel.server.http.operator.backups import BackupHandlers
 from petrel.server.http.operator.credentials import CredentialHandlers
 from petrel.server.http.operator.dashboard import DashboardHandlers
+from petrel.server.http.operator.enrolments import EnrolmentReader
 from petrel.server.http.operator.findings import FindingHandlers
 from petrel.server.http.operator.forks import ForkHandlers
 from petrel.server.http.operator.history import HistoryHandlers
@@ -81,7 +82,16 @@ def _create_handlers(services: Services) -> list[object]:
         SeenVersionHandlers(store, archive, services.keys, get_time),
         TeacherHandlers(store, archive, services.blobs),
         StatusHandlers(
-            config, store, proxy_sets, archive, rule, reporter, publications, actions, get_time
+            config,
+            store,
+            proxy_sets,
+            archive,
+            rule,
+            reporter,
+            publications,
+            EnrolmentReader(proxy_sets, rule),
+            actions,
+            get_time,
         ),
         AdministrationHandlers(store, proxy_sets, actions),
         ProxySetUpdateHandlers(store, proxy_sets, services.blobs, keyring, actions),
@@ -96,5 +106,5 @@ def _create_handlers(services: Services) -> list[object]:
         MetricsHandlers(
             store, services.peers, services.quota, rule, reporter, services.slice_cache, get_time
         ),
-        DashboardHandlers(),
+        DashboardHandlers(services.health, services.peers),
     ]

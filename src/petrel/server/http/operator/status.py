@@ -20,7 +20,9 @@ from petrel.server.config import NodeConfig
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.operator.enrolments import EnrolmentReader
 from petrel.server.http.operator.nodes import list_pending_steps
+from petrel.server.http.operator.problems import list_problems
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.round_delays import find_remedy
 from petrel.server.node_reports import NodeReporter
@@ -36,19 +38,22 @@ class StatusHandlers:
     rule: RoundRule
     node_reporter: NodeReporter
     publications: PublicationReader
+    enrolments: EnrolmentReader
     actions: OperatorActions
     get_time: Callable[[], datetime]
 
     @operator_route("GET", "status")
     async def get_status(self) -> messages.ClusterStatus:
-        """The nodes, the newest round, the latest version, and each finding's coverage."""
+        """The nodes, the newest round, the latest version and its coverage, and the problems."""
         await self.store.read_snapshot()
         nodes = await self.node_reporter.collect_reports()
         publication = await self.publications.read_latest()
-        snapshot, rule = self.store.snapshot, self.rule
+        snapshot = self.store.snapshot
         now = self.get_time()
         newest = rounds.get_newest_round(snapshot)
-        return messages.ClusterStatus(
+        backlog = rounds.list_backlog(snapshot)
+        enrolment = self.enrolments.describe_enrolment(snapshot)
+        status = messages.ClusterStatus(
             cluster_id=self.config.cluster_id,
             server_time=now,
             fault_tolerance=get_fault_tolerance(snapshot),
@@ -56,20 +61,19 @@ class StatusHandlers:
             nodes=nodes,
             round=self._describe_round(snapshot, newest),
             next_round_opens_at=None if newest.has_window_begun(now) else newest.window_start,
-            unpublished_rounds=[round_.number for round_ in rounds.list_backlog(snapshot)],
+            unpublished_rounds=[round_.number for round_ in backlog],
             latest_version=publication.manifest.version if publication else None,
             latest_teacher=publication.manifest if publication else None,
             fork=snapshot.get(records.FORK),
             pause=snapshot.get(records.PAUSE),
             alerts=list_alerts(snapshot),
-            findings=(
-                publication.findings
-                if publication
-                else reports.describe_unpublished_findings(
-                    snapshot, self.proxy_sets.get_current_set().findings, rule
-                )
-            ),
+            findings=publication.findings if publication else enrolment.findings,
+            sites_checksum=enrolment.checksum,
         )
+        oldest_close_time = backlog[0].closed_at if backlog else None
+        categories = publication.sites if publication else {}
+        problems = list_problems(status, enrolment, categories, oldest_close_time)
+        return replace(status, problems=problems)
 
     @operator_route("GET", "rounds/{round}")
     async def get_round(self, round: Ordinal) -> RoundReport:

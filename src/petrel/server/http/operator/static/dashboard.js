@@ -1,111 +1,156 @@
-// Sign-in and polling. The page itself is public; every figure comes from the operator API.
+// Sign-in, polling and the controls. The page is public; every figure comes from the operator API.
 
-import * as views from "./views.js";
+import { AuthorizationError, Session, fetchReachability } from "./api.js";
+import { createElement, updateContent } from "./dom.js";
+import { renderFindings } from "./findings.js";
+import { formatNumber, formatTime } from "./format.js";
+import { renderNodes } from "./nodes.js";
+import { getHeadline, renderOutage, renderProblems } from "./problems.js";
+import { renderRound } from "./round.js";
+import { SITE_FILTERS, joinSites, renderSites } from "./sites.js";
+import { renderPrivacy, renderSummary } from "./summary.js";
+import { describeVersion, renderTrends } from "./trends.js";
 
-const POLL_INTERVAL_MS = 3000;
-const REQUEST_TIMEOUT_MS = 15000;
-const HISTORY_LENGTH = 24;
+const POLL_INTERVAL_MS = 5000;
+const HIDDEN_POLL_INTERVAL_MS = 60000;
+const FIRST_SITE_COUNT = 8;
+const MORE_SITE_COUNT = 100;
 const TOKEN_KEY = "petrel-token";
 
 const select = (selector) => document.querySelector(selector);
 
-class AuthorizationError extends Error {}
-
-// The documents that change only with a new teacher version.
-let publication = null;
+let session = null;
+let documents = null;
+let receivedAt = null;
 let pollTimer = null;
+// Only the newest poll may change the page or schedule the next one.
+let pollNumber = 0;
+let siteLimit = FIRST_SITE_COUNT;
+// Null follows the newest version.
+let selectedVersion = null;
 
-async function fetchDocument(path, token) {
-  const response = await fetch(`/v1/admin/${path}`, {
-    headers: { Authorization: `Bearer ${token}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  const body = await response.json();
-  if (response.ok) return body;
-  throw [401, 403].includes(response.status)
-    ? new AuthorizationError(body.detail)
-    : new Error(body.detail);
+function showTrends() {
+  const { versions, nextFindings } = documents;
+  const options = nextFindings.map(({ finding }) => createElement("option", { value: finding, "data-key": finding }, finding));
+  updateContent("#trend-finding", createElement("option", { value: "" }, "All findings"), options);
+  const foundIndex = versions.findIndex(({ version }) => version === selectedVersion);
+  const index = foundIndex < 0 ? versions.length - 1 : foundIndex;
+  select("#version-control").hidden = !versions.length;
+  if (versions.length) {
+    const description = describeVersion(versions[index]);
+    Object.assign(select("#version"), { max: versions.length - 1, value: index, ariaValueText: description });
+    updateContent("#version-label", description);
+  }
+  updateContent("#trends", renderTrends(versions, select("#trend-finding").value, index));
 }
 
-async function fetchPublication(version, token) {
-  const paths = [`teachers?count=${HISTORY_LENGTH}`, "sites/categories", "privacy"];
-  const [manifests, categories, privacy] = await Promise.all(
-    paths.map((path) => fetchDocument(path, token)),
-  );
-  return { version, manifests, categories, privacy };
-}
-
-// Unchanged content stays in the document, which keeps its selection and scroll position.
-function updateContent(selector, children) {
-  const target = select(selector);
-  const updated = target.cloneNode(false);
-  updated.append(...children);
-  if (!updated.isEqualNode(target)) target.replaceChildren(...updated.childNodes);
-}
-
-function showError(message) {
-  select("#error").textContent = message;
-  select("#error").hidden = !message;
+function selectVersion(index) {
+  const { versions } = documents;
+  selectedVersion = index < versions.length - 1 ? versions[Math.max(0, index)].version : null;
+  showTrends();
 }
 
 function showSites() {
-  updateContent("#sites", views.renderSites(publication.categories, select("#site-filter").value));
+  const rows = joinSites(documents);
+  const options = Object.entries(SITE_FILTERS).map(([value, [label, isSelected]]) =>
+    createElement("option", { value }, `${label} (${formatNumber(rows.filter(isSelected).length)})`),
+  );
+  updateContent("#site-filter", options);
+  const view = { query: select("#site-search").value, filter: select("#site-filter").value, limit: siteLimit };
+  updateContent("#sites", renderSites(rows, documents, view));
 }
 
-function showStatus(status) {
-  select("#cluster").textContent = `Cluster ${status.cluster_id}`;
-  select("#updated").textContent = `Updated ${views.formatTime(status.server_time)}`;
-  updateContent("#summary", views.renderSummary(status, publication.privacy));
-  updateContent("#round", views.renderRound(status));
-  updateContent("#nodes", views.renderNodes(status));
-  updateContent("#findings", views.renderFindings(status, publication));
-  updateContent("#privacy", views.renderPrivacy(publication.privacy));
-  showSites();
+// During an `outage`, the page keeps the last documents and says that they are old.
+function showPage(outage) {
+  const status = documents?.status;
   select("main").hidden = false;
-  select("main").classList.remove("stale");
-  showError("");
+  select("#figures").hidden = !status;
+  select("#figures").classList.toggle("stale", Boolean(outage));
+  document.title = `${outage ? "No status" : getHeadline(documents)} – Petrel`;
+  updateContent("#problems", outage ? renderOutage(outage, status, receivedAt) : renderProblems(documents));
+  if (!status) return;
+  updateContent("#cluster", `Cluster ${status.cluster_id}`);
+  updateContent("#updated", `Updated ${formatTime(status.server_time)}`);
+  updateContent("#summary", renderSummary(documents, outage));
+  updateContent("#round", renderRound(status));
+  updateContent("#nodes", renderNodes(status, outage));
+  updateContent("#findings", renderFindings(documents));
+  updateContent("#privacy", renderPrivacy(documents.privacy));
+  showTrends();
+  showSites();
 }
 
-function signOut(message) {
-  sessionStorage.removeItem(TOKEN_KEY);
-  publication = null;
-  showError(message);
-  poll();
-}
-
-async function poll() {
+async function pollCluster() {
   clearTimeout(pollTimer);
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  const isCurrent = () => token === sessionStorage.getItem(TOKEN_KEY);
+  const number = ++pollNumber;
+  if (!session) return;
+  let outage = null;
+  try {
+    const fetched = await session.fetchDocuments(select("#version-count").value);
+    if (number === pollNumber) [documents, receivedAt] = [fetched, Date.now()];
+  } catch (error) {
+    if (error instanceof AuthorizationError && number === pollNumber) {
+      return switchToken(null, `Sign-in failed: ${error.message}.`);
+    }
+    outage = { message: error.message, reachability: await fetchReachability() };
+  }
+  if (number !== pollNumber) return;
+  pollTimer = setTimeout(pollCluster, document.hidden ? HIDDEN_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
+  showPage(outage);
+}
+
+// A null token signs out.
+function switchToken(token, errorMessage = "") {
+  if (token) sessionStorage.setItem(TOKEN_KEY, token);
+  else sessionStorage.removeItem(TOKEN_KEY);
+  session = token && new Session(token);
+  documents = null;
+  document.title = "Petrel";
+  select("main").hidden = true;
   select("#sign-in").hidden = Boolean(token);
   select("#sign-out").hidden = !token;
-  if (!token) {
-    select("main").hidden = true;
-    select("#cluster").textContent = select("#updated").textContent = "";
-    return;
-  }
-  try {
-    const status = await fetchDocument("status", token);
-    if (publication?.version !== status.latest_version) {
-      publication = await fetchPublication(status.latest_version, token);
-    }
-    if (!isCurrent()) return;
-    showStatus(status);
-  } catch (error) {
-    if (!isCurrent()) return;
-    if (error instanceof AuthorizationError) return signOut(`Sign-in failed: ${error.message}`);
-    select("main").classList.add("stale");
-    showError(`This node cannot report the status: ${error.message}. Retrying.`);
-  }
-  pollTimer = setTimeout(poll, POLL_INTERVAL_MS);
+  select("#cluster").textContent = select("#updated").textContent = "";
+  select("#error").textContent = errorMessage;
+  if (!token) select("#token").focus();
+  pollCluster();
 }
 
-select("#sign-in").addEventListener("submit", (event) => {
+function signIn(event) {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, select("#token").value.trim());
+  const token = select("#token").value.trim();
   select("#token").value = "";
-  poll();
-});
-select("#sign-out").addEventListener("click", () => signOut(""));
-select("#site-filter").addEventListener("input", showSites);
-poll();
+  // These are the characters of a bearer token. Some others would make fetch() itself fail.
+  if (/^[\w.~+/=-]+$/.test(token)) switchToken(token);
+  else switchToken(null, "Sign-in failed: paste only the token, without quotes or spaces.");
+}
+
+async function copyCommand({ target }) {
+  if (!target.dataset.copy) return;
+  await navigator.clipboard.writeText(target.dataset.copy);
+  target.textContent = "Copied";
+}
+
+function selectVersionAtPointer({ target, clientX }) {
+  const bounds = target.closest(".plot")?.getBoundingClientRect();
+  if (bounds) selectVersion(Math.floor(((clientX - bounds.left) / bounds.width) * documents.versions.length));
+}
+
+function limitSites(limit) {
+  siteLimit = limit;
+  showSites();
+}
+
+const listen = (selector, type, listener) => select(selector).addEventListener(type, listener);
+listen("#sign-in", "submit", signIn);
+listen("#sign-out", "click", () => switchToken(null));
+listen("#problems", "click", copyCommand);
+listen("#trend-finding", "change", showTrends);
+listen("#version-count", "change", pollCluster);
+listen("#version", "input", ({ target }) => selectVersion(target.valueAsNumber));
+listen("#trends", "pointermove", selectVersionAtPointer);
+listen("#trends", "pointerleave", () => selectVersion(Infinity));
+listen("#site-search", "input", () => limitSites(FIRST_SITE_COUNT));
+listen("#site-filter", "change", () => limitSites(FIRST_SITE_COUNT));
+listen("#sites", "click", ({ target }) => target.id === "more-sites" && limitSites(siteLimit + MORE_SITE_COUNT));
+document.addEventListener("visibilitychange", pollCluster);
+switchToken(sessionStorage.getItem(TOKEN_KEY));

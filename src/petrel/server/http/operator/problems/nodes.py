@@ -1,0 +1,134 @@
+"""The problems of nodes, their disks and their certificates."""
+
+from collections.abc import Iterator, Sequence
+from datetime import datetime, timedelta
+
+from petrel.protocol.admin_messages import ClusterStatus, NodeReport
+from petrel.protocol.cluster_problems import ClusterProblem
+from petrel.server.http.operator.problems.wording import format_count, format_duration
+
+LOW_DISK_FRACTION = 0.1
+LOW_DISK_BYTES = 200 * 10**9
+"""A disk is low only below both limits, so that a very large one raises no early warning."""
+CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
+
+
+def find_node_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
+    yield from _find_divergence(status.nodes)
+    yield from _find_failures(status.nodes, status.fault_tolerance)
+    yield from _find_low_disks(status.nodes)
+    yield from _find_expiring_certificates(status.nodes, status.server_time)
+    yield from _find_repairs(status.nodes)
+    if status.pending_node_steps:
+        yield ClusterProblem(
+            "node_change",
+            "notice",
+            "The nodes are changing",
+            [
+                f"Until that is complete, {status.fault_tolerance} may fail.",
+                *status.pending_node_steps,
+            ],
+            "Start each new node, and keep a removed one running until the change is complete.",
+        )
+
+
+def _format_nodes(nodes: Sequence[NodeReport]) -> str:
+    return f"node{'s' * (len(nodes) > 1)} {', '.join(str(node.index) for node in nodes)}"
+
+
+def _find_divergence(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if diverged := [node for node in nodes if node.is_diverged]:
+        yield ClusterProblem(
+            "diverged",
+            "critical",
+            f"The cluster lacks commits of {_format_nodes(diverged)}",
+            ["A diverged node serves nothing. Sites may hold receipts that only it has."],
+            "Read 'Diverged nodes' in docs/recovery.md. To give those commits up, run on its host:",
+            [
+                "systemctl stop petrel",
+                "mv /var/lib/petrel/data /var/lib/petrel/diverged",
+                "systemctl start petrel",
+            ],
+        )
+
+
+def _find_failures(nodes: Sequence[NodeReport], fault_tolerance: int) -> Iterator[ClusterProblem]:
+    margin = fault_tolerance - sum(node.state != "ready" for node in nodes)
+    consequence = (
+        f"The cluster tolerates the loss of {format_count(margin, 'more node')}."
+        if margin > 0
+        else "No further node may fail."
+    )
+    if unreachable := [node for node in nodes if node.state == "unreachable"]:
+        yield ClusterProblem(
+            "unreachable",
+            "warning" if margin > 0 else "critical",
+            f"No answer from {_format_nodes(unreachable)}",
+            [consequence],
+            f"Start {_format_nodes(unreachable)}. After a lost disk, see 'Replace a node' in "
+            "docs/operations.md.",
+            ["systemctl start petrel"],
+        )
+    if unready := [node for node in nodes if node.state == "not_ready" and not node.is_diverged]:
+        yield ClusterProblem(
+            "not_ready",
+            "warning" if margin > 0 else "critical",
+            f"Not ready: {_format_nodes(unready)}",
+            [*(f"Node {node.index}: {node.detail}" for node in unready), consequence],
+            "A node that has just started becomes ready by itself. Otherwise read its log.",
+            ["journalctl --unit petrel --output cat"],
+        )
+
+
+def _is_disk_low(node: NodeReport) -> bool:
+    if node.disk_free_bytes is None or node.disk_total_bytes is None:
+        return False
+    return node.disk_free_bytes < min(LOW_DISK_FRACTION * node.disk_total_bytes, LOW_DISK_BYTES)
+
+
+def _find_low_disks(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if low := list(filter(_is_disk_low, nodes)):
+        yield ClusterProblem(
+            "low_disk",
+            "warning",
+            f"Low disk space on {_format_nodes(low)}",
+            [
+                f"Node {node.index} has {(node.disk_free_bytes or 0) / 1e9:,.1f} of "
+                f"{(node.disk_total_bytes or 0) / 1e9:,.0f} GB free."
+                for node in low
+            ],
+            "Enlarge the disk, or delete the labels of old versions for ever.",
+            ["petrel teacher prune --keep 720"],
+        )
+
+
+def _find_expiring_certificates(
+    nodes: Sequence[NodeReport], now: datetime
+) -> Iterator[ClusterProblem]:
+    expiries = [(node, node.certificate_expires_at) for node in nodes]
+    limit = now + CERTIFICATE_WARNING_PERIOD
+    if expiring := [(node, expiry) for node, expiry in expiries if expiry and expiry < limit]:
+        remaining = min(expiry for _, expiry in expiring) - now
+        yield ClusterProblem(
+            "certificate",
+            "warning",
+            f"A certificate expires in {format_duration(remaining)}",
+            [f"Node {node.index}: {expiry:%Y-%m-%d}." for node, expiry in expiring],
+            "Renew them, copy them to the nodes, and restart one node at a time.",
+            ["petrel cluster renew-certificates CLUSTER_DIRECTORY"],
+        )
+
+
+def _find_repairs(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if repairing := [node for node in nodes if node.pending_repair_count]:
+        yield ClusterProblem(
+            "repairs",
+            "notice",
+            f"Repairs are pending on {_format_nodes(repairing)}",
+            [
+                f"Node {node.index} lacks {format_count(node.pending_repair_count or 0, 'file')}."
+                for node in repairing
+            ],
+            "Nodes fetch missing files by themselves. Wait for that before you stop another node.",
+            ["petrel status --wait 3600"],
+        )

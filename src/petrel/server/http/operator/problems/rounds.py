@@ -1,0 +1,82 @@
+"""The problems that stop rounds from closing or from being published."""
+
+from collections.abc import Iterator
+from datetime import datetime, timedelta
+
+from petrel.protocol.admin_messages import ClusterStatus, Fork, Pause, RoundReport
+from petrel.protocol.cluster_problems import ClusterProblem
+from petrel.server.http.operator.problems.wording import format_count, format_duration
+
+MAX_PUBLICATION_DELAY = timedelta(minutes=2)
+
+
+def find_round_problems(
+    status: ClusterStatus, oldest_close_time: datetime | None
+) -> Iterator[ClusterProblem]:
+    """A fork or a pause explains a delay, which is then no problem of its own."""
+    now = status.server_time
+    if status.fork:
+        yield _describe_fork(status.fork)
+    if status.pause:
+        yield _describe_pause(status.pause, now)
+        return
+    if not status.fork and oldest_close_time and now - oldest_close_time > MAX_PUBLICATION_DELAY:
+        yield _describe_late_publication(status.unpublished_rounds[0], now - oldest_close_time)
+    if status.round.state == "open" and status.round.remedy:
+        yield _describe_stalled_round(status.round, status.round.remedy, now)
+
+
+def _describe_fork(fork: Fork) -> ClusterProblem:
+    return ClusterProblem(
+        "fork",
+        "critical",
+        "Publication has stopped: the cluster lost versions",
+        [
+            f"{fork.reporter} saw a version {fork.manifest.version} that the cluster lacks, as "
+            "after a restore from old copies. Revoked tokens may work again."
+        ],
+        "Return to the newer data directories if they exist. Otherwise follow docs/forks.md.",
+        ["petrel teacher acknowledge-fork --dry-run"],
+    )
+
+
+def _describe_pause(pause: Pause, now: datetime) -> ClusterProblem:
+    reason = f": {pause.reason}" if pause.reason else "."
+    return ClusterProblem(
+        "pause",
+        "warning",
+        "Rounds are paused",
+        [
+            f"Paused by {pause.actor} {format_duration(now - pause.paused_at)} ago{reason}",
+            "Uploads are saved, but no round closes or is published.",
+        ],
+        "End the pause once its cause is resolved.",
+        ["petrel round resume"],
+    )
+
+
+def _describe_late_publication(round_number: int, delay: timedelta) -> ClusterProblem:
+    return ClusterProblem(
+        "late_publication",
+        "critical",
+        f"Round {round_number} is not published",
+        [f"It closed {format_duration(delay)} ago, and sites are waiting for its teacher."],
+        "Start every missing node, or else read the nodes' logs. Abandon the round only if its "
+        "uploads are lost.",
+        ["journalctl --unit petrel --output cat"],
+    )
+
+
+def _describe_stalled_round(report: RoundReport, remedy: str, now: datetime) -> ClusterProblem:
+    is_overdue = now > report.deadline
+    state = f"is {format_duration(now - report.deadline)} overdue" if is_overdue else "cannot close"
+    screening = ", and fewer have passed screening" if report.awaits_screening else ""
+    uploads = format_count(report.upload_count, "upload")
+    return ClusterProblem(
+        "stalled_round",
+        "warning",
+        f"Round {report.round} {state}",
+        [f"It has {uploads}; it needs {report.min_uploads}{screening}."],
+        remedy,
+        [f"petrel round show {report.round}"],
+    )

@@ -1,0 +1,93 @@
+"""The problems of the published labels: alerts, retractions and withheld findings."""
+
+from collections.abc import Iterator, Sequence
+
+from petrel.protocol.admin_messages import ClusterStatus, FindingReport
+from petrel.protocol.cluster_problems import ClusterProblem, Severity
+from petrel.protocol.history_messages import TeacherAlert
+from petrel.protocol.messages import Retraction
+from petrel.server.http.operator.problems.wording import MAX_LISTED_NAMES, format_names
+
+
+def find_teacher_problems(
+    status: ClusterStatus, next_findings: Sequence[FindingReport]
+) -> Iterator[ClusterProblem]:
+    if status.alerts:
+        yield _describe_alerts(status.alerts, status.latest_version)
+    # The current rosters decide these gaps, whatever the latest version shows.
+    blocked = [finding for finding in next_findings if finding.gap_reason]
+    small = [finding for finding in blocked if finding.roster_size]
+    yield from _describe_gaps("roster", "warning", "Withheld until more sites are approved", small)
+    # An empty roster is how an operator stops a finding's labels.
+    empty = [finding for finding in blocked if not finding.roster_size]
+    yield from _describe_gaps("empty_roster", "notice", "Withheld, with no approved site", empty)
+    if (teacher := status.latest_teacher) is None:
+        return
+    if retraction := teacher.find_retraction(teacher.version - 1):
+        yield _describe_retraction(retraction, teacher.version)
+        # Its coverage is that of the restored version, which this round's votes do not explain.
+        return
+    blocked_names = {finding.finding for finding in blocked}
+    gaps = [f for f in status.findings if f.gap_reason and f.finding not in blocked_names]
+    withheld = [f for f in gaps if f.gap_reason != "roster" and not f.coverage]
+    partial = [f for f in gaps if f.gap_reason != "roster" and f.coverage]
+    suffix = f"in version {teacher.version}"
+    yield from _describe_gaps("withheld", "warning", f"Withheld {suffix}", withheld)
+    yield from _describe_gaps("partial", "notice", f"Partly withheld {suffix}", partial)
+    if restored := [f.finding for f in gaps if f.gap_reason == "roster"]:
+        yield ClusterProblem(
+            "roster_restored",
+            "notice",
+            f"Withheld until the next version: {format_names(restored)}",
+            ["Enough sites are approved now."],
+            "Nothing has to be done.",
+        )
+
+
+def _describe_alerts(alerts: Sequence[TeacherAlert], latest_version: int | None) -> ClusterProblem:
+    first_version = min(alert.version for alert in alerts)
+    findings = list(dict.fromkeys(alert.finding for alert in alerts))
+    return ClusterProblem(
+        "teacher_alert",
+        "critical",
+        f"The teacher may be wrong since version {first_version}: {format_names(findings)}",
+        [f"{alert.finding}: {alert.detail}" for alert in alerts[:MAX_LISTED_NAMES]],
+        f"If the change is expected, run `petrel teacher accept {latest_version}`. Otherwise "
+        "pause, suspend the sites that caused it, and retract, as in docs/incidents.md.",
+        ["petrel round pause", f"petrel teacher retract {first_version} --reason REASON"],
+    )
+
+
+def _describe_retraction(retraction: Retraction, version: int) -> ClusterProblem:
+    first, last = retraction.first_version, retraction.last_version
+    restored = retraction.restored_version
+    return ClusterProblem(
+        "retraction",
+        "notice" if restored else "warning",
+        f"Version {first} is retracted"
+        if first == last
+        else f"Versions {first} to {last} are retracted",
+        [
+            f"Reason: {retraction.reason}",
+            f"Version {version} has the labels of version {restored}."
+            if restored
+            else f"Version {version} withholds every label.",
+        ],
+        "Sites are told at their next download. Check the next version.",
+        ["petrel teacher list"],
+    )
+
+
+def _describe_gaps(
+    key: str, severity: Severity, title: str, findings: Sequence[FindingReport]
+) -> Iterator[ClusterProblem]:
+    """Yield one problem for each gap reason, with the remedy of its first finding."""
+    for reason in dict.fromkeys(finding.gap_reason for finding in findings):
+        members = [finding for finding in findings if finding.gap_reason == reason]
+        yield ClusterProblem(
+            f"{key}:{reason}",
+            severity,
+            f"{title}: {format_names([finding.finding for finding in members])}",
+            [f"{finding.finding}: {finding.gap_detail}" for finding in members[:MAX_LISTED_NAMES]],
+            members[0].gap_remedy or "",
+        )

@@ -1,0 +1,65 @@
+// The operator API. A poll is one request, unless the status shows that another document changed.
+
+const REQUEST_TIMEOUT_MS = 15000;
+
+export class AuthorizationError extends Error {}
+
+async function fetchDocument(path, headers = {}) {
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const body = await response.json();
+  if (response.ok) return body;
+  throw [401, 403].includes(response.status) ? new AuthorizationError(body.detail) : new Error(body.detail);
+}
+
+// Returns null if the node does not answer.
+export const fetchReachability = () => fetchDocument("/dashboard/reachability").catch(() => null);
+
+export class Session {
+  #headers;
+  #cache = new Map();
+
+  constructor(token) {
+    this.#headers = { Authorization: `Bearer ${token}` };
+  }
+
+  // Only a failure of the status is thrown, so that no other document can hide the problems.
+  // Another one keeps its last content, or else an empty one, and is listed in `errors`.
+  async fetchDocuments(versionCount) {
+    const status = await this.#fetch("status");
+    const errors = [];
+    const getDocument = (path, emptyBody, key, isComplete) =>
+      this.#fetchCached(path, key, isComplete).catch((error) => {
+        errors.push(`${path}: ${error.message}`);
+        return this.#cache.get(path)?.body ?? emptyBody;
+      });
+    const { version = 0, round = 0 } = status.latest_teacher ?? {};
+    const enrolmentKey = `${status.round.round} ${status.sites_checksum}`;
+    const [sites, nextFindings, categories, privacy] = await Promise.all([
+      getDocument("sites", [], enrolmentKey),
+      getDocument("findings", [], enrolmentKey),
+      getDocument("sites/categories", { sites: {} }, version),
+      // The acknowledgement of a fork adds the loss of the lost versions.
+      getDocument("privacy", null, `${version} ${Boolean(status.fork)}`),
+    ]);
+    // A version enters the histories a few seconds after its publication.
+    const hasVersion = (history) => (history.versions.at(-1)?.version ?? 0) >= version;
+    const hasRound = (history) => (history.last_round ?? 0) >= round;
+    const [{ versions }, siteHistories] = await Promise.all([
+      getDocument(`history/versions?count=${versionCount}`, { versions: [] }, version, hasVersion),
+      getDocument("history/sites", { sites: [] }, version, hasRound),
+    ]);
+    return { status, sites, nextFindings, categories, privacy, versions, siteHistories, errors };
+  }
+
+  #fetch(path) {
+    return fetchDocument(`/v1/admin/${path}`, this.#headers);
+  }
+
+  async #fetchCached(path, key, isComplete = () => true) {
+    const entry = this.#cache.get(path);
+    if (entry && entry.key === key && isComplete(entry.body)) return entry.body;
+    const body = await this.#fetch(path);
+    this.#cache.set(path, { key, body });
+    return body;
+  }
+}

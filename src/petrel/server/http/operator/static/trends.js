@@ -1,0 +1,106 @@
+// What is getting better or worse: one chart for each figure of the versions.
+
+import { computeRange, createAxes, createLineChart } from "./charts.js";
+import { createBlock, createElement, createNote, createSpan } from "./dom.js";
+import { formatDate, formatEpsilon, formatNumber, formatSeconds, formatShare } from "./format.js";
+
+const formatScore = (score) => formatNumber(score, 3);
+
+// `direction` is 1 if higher is better, and -1 if lower is. A difference counts once it exceeds
+// both `tolerance` and `relativeTolerance` of the earlier level.
+export const METRICS = {
+  auroc: { label: "AUROC", format: formatScore, direction: 1, tolerance: 0.005, minSpan: 0.05, maxValue: 1 },
+  average_precision: {
+    label: "Average precision", format: formatScore, direction: 1, tolerance: 0.01, minSpan: 0.05, maxValue: 1,
+  },
+  coverage: {
+    label: "Labels published", format: formatShare, direction: 1, tolerance: 0.01, minSpan: 1, startsAtZero: true,
+  },
+  change: { label: "Change from previous", format: formatScore, tolerance: 0.02, minSpan: 0.1, startsAtZero: true },
+  upload_count: { label: "Uploads", format: formatNumber, direction: 1, relativeTolerance: 0.05, startsAtZero: true },
+  round_seconds: {
+    label: "Round duration", format: formatSeconds, direction: -1, tolerance: 30, relativeTolerance: 0.25,
+    startsAtZero: true,
+  },
+  publication_seconds: {
+    label: "Publication time", format: formatSeconds, direction: -1, tolerance: 1, relativeTolerance: 0.25,
+    startsAtZero: true,
+  },
+  epsilon: { label: "Privacy loss ε", format: formatEpsilon, tolerance: 0.005, startsAtZero: true },
+};
+
+const dropNulls = (values) => values.filter((value) => value !== null);
+
+// Without `finding`, a figure of the findings is their mean. Every version's mean is over the same
+// findings, because withholding a difficult one would otherwise look like an improvement.
+export function getSeries(versions, name, finding) {
+  if (versions.every((version) => name in version)) return versions.map((version) => version[name]);
+  const listSummaries = (version) =>
+    version.findings.filter((summary) => summary[name] !== null && (!finding || summary.finding === finding));
+  const newest = versions.map(listSummaries).findLast((summaries) => summaries.length) ?? [];
+  const names = new Set(newest.map((summary) => summary.finding));
+  return versions.map((version) => {
+    const summaries = listSummaries(version).filter((summary) => names.has(summary.finding));
+    if (!names.size || summaries.length < names.size) return null;
+    return summaries.reduce((sum, summary) => sum + summary[name], 0) / names.size;
+  });
+}
+
+// Compares the value at `index` with the median of the earlier ones.
+export function renderTrend(values, metric, index = values.length - 1) {
+  const { format, direction, tolerance = 0, relativeTolerance = 0 } = metric;
+  const earlier = dropNulls(values.slice(0, index)).sort((a, b) => a - b);
+  if (!earlier.length || values[index] === null) return createSpan("trend muted");
+  const median = earlier[earlier.length >> 1];
+  const difference = values[index] - median;
+  if (Math.abs(difference) <= Math.max(tolerance, relativeTolerance * median)) {
+    return createSpan("trend muted", "Steady");
+  }
+  const amount = `${difference > 0 ? "▲" : "▼"} ${format(Math.abs(difference))}`;
+  if (!direction) return createSpan("trend muted", amount);
+  return difference * direction > 0 ? createSpan("trend good", `${amount} better`) : createSpan("trend warning", `${amount} worse`);
+}
+
+function renderChart(name, versions, finding, selectedIndex) {
+  const metric = METRICS[name];
+  const values = getSeries(versions, name, finding);
+  if (!dropNulls(values).length) return null;
+  const range = computeRange(values, metric);
+  const shadedIndices = [...versions.keys()].filter((index) => versions[index].is_retracted);
+  const value = values[selectedIndex];
+  return createElement(
+    "figure",
+    { "data-key": name },
+    createElement(
+      "figcaption",
+      {},
+      createBlock("muted", metric.label),
+      createSpan("value", value === null ? "–" : metric.format(value)),
+      renderTrend(values, metric, selectedIndex),
+    ),
+    createAxes(
+      createLineChart(values, range, { selectedIndex, shadedIndices }),
+      range.map((limit) => (limit ? metric.format(limit) : "0")),
+      [`v${versions[0].version}`, `v${versions.at(-1).version}`],
+    ),
+  );
+}
+
+export function describeVersion({ version, published_at: publishedAt, is_retracted: isRetracted }) {
+  return `Version ${version}, ${formatDate(publishedAt)}${isRetracted ? ", retracted" : ""}`;
+}
+
+export function renderTrends(versions, finding, selectedIndex) {
+  if (!versions.length) return createNote("The charts start with the first version.");
+  const hasScores = dropNulls(getSeries(versions, "auroc")).length > 0;
+  return [
+    createBlock("charts", Object.keys(METRICS).map((name) => renderChart(name, versions, finding, selectedIndex))),
+    createNote(
+      "Each figure is compared with the median of the earlier versions shown. ",
+      versions.some((version) => version.is_retracted) && "Shaded versions are retracted. ",
+      hasScores
+        ? "AUROC and average precision are measured on the reference labels."
+        : ["To measure accuracy, add labels with ", createElement("code", {}, "petrel reference-labels set"), "."],
+    ),
+  ];
+}

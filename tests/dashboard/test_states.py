@@ -1,0 +1,213 @@
+"""The dashboard in Chromium, in states that are slow to produce on real nodes."""
+
+import re
+
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import expect
+
+from petrel.protocol.admin_messages import Fork, SiteDetails
+from petrel.protocol.history_messages import CategorySpan, TeacherAlert
+from tests.admin.operator_support import wait_until
+from tests.dashboard.mock_cluster import FINDINGS, HOUR, NOW, MockCluster
+from tests.dashboard.pages import (
+    DESKTOP_VIEWPORT,
+    PHONE_VIEWPORT,
+    get_problem,
+    get_row,
+    list_clipped_elements,
+    trigger_poll,
+)
+
+
+@pytest.fixture
+def cluster():
+    return MockCluster()
+
+
+def test_healthy_cluster_needs_no_action_and_a_poll_is_one_request(page, cluster):
+    cluster.open_dashboard(page)
+    expect(page.locator("#problems")).to_have_text(re.compile("^.Nothing needs action$"))
+    assert all(url.startswith("https://node-0.example:8400/") for url in cluster.requested_urls)
+    cluster.requested_urls.clear()
+    cluster.update_round(upload_count=10)
+    trigger_poll(page)
+    expect(page.locator("#round")).to_contain_text("10 of 12 sites")
+    assert {url.rpartition("/")[2] for url in cluster.requested_urls} == {"status"}
+
+
+def test_finding_withheld_in_the_newest_of_24_versions_is_on_a_phones_first_screen(page, cluster):
+    cluster.withhold_finding(4, "uploads", "Too few uploaded.", "Run `petrel round show 24`.")
+    cluster.open_dashboard(page)
+    problem = get_problem(page, "withheld:uploads")
+    expect(problem.get_by_text("Withheld in version 24: Hernia")).to_be_in_viewport(ratio=1)
+    expect(problem.locator("code")).to_have_text("petrel round show 24")
+    expect(get_row(page, "findings", "Hernia")).to_contain_text("Withheld")
+    expect(get_row(page, "findings", "Hernia").locator(".withheld")).to_be_visible()
+    expect(page.locator('[data-key="coverage"]')).to_contain_text("▼ 16.6% worse")
+    assert list_clipped_elements(page) == []
+
+
+@pytest.mark.parametrize("viewport", [PHONE_VIEWPORT, DESKTOP_VIEWPORT])
+def test_long_names_hide_nothing(page, cluster, viewport):
+    names = ["W" * 60, "constructor", "W" * 200]
+    cluster.sites += [SiteDetails(name, 12, "active", None, 1, None) for name in names]
+    cluster.categories |= {name: ["constant"] * 5 + ["eligible"] for name in names[::2]}
+    cluster.categories["site-001"][-1] = "uncorrelated"
+    cluster.update_round(missing_sites=names)
+    page.set_viewport_size(viewport)
+    cluster.open_dashboard(page)
+    get_problem(page, "ignored_sites").locator("summary").click()
+    expect(get_row(page, "sites", "site-001")).to_contain_text("Pneumothorax")
+    expect(get_row(page, "sites", names[0])).to_contain_text(", ".join(FINDINGS[:5]))
+    assert list_clipped_elements(page) == []
+
+
+def test_poll_keeps_the_scroll_position_and_the_focus_of_the_missing_sites(page):
+    cluster = MockCluster(1000)
+    cluster.open_dashboard(page)
+    names = page.get_by_label("Missing sites")
+    names.focus()
+    names.evaluate("list => { list.scrollTop = 400; }")
+    cluster.update_round(upload_count=760, missing_sites=cluster.status.round.missing_sites[:-10])
+    trigger_poll(page)
+    expect(page.locator("#round")).to_contain_text("Missing: 240 sites")
+    expect(names).to_be_focused()
+    assert names.evaluate("list => list.scrollTop") == 400
+
+
+@pytest.mark.parametrize(
+    ("changes", "state", "expected_text"),
+    [
+        ({"upload_count": 5}, "Open", "It needs 3 more uploads to close"),
+        ({}, "Open", "It closes at the deadline"),
+        ({"awaits_screening": True}, "Open", "8 uploads have passed screening"),
+        ({"upload_count": 7, "deadline": NOW - HOUR}, "Overdue", "until it has 1 more upload"),
+        ({"state": "closed", "closed_at": NOW}, "Closed", "It awaits publication"),
+        ({"state": "abandoned"}, "Abandoned", "its uploads are discarded"),
+        (
+            {"state": "published", "published_at": NOW, "teacher_version": 24},
+            "Published",
+            "published as version 24",
+        ),
+    ],
+)
+def test_each_round_state_has_its_own_text(page, cluster, changes, state, expected_text):
+    cluster.update_round(**changes)
+    cluster.open_dashboard(page)
+    expect(page.locator("#summary .figure").first).to_contain_text(state)
+    expect(page.locator("#round")).to_contain_text(expected_text)
+
+
+def test_sites_that_share_a_model_are_no_problem_and_excluded_ones_are(page, cluster):
+    for name in cluster.names[:6]:
+        cluster.categories[name] = ["correlated_group"] * len(FINDINGS)
+    cluster.categories["site-009"][2] = "excluded"
+    span = CategorySpan("Edema", "excluded", "down_weighted", 21, NOW)
+    cluster.site_histories["site-009"].spans.append(span)
+    cluster.open_dashboard(page)
+    expect(page.locator("#problems .title")).to_have_text(["The collusion scan excluded 1 site"])
+    expect(get_problem(page, "excluded_sites")).to_contain_text("petrel site categories site-009")
+    expect(get_row(page, "sites", "site-000")).to_contain_text("a shared model; not a fault")
+    page.get_by_label("Sites to list").select_option("attention")
+    expect(page.locator("#sites tbody tr")).to_have_text(
+        [re.compile("site-009.*Excluded on some images since round 21Edema")]
+    )
+
+
+def test_problems_are_ordered_by_severity_and_each_has_its_command(page, cluster):
+    cluster.update_node(0, pending_repair_count=12)
+    cluster.update_node(1, disk_free_bytes=4 * 10**9)
+    cluster.update_node(2, certificate_expires_at=NOW + 72 * HOUR)
+    cluster.update_node(3, state="not_ready", is_diverged=True)
+    cluster.update_status(
+        unpublished_rounds=[24], alerts=[TeacherAlert("drift", "Edema", 22, "It drifted.")]
+    )
+    cluster.oldest_close_time = NOW - HOUR / 6
+    cluster.open_dashboard(page)
+    expected_patterns = [
+        "Critical.*lacks commits of node 3.*mv /var/lib/petrel/data",
+        "Critical.*Round 24 is not published.*closed 10 minutes ago.*journalctl",
+        "Critical.*since version 22: Edema.*It drifted.*petrel teacher retract 22",
+        "Warning.*Low disk space on node 1.*4.0 of 1,000 GB.*petrel teacher prune",
+        "Warning.*certificate expires in 3 days.*renew-certificates",
+        "Notice.*Repairs are pending on node 0.*12 files.*petrel status --wait",
+    ]
+    expect(page.locator(".problem")).to_have_text(list(map(re.compile, expected_patterns)))
+    expect(page.get_by_role("status")).to_contain_text("5 problems need action")
+    expect(get_row(page, "nodes", "Node 3")).to_contain_text("Diverged")
+    assert list_clipped_elements(page) == []
+
+
+def test_change_of_nodes_and_an_empty_roster_need_no_action(page, cluster):
+    cluster.update_status(pending_node_steps=["Node 5 joins once it runs."])
+    changes = {"roster_size": 0, "gap_reason": "roster", "gap_detail": "", "gap_remedy": ""}
+    cluster.next_findings[2] = replace(cluster.next_findings[2], **changes)
+    cluster.open_dashboard(page)
+    expect(page.get_by_role("status")).to_contain_text("Nothing needs action")
+    expect(get_problem(page, "node_change")).to_contain_text("Node 5 joins")
+    expect(get_problem(page, "empty_roster:roster")).to_contain_text("no approved site: Edema")
+
+
+def test_fork_replaces_the_late_publication_that_it_causes(page, cluster):
+    fork = Fork(replace(cluster.status.latest_teacher, version=27), "site-002", NOW)
+    cluster.update_status(fork=fork, unpublished_rounds=[24])
+    cluster.oldest_close_time = NOW - HOUR
+    cluster.open_dashboard(page)
+    expect(page.locator(".problem")).to_have_text(
+        [re.compile("Publication has stopped.*site-002 saw a version 27.*acknowledge-fork")]
+    )
+
+
+def test_keyboard_opens_a_problem_copies_its_command_and_reads_the_charts(page, cluster):
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    cluster.sites[0] = replace(cluster.sites[0], name="St Mary's; B", state="suspended")
+    cluster.open_dashboard(page)
+    page.locator("summary").press("Enter")
+    page.keyboard.press("Tab")
+    cluster.update_node(1, disk_free_bytes=0)
+    trigger_poll(page)
+    expect(get_problem(page, "low_disk")).to_be_visible()
+    page.keyboard.press("Enter")
+    command = wait_until(lambda: page.evaluate("navigator.clipboard.readText()"))
+    assert command == """petrel site resume 'St Mary'"'"'s; B'"""
+
+    expect(page.locator('[data-key="auroc"]')).to_contain_text("better")
+    page.get_by_label("Finding", exact=True).select_option("Edema")
+    page.get_by_role("slider").press("ArrowLeft")
+    expect(page.locator("#version-label")).to_contain_text("Version 23")
+    auroc = cluster.versions[22].findings[2].auroc
+    expect(page.locator('[data-key="auroc"] .value')).to_have_text(f"{auroc:.3f}")
+
+
+def test_withholding_the_most_difficult_finding_is_no_improvement(page, cluster):
+    for version in cluster.versions:
+        aurocs = [0.9] * 5 + [0.6]
+        version.findings[:] = [
+            replace(summary, auroc=auroc)
+            for summary, auroc in zip(version.findings, aurocs, strict=True)
+        ]
+    cluster.withhold_finding(5, "uploads", "", "")
+    cluster.open_dashboard(page)
+    expect(page.locator('[data-key="auroc"]')).to_contain_text("0.900Steady")
+
+
+def test_failed_history_hides_no_problem(page, cluster):
+    cluster.update_node(1, disk_free_bytes=0)
+    cluster.failing_paths = ["history/versions", "history/sites", "sites/categories", "findings"]
+    cluster.open_dashboard(page)
+    expect(page.locator("#problems .title")).to_have_text(
+        ["Some figures below are old or missing", "Low disk space on node 1"]
+    )
+    cluster.failing_paths = []
+    trigger_poll(page)
+    expect(page.locator("#problems .title")).to_have_text(["Low disk space on node 1"])
+
+
+def test_1000_sites_are_listed_in_parts_and_all_are_searchable(page):
+    MockCluster(1000).open_dashboard(page)
+    expect(page.locator("#sites")).to_contain_text("8 of 1,000 sites")
+    page.get_by_role("button", name="Show more").click()
+    expect(page.locator("#sites tbody tr")).to_have_count(108)
+    page.get_by_label("Find any site").fill("999")
+    expect(page.locator("#sites tbody tr")).to_have_text([re.compile("site-999.*Missing")])
