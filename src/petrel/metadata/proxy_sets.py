@@ -83,7 +83,7 @@ def _put_proxy_set(
     transaction: Transaction, proxy_set: ProxySet, acknowledgements: Acknowledgements
 ) -> None:
     # Nodes delete the unreferenced blobs of archived rounds.
-    if transaction.get(records.ROUNDS, proxy_set.blob_round) is None:
-        raise ConflictError(f"round {proxy_set.blob_round} is archived; repeat the command")
+    if read_newest_round(transaction).number > proxy_set.blob_round:
+        raise ConflictError("the stored image IDs have expired; repeat the command")
     require_current_copies(transaction, acknowledgements)
     transaction.put(records.PROXY_SETS, proxy_set.number, proxy_set)

@@ -12,7 +12,7 @@ MAX_IMAGE_ID_FILE_BYTES = 2**30
 
 
 class StoredImageIds(Struct, frozen=True):
-    """The name under which the cluster keeps an image ID file, at least for the open round."""
+    """The name under which the cluster keeps an image ID file, for at least 100 rounds."""
 
     name: FileName
 

@@ -32,6 +32,7 @@ from petrel.storage.blob_store import BlobName
 
 KEY_DTYPE = np.dtype("<i4")
 CACHED_MAPPING_COUNT = 3
+STAGING_ROUND_COUNT = 100
 
 logger = structlog.get_logger()
 
@@ -88,6 +89,10 @@ class ProxySets:
     def get_accepted_set(self, site_name: str) -> ProxySet:
         return get_accepted_proxy_set(self._store.snapshot, self.list_sets(), site_name)
 
+    def get_staging_round(self) -> int:
+        """Return the round number for a new set's blobs; nodes keep them until it is archived."""
+        return get_newest_round(self._store.snapshot).number + STAGING_ROUND_COUNT
+
     def find_set(self, proxy_set_id: str) -> ProxySet | None:
         """Sets with one ID have equal keys; return the newest of them."""
         return next((each for each in reversed(self.list_sets()) if each.id == proxy_set_id), None)
@@ -138,7 +143,7 @@ class ProxySets:
             self._may_have_first_image_ids = False
             logger.warning("proxy set incomplete", remedy="run `petrel proxy-set update FILE`")
             return
-        number = get_newest_round(self._store.snapshot).number
+        number = self.get_staging_round()
         name = await run_with_fsync(self._blobs.store.write_blob, "image-ids", number, content)
         await self.record_first_image_ids(name)
 

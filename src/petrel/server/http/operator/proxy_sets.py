@@ -65,7 +65,7 @@ class ProxySetUpdateHandlers:
             is_terminated = chunk.endswith(b"\n")
         if not is_terminated:
             raise InvalidInputError("the body must have a newline after each image ID")
-        number = get_newest_round(self.store.snapshot).number
+        number = self.proxy_sets.get_staging_round()
         name = await run_with_fsync(self.blobs.store.commit, writer, "image-ids", number)
         await self.blobs.distribute_blobs([name])
         return StoredImageIds(str(name))
