@@ -1,28 +1,40 @@
 """Replacing the proxy set of a running cluster."""
 
 import io
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from petrel import Client
 from petrel.aggregation import Aggregator
 from petrel.client.errors import PredictionError, ProblemError
-from petrel.protocol.codes import decode_codes, encode_by_finding
+from petrel.client.upload_transfer import UploadRecord
+from petrel.etcd.client import KeyChange
+from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.metadata import records
 from petrel.protocol.credentials import write_credentials
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.messages import Receipt
-from petrel.protocol.proxy_set import CellMapping
+from petrel.protocol.proxy_set import CellMapping, join_image_ids
+from petrel.protocol.settings import Settings
+from petrel.protocol.upload_body import VOTES_MEDIA_TYPE, build_votes_body
 from petrel.server.config import read_secrets
+from petrel.server.publishing.closed_round import load_closed_round
+from petrel.server.publishing.exclusions import Exclusion, seal_exclusions
+from petrel.storage.encryption import Keyring
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
     create_predictions,
     run_command,
+    wait_until,
 )
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.admin.test_backup import lose_every_disk, start_restored_nodes
 from tests.shell_blocks import run_shell_block
 
+NOW = datetime(2027, 1, 1, tzinfo=UTC)
 SAMPLE_SETTINGS = {"aggregation.sample_image_count": 200}
 OLD_IDS = [f"image-{index:07d}" for index in range(SHAPE[0])]
 OLD_FINDINGS = ["finding-00", "finding-01"]
@@ -52,12 +64,14 @@ def write_table(directory, image_ids=NEW_IDS, findings=NEW_FINDINGS):
 
 def put_array(client, round_number, proxy_set_id, values):
     np.save(body := io.BytesIO(), values)
-    headers = {"Idempotency-Key": f"put-{round_number}", "Petrel-Proxy-Set": proxy_set_id}
+    return put_body(client, round_number, proxy_set_id, body.getvalue(), {})
+
+
+def put_body(client, round_number, proxy_set_id, body, headers):
+    headers |= {"Idempotency-Key": f"put-{round_number}", "Petrel-Proxy-Set": proxy_set_id}
     path, transport = f"/v1/rounds/{round_number}/upload", client.transport
     return transport.call_with_retries(
-        lambda endpoint: transport.send_once(
-            endpoint, "PUT", path, headers=headers, body=body.getvalue()
-        )
+        lambda endpoint: transport.send_once(endpoint, "PUT", path, headers=headers, body=body)
     ).decode(Receipt)
 
 
@@ -108,12 +122,10 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
                 added = create_predictions(uploads[index].shape, index).astype(np.float16)
                 uploads[index] = np.where(np.isnan(uploads[index]), added, uploads[index])
                 assert clients[index].upload_predictions(uploads[index]).round_proxy_set is None
-            receipts = [put_array(clients[2], round_number, old_id, old_values[2])]
+            receipt = put_array(clients[2], round_number, old_id, old_values[2])
+            assert (receipt.proxy_set, receipt.round_proxy_set) == (old_id, new_id)
             for index in (1, 7):
-                receipts.append(clients[index].upload_predictions(old_values[index]))
-                rounded = decode_codes(encode_by_finding(old_values[index])).T
-                uploads[index] = convert_to_new_order(rounded)
-            assert {(r.proxy_set, r.round_proxy_set) for r in receipts} == {(old_id, new_id)}
+                assert clients[index].upload_predictions(old_values[index]).proxy_set == new_id
             network.close_round(round_number)
             teacher = clients[0].wait_for_teacher(round_number, timeout=120)
             assert (teacher.image_ids, teacher.findings) == (NEW_IDS, NEW_FINDINGS)
@@ -193,3 +205,67 @@ def test_refusals_retraction_and_restore(tmp_path):
         assert "withdrawn earlier" in update([*NEW_IDS, OLD_IDS[3]])
         network.operator.resume_rounds()
         assert network.publish_round(range(1, 8)) > 1000
+
+
+def test_update_and_converted_uploads_survive_the_loss_of_a_node(tmp_path):
+    with start_small_network(tmp_path, 3) as network, network.create_client() as client:
+        cluster, operator, old_id = network.cluster, network.operator, client.get_proxy_set().id
+        network.publish_round()
+        update = operator.prepare_proxy_set_update(join_image_ids(NEW_IDS), NEW_FINDINGS)
+        cluster.kill_node(0)
+
+        change = operator.update_proxy_set(update)
+
+        assert operator.update_proxy_set(update).predecessor == change.id
+        assert not any(site.has_newest_proxy_set for site in operator.list_sites())
+        values = create_predictions(SHAPE, 0).astype(np.float16)
+        with network.create_client(1) as retrying_client:
+            # A crash after the commit leaves the record unresolved.
+            receipt = retrying_client.upload_predictions(values)
+            directory = retrying_client.state.get_upload_directory(retrying_client.get_site())
+            path = directory / receipt.sha256
+            record = retrying_client.state.read_record(path, UploadRecord)
+            retrying_client.state.write_record(
+                path, replace(record, receipt=None, unresolved_round=2)
+            )
+            network.publish_round([0, *range(2, 8)])
+            assert retrying_client.upload_predictions(values) == receipt
+        for invalid, code in [
+            (values[1:], ErrorCode.INVALID_SHAPE),
+            (values + 1, ErrorCode.INVALID_VALUE),
+        ]:
+            with pytest.raises(ProblemError) as refusal:
+                put_array(client, 3, old_id, invalid)
+            assert refusal.value.code is code
+        # The SDK sends 4-bit votes to a round that opened after it had built them.
+        headers = {"Content-Type": VOTES_MEDIA_TYPE}
+        put_body(client, 3, old_id, build_votes_body(values.T), headers)
+        cluster.start_node(0)
+        cluster.wait_until_ready()
+        network.publish_round(range(1, 8))
+        assert operator.get_site_categories().sites["site-0"] == [
+            "eligible",
+            "abstained",
+            "eligible",
+        ]
+        image_files = "blobs/image-*"
+        wait_until(lambda: len(list(cluster.get_data_directory(0).glob(image_files))) >= 3)
+        assert network.list_actions().count("proxy-set.update") == 1
+
+
+def test_exclusion_follows_its_finding():
+    keyring, transaction = Keyring("id", lambda: {1: bytes(32)}), Transaction(Snapshot())
+    round_ = records.Round(3, NOW, Settings(), 2, 3, NOW, proxy_set_number=1)
+    exclusions = seal_exclusions(keyring, [Exclusion(0, finding_key=0, last_round=9)])
+    transaction.put(
+        records.PROXY_SETS, 1, records.ProxySet(1, "", 1, NEW_FINDINGS, [1, 2, 0], 1, 3)
+    )
+    transaction.put(records.ROUNDS, 3, round_)
+    transaction.put(records.CLOSURES, 3, records.Closure({0: "7"}, [0] * 3, exclusions))
+    upload = records.SavedUpload(b"", "", NOW, 0, "", [], 1, "")
+    transaction.put(records.UPLOADS.select_round(3), "site", upload)
+    snapshot = Snapshot().apply_changes(KeyChange(*item, 1) for item in transaction.writes.items())
+
+    inputs = load_closed_round(snapshot, 3, keyring).inputs
+
+    assert inputs.is_excluded.tolist() == [[False, False, True]]

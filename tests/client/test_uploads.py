@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from petrel import Client, NotSavedError, OutcomeUnknownError, PredictionError
-from petrel.client import site, transport, upload, upload_transfer
+from petrel.client import transport, upload, upload_transfer
 from petrel.protocol.codes import encode_by_finding
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import build_codes_body, build_votes_body
@@ -104,9 +104,7 @@ def test_upload_that_an_8_bit_client_left_unresolved_counts_once(
     round_number = network.get_round_number()
     fail_from_first_patch(interceptor, should_forward=True)
     with monkeypatch.context() as patch, pytest.raises(OutcomeUnknownError):
-        patch.setattr(
-            site, "build_body", lambda _, __, loaded, *___: build_codes_body(loaded.codes)
-        )
+        patch.setattr(upload, "build_body", lambda loaded, _: build_codes_body(loaded.codes))
         Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
     with Client(credentials) as client:
         receipt = client.upload_predictions(PREDICTIONS)

@@ -291,4 +291,7 @@ def _format_sites(sites: list[SiteDetails]) -> Output:
         for site in sites
     ]
     headers = ["Index", "Name", "State", "First round", "Last round", "Findings"]
-    return sites, format_table(headers, rows)
+    text = format_table(headers, rows)
+    if names := [s.name for s in sites if s.state == "active" and not s.has_newest_proxy_set]:
+        text += f"\n\nThese sites have not accepted the newest proxy set: {', '.join(names)}"
+    return sites, text

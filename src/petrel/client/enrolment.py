@@ -22,8 +22,8 @@ class Enrolment(msgspec.Struct, frozen=True):
 
     site: SiteInfo | None
     proxy_set: ProxySetInfo
-    is_current: bool = True
-    """Whether the open round has that set."""
+    current_id: str | None = None
+    """The open round's set, if that is another one."""
 
     def list_warnings(self) -> list[str]:
         if self.proxy_set.successor is None or self.site is None:
@@ -83,8 +83,8 @@ class EnrolmentReader:
         if (stored := self.read_stored()) is not None:
             enrolment = self.confirm_enrolment(stored.proxy_set.id)
             accepted = self.load_accepted_set(enrolment)
-            if not enrolment.is_current and (successor := enrolment.proxy_set.successor):
-                self.load_mapping(successor, accepted)
+            if enrolment.current_id is not None:
+                self.load_mapping(enrolment.current_id, accepted)
 
     def accept_proxy_set(self, proxy_set_id: str) -> Enrolment:
         self._transport.send_request("POST", f"/v1/proxy-sets/{quote(proxy_set_id, '')}/accept")
@@ -124,4 +124,4 @@ class EnrolmentReader:
         if site.proxy_set in (None, current.id):
             return Enrolment(site, current)
         accepted = send_get(f"/v1/proxy-sets/{site.proxy_set}").decode(ProxySetInfo)
-        return Enrolment(site, accepted, is_current=False)
+        return Enrolment(site, accepted, current.id)

@@ -31,7 +31,7 @@ from petrel.client.teacher import Teacher
 from petrel.client.teacher_store import TeacherStore
 from petrel.client.teacher_wait import ManifestWaiter, ServedManifest
 from petrel.client.transport import Transport
-from petrel.client.upload import build_body, upload_body
+from petrel.client.upload import select_body, upload_body
 from petrel.client.validation import ValidationReport, build_report
 from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
@@ -209,16 +209,31 @@ class Client:
         except HistoryForkError as error:
             logger.warning("%s", error)
         with self.transport.override_retry_seconds(retry_seconds):
+            current_id = enrolment.current_id or enrolment.proxy_set.id
+            convert = partial(self._convert_predictions, predictions)
+            proxy_set_id, body = select_body(self.state, enrolment.site, current_id, convert)
             return upload_body(
                 self.transport,
                 self.state,
                 enrolment.site,
-                predictions.proxy_set.id,
-                build_body(self.state, enrolment.site, predictions, not enrolment.is_current),
+                proxy_set_id,
+                body,
                 round_number=round_number,
                 wait_seconds=wait_seconds,
                 on_progress=on_progress,
             )
+
+    def _convert_predictions(self, predictions: Predictions, proxy_set_id: str) -> Predictions:
+        """The cluster could do this too, at three times the cost of an upload."""
+        if proxy_set_id == predictions.proxy_set.id:
+            return predictions
+        try:
+            target = self._enrolments.load_set(proxy_set_id)
+        except PetrelError as error:
+            raise NotSavedError(str(error)) from error
+        mapping = predictions.proxy_set.build_mapping(target)
+        converted = mapping.convert_cells(predictions.probabilities.T.copy(), math.nan)
+        return Predictions(target, converted.T.copy())
 
     def validate_predictions(self, predictions: Any, **options: Any) -> ValidationReport:
         """Check predictions locally, with the reader options of `upload_predictions`.

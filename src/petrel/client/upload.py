@@ -29,32 +29,40 @@ MAX_ROUND_POLL_SECONDS = 30
 logger = logging.getLogger(__name__)
 
 
-def build_body(
-    state: StateDirectory, site: SiteInfo, predictions: Predictions, is_converted: bool = False
-) -> bytes:
-    """Return 4-bit votes, or 8-bit codes if the cluster will round them for another proxy set.
+def select_body(
+    state: StateDirectory,
+    site: SiteInfo,
+    proxy_set_id: str,
+    convert_predictions: Callable[[str], Predictions],
+) -> tuple[str, bytes]:
+    """Return a proxy set's ID and the body on it: 4-bit votes on `proxy_set_id`, as a rule.
 
-    An unresolved upload of these predictions keeps its format, because its record is named after
-    its body. Another body would get a new idempotency key, and could count a second time.
+    An unresolved upload of these predictions keeps its set, and its 8-bit codes if an earlier
+    release sent it. Its record is named after its body. Another body would get a new idempotency
+    key, and could count a second time.
     """
-    builders: list[Callable[[], bytes]] = [
-        lambda: build_votes_body(predictions.probabilities),
-        lambda: build_codes_body(predictions.codes),
-    ]
-    build_preferred, build_other = reversed(builders) if is_converted else builders
-    directory = state.get_upload_directory(site)
-    pending_digests = set()
-    for path in directory.glob("[!.]*"):
+    pending_digests, pending_set_ids = set(), set()
+    for path in state.get_upload_directory(site).glob("[!.]*"):
         with suppress(StateError):
             record = state.read_record(path, UploadRecord)
             if record is None or record.receipt is not None:
                 continue
+            if record.unresolved_round is not None:
+                pending_set_ids.add(record.proxy_set)
         pending_digests.add(path.name)
+    for pending_set_id in sorted(pending_set_ids - {proxy_set_id}):
+        body = build_body(convert_predictions(pending_set_id), pending_digests)
+        if hashlib.sha256(body).hexdigest() in pending_digests:
+            return pending_set_id, body
+    return proxy_set_id, build_body(convert_predictions(proxy_set_id), pending_digests)
+
+
+def build_body(predictions: Predictions, pending_digests: set[str]) -> bytes:
     if pending_digests:
-        body = build_other()
+        body = build_codes_body(predictions.codes)
         if hashlib.sha256(body).hexdigest() in pending_digests:
             return body
-    return build_preferred()
+    return build_votes_body(predictions.probabilities)
 
 
 def upload_body(

@@ -18,6 +18,11 @@ from petrel.protocol.errors import ConflictError
 from petrel.protocol.proxy_set_updates import ProxySetChange
 
 
+def list_proxy_sets(snapshot: Snapshot) -> list[ProxySet]:
+    """Return the sets by number; none until the first one's image IDs are stored."""
+    return sorted(snapshot.get_all(records.PROXY_SETS).values(), key=lambda each: each.number)
+
+
 def record_first_proxy_set(
     transaction: Transaction, first: ProxySet, acknowledgements: Acknowledgements
 ) -> None:

@@ -110,6 +110,8 @@ class SiteDetails(Struct, frozen=True):
     findings: list[str] | None
     first_round: int
     last_round: int | None
+    has_newest_proxy_set: bool = True
+    """Whether the site has accepted it."""
 
 
 class NewOperator(Request, frozen=True):

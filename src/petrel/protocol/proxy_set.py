@@ -57,6 +57,6 @@ class CellMapping:
         converted = np.empty((len(self.rows), len(self.columns)), cells.dtype)
         for start in range(0, len(self.rows), BLOCK_ROW_COUNT):
             block = slice(start, start + BLOCK_ROW_COUNT)
-            converted[block] = cells.take(self.rows[block], axis=0)[:, self.columns]
+            converted[block] = cells.take(self.rows[block], axis=0).take(self.columns, axis=1)
         converted[self.rows < 0] = converted[:, self.columns < 0] = fill_value
         return converted

@@ -11,9 +11,12 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.proxy_sets import get_accepted_proxy_set, record_first_proxy_set
+from petrel.metadata.proxy_sets import (
+    get_accepted_proxy_set,
+    list_proxy_sets,
+    record_first_proxy_set,
+)
 from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.errors import UnavailableError
@@ -70,7 +73,9 @@ class ProxySets:
 
     def list_sets(self) -> Sequence[ProxySet]:
         """Return the sets by number."""
-        return self._store.snapshot.derive_value(records.PROXY_SETS, _list_stored) or [self._first]
+        return self._store.snapshot.derive_value(records.PROXY_SETS, list_proxy_sets) or [
+            self._first
+        ]
 
     def get_set(self, number: int) -> ProxySet:
         return self.list_sets()[number]
@@ -165,10 +170,6 @@ class ProxySets:
 
     def _matches_first_set(self, image_id_file: bytes) -> bool:
         return compute_proxy_set_id(image_id_file, self._first.findings) == self._first.id
-
-
-def _list_stored(snapshot: Snapshot) -> list[ProxySet]:
-    return sorted(snapshot.get_all(records.PROXY_SETS).values(), key=lambda each: each.number)
 
 
 def _get_keys_name(proxy_set: ProxySet) -> BlobName | None:

@@ -13,6 +13,7 @@ from petrel.aggregation import get_trusted_vote_count
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state
+from petrel.metadata.proxy_sets import get_accepted_proxy_set, list_proxy_sets
 from petrel.metadata.records import Closure, Round
 from petrel.metadata.rounds import (
     RoundRule,
@@ -49,6 +50,7 @@ GAP_REMEDIES: dict[GapReason, str] = {
 def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, SiteDetails]:
     """Return every site by name, in index order."""
     round_number = get_current_round_number(snapshot)
+    sets = list_proxy_sets(snapshot)
     sites = sorted(snapshot.get_all(records.SITES).items(), key=lambda item: item[1].index)
     return {
         name: SiteDetails(
@@ -58,6 +60,7 @@ def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, Sit
             None if site.roster is None else [findings[index] for index in site.roster],
             site.first_round,
             site.last_round,
+            not sets or get_accepted_proxy_set(snapshot, sets, name).id == sets[-1].id,
         )
         for name, site in sites
     }
