@@ -1,6 +1,7 @@
 """A pilot of 12 sites, with the settings of `cluster init --sites 12`, on three nodes."""
 
 import re
+from functools import partial
 
 import numpy as np
 import pytest
@@ -135,10 +136,16 @@ def test_a_majority_that_swaps_two_findings_raises_alerts_until_the_retraction(p
     wait_until(lambda: scrape_scores() == scores)
     assert pilot.list_alerts() == set()
 
-    for _ in range(3):
+    # The rule follows 7 of 12 sites only slowly.
+    findings = {finding.finding for finding in healthy.findings[:2]}
+    for swapped_count in range(1, 21):
         pilot.publish_round(lambda index, logits: logits[:, [1, 0, 2]] if index < 7 else logits)
-    kinds, findings = ("sudden_change", "drift", "falling_score"), healthy.findings[:2]
-    assert pilot.list_alerts() == {(kind, f.finding) for kind in kinds for f in findings}
+        alerts = pilot.list_alerts()
+        assert {finding for _, finding in alerts} <= findings
+        assert alerts or swapped_count < 8
+        if {"drift", "falling_score"} <= {kind for kind, _ in alerts}:
+            break
+    assert {"drift", "falling_score"} <= {kind for kind, _ in alerts}
 
     replacement = pilot.operator.retract_teachers(healthy.version + 1, "swapped findings")
     assert pilot.list_alerts() == set()
@@ -148,14 +155,16 @@ def test_a_majority_that_swaps_two_findings_raises_alerts_until_the_retraction(p
 
     # The history, and the baseline of version 3, outlive pruning and the coordinator.
     before = pilot.operator.get_version_history().versions
-    assert [summary.is_retracted for summary in before] == [False] * 4 + [True] * 3 + [False]
+    assert [summary.is_retracted for summary in before] == [False] * 4 + [True] * swapped_count + [
+        False
+    ]
     pilot.operator.prune_teachers(replacement.version)
     pilot.cluster.kill_node(0)
     last = pilot.publish_round()
     assert pilot.operator.get_version_history().versions == [*before, last]
     assert last.baseline_version == 3 and last.findings[0].drift < 0.05
     assert pilot.list_alerts() == set()
-    assert run_command(pilot.admin_path, "teacher", "history").count("retracted") == 3
+    assert run_command(pilot.admin_path, "teacher", "history").count("retracted") == swapped_count
 
 
 def test_site_with_shuffled_rows_learns_of_it_without_the_operator(pilot, caplog):
@@ -179,7 +188,9 @@ def test_site_with_shuffled_rows_learns_of_it_without_the_operator(pilot, caplog
         assert client.get_report().problems == []
 
     sites = run_json_command(pilot.admin_path, "site", "history")["sites"]
-    assert [sites[i]["recent_outcomes"] for i in (0, 1, 12)] == ["ciii", "cppp", "mmmm"]
+    # The cluster's random secret decides which honest sites look like a group.
+    outcomes = [sites[index]["recent_outcomes"].replace("d", "c") for index in (0, 1, 12)]
+    assert outcomes == ["ciii", "cppp", "mmmm"]
     assert "ignored since round 2 (uncorrelated)" in run_command(
         pilot.admin_path, "site", "history", "site-0"
     )
@@ -234,17 +245,26 @@ def test_stuck_round_names_the_remedy_to_the_operator_and_the_wait_to_the_site(t
             assert "petrel config set" in run_command(pilot.admin_path, *command)
         wait_until(lambda: operator.get_status().server_time > operator.get_round(1).deadline)
         arguments = ["download", f"--output={tmp_path / 'teacher.npy'}", "--wait-for-round=1"]
-        output = pilot.run_site_command(0, *arguments, "--timeout=4", exit_code=1)
-        assert "round 1 is past its deadline" in output
+        download = partial(pilot.run_site_command, 0, *arguments, "--timeout=1", exit_code=1)
+        wait_until(lambda: "round 1 is past its deadline" in download())
 
         operator.pause_rounds("a confidential reason")
         assert "petrel round resume" in operator.get_round(1).remedy
-        with pilot.create_client(1) as client, pytest.raises(TeacherTimeoutError) as caught:
-            client.wait_for_teacher(1, timeout=4)
-        assert "paused" in str(caught.value) and "confidential" not in str(caught.value)
+
+        def get_timeout_message():
+            with pilot.create_client(1) as client, pytest.raises(TeacherTimeoutError) as caught:
+                client.wait_for_teacher(1, timeout=1)
+            assert "confidential" not in str(caught.value)
+            return str(caught.value)
+
+        wait_until(lambda: "the operator has paused" in get_timeout_message())
         operator.resume_rounds()
 
         operator.set_settings({"round.window_seconds": 3600})
         for command in re.findall(r"`petrel ((?:config|round) .*?)`", status.round.remedy):
             run_command(pilot.admin_path, *command.split())
-        assert pilot.publish_round().findings[0].coverage == 1
+        summary = pilot.publish_round(lambda index, logits: logits * [1, 1, np.nan])
+        assert [finding.coverage for finding in summary.findings] == [1, 1, 0]
+        assert "`petrel site approve`" in operator.get_status().findings[2].gap_remedy
+        output = pilot.run_site_command(0, *arguments[:2])
+        assert f"No trusted labels for {summary.findings[2].finding}:" in output

@@ -82,6 +82,39 @@ def test_versions_that_withhold_a_finding_do_not_hide_its_change():
     assert set(alerts) == {(7, kind, f) for kind in ("sudden_change", "drift") for f in (0, 1)}
 
 
+def test_withholding_the_easiest_labels_is_no_falling_score():
+    truth = np.full(LOGITS.shape, np.nan)
+    truth[:2000] = np.random.default_rng(2).random((2000, 2)) < expit(LOGITS[:2000])
+    labels, good = ReferenceLabels.from_array(truth), encode_logits(LOGITS)
+    partial = np.where(np.abs(LOGITS + 1) < 0.5, good, NAN_CODE)
+    assert list_alerts([good] * 3 + [partial, good], labels) == []
+    worse = encode_logits(LOGITS + OTHER_LOGITS)
+    assert (5, "falling_score", 0) in list_alerts([good] * 3 + [partial, worse], labels)
+
+
+def combine_rounds(site_count, settings, round_count, create_logits):
+    aggregator = Aggregator(site_count, 3000, 2, settings=settings, secret=bytes(32))
+    errors = np.random.default_rng(3).normal(0, 1, (site_count, 3000, 2))
+    for number in range(1, round_count + 1):
+        uploads = {i: expit(create_logits(number, i) + errors[i]) for i in range(site_count)}
+        yield encode_by_finding(aggregator.combine_round(uploads)).T
+
+
+def test_default_noise_on_few_sites_and_weak_findings_raises_no_alert():
+    teachers = combine_rounds(34, {"enable_audit": False}, 30, lambda *_: LOGITS[:3000] / 4 - 2)
+    assert list_alerts(teachers) == []
+
+
+def test_swap_by_three_fifths_of_the_sites_is_a_sudden_change_in_its_first_version():
+    def create_logits(number, site_index):
+        return LOGITS[:3000, :: -1 if number == 5 and site_index < 24 else 1]
+
+    settings = choose_network_settings(40) | {"enable_audit": False}
+    alerts = list_alerts(combine_rounds(40, settings, 5, create_logits))
+    assert {(5, "sudden_change", 0), (5, "sudden_change", 1)} <= set(alerts)
+    assert {version for version, _, _ in alerts} == {5}
+
+
 def test_healthy_sites_that_distill_raise_no_alert():
     population = Population("tabular", 12, 2000, 3, seed=7, bad_fraction=0, min_known_fraction=1)
     sites = [population.train_site(index) for index in range(12)]

@@ -104,6 +104,12 @@ def download(
     )
     if version is not None:
         click.echo(f"`petrel proxy-set export --id {teacher.proxy_set.id}` lists its rows.")
+    shares = zip(teacher.manifest.findings, teacher.manifest.coverage, strict=True)
+    if withheld := [finding for finding, share in shares if not share]:
+        click.echo(
+            f"No trusted labels for {', '.join(withheld)}: too few sites' votes count. They appear "
+            "in the first round with enough; the operator's `petrel status` has the remedy."
+        )
     if provisional_share:
         action = "the file has them" if include_provisional else "--include-provisional adds them"
         click.echo(f"Another {provisional_share:.1%} are provisional; {action}.")

@@ -146,7 +146,7 @@ class Services:
         self.scan_worker = ScanWorker(
             store, workspaces, blobs, keyring, lambda: has_upload_backlog(peers)
         )
-        files = HistoryFiles(blobs, keyring)
+        files = HistoryFiles(store, blobs, keyring)
         self.version_recorder = versions = VersionRecorder(store, archive, blobs, files, keyring)
         self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring)
         self.upload_checker = checker = UploadChecker(store, archive, blobs, files, workspaces)

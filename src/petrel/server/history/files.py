@@ -6,9 +6,10 @@ from typing import Any, TypeVar
 import msgspec
 from cachetools import LRUCache
 
+from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata.history import HISTORY_FILES, FileChange, HistoryFile
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.publication import get_latest_teacher
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
 from petrel.storage.blob_store import BlobName
@@ -28,7 +29,8 @@ def get_blob_name(file: HistoryFile) -> BlobName:
 class HistoryFiles:
     """Its methods raise ApiError. Callers must not modify what they read."""
 
-    def __init__(self, blobs: ReplicatedBlobs, keyring: Keyring) -> None:
+    def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs, keyring: Keyring) -> None:
+        self._store = store
         self._blobs = blobs
         self._keyring = keyring
         self._contents = LRUCache[str, tuple[HistoryFile, Any]](CACHED_FILE_COUNT)
@@ -50,7 +52,10 @@ class HistoryFiles:
     ) -> FileChange:
         """Replicate the successor of the file in `snapshot`. A transaction must then record it."""
         sealed = self._keyring.seal(PURPOSE, await run_on_cpu(_encode, content))
-        round_number = get_newest_round(snapshot).number
+        latest = get_latest_teacher(self._store.snapshot)
+        assert latest is not None, "a history begins with a version"
+        # That round is archived after the next version, and a superseded file is deleted with it.
+        round_number = latest.manifest.round
         blob, acknowledgements = await self._blobs.replicate_blob("history", round_number, sealed)
         file = HistoryFile(round_number, blob.sha256, last_number)
         return FileChange(snapshot.get(HISTORY_FILES, name), file, acknowledgements)

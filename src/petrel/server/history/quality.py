@@ -27,6 +27,8 @@ MIN_DEVIATION_CODES = 4
 MOVE_QUANTILE = 0.99
 UNRELATED_MOVE = 2.576 * math.sqrt(2)
 """That quantile of the absolute difference of two independent standard normal values."""
+MAX_NOISE_LEVEL = 0.035
+"""Also assumed until a finding's level is measured."""
 MAX_SCORE_FALL = 0.05
 SCORE_FALL_PER_LABEL = 0.4
 """With n labels of the rarer class, the AUROC may also fall by this over sqrt(n)."""
@@ -43,12 +45,14 @@ class Distance(NamedTuple):
     odds_ratio: float
 
 
-MAX_CHANGE = Distance(0.1, 3)
+def get_max_change(noise_level: float) -> Distance:
+    return Distance(round(max(0.04, 3 * noise_level), 2), 3)
 
 
-def get_max_drift(version_count: int) -> Distance:
+def get_max_drift(noise_level: float, version_count: int) -> Distance:
     """Distillation moves a healthy teacher away from its baseline, quickly at first."""
-    return Distance(round(min(0.35, 0.06 + 0.025 * math.sqrt(version_count)), 2), 10)
+    allowance = min(0.35, 0.06 + 0.025 * math.sqrt(version_count))
+    return Distance(round(allowance + 3 * noise_level, 2), 10)
 
 
 class Baseline(Struct, frozen=True):
@@ -66,8 +70,11 @@ class Baseline(Struct, frozen=True):
     previous_codes: bytes = b""
     version_count: int = 0
     """Of the versions that had a label."""
+    noise_levels: dict[str, float] = {}
+    """By finding: its change into the baseline, or else its first change after that."""
     reference_labels_id: str = ""
-    best_aurocs: dict[str, float] = {}
+    best_reference_codes: bytes = b""
+    """On the labelled images: each finding's codes in the version that ranked them best."""
 
     def get_image_indices(self) -> NDArray[np.int64]:
         return np.frombuffer(self.image_indices, "<i8")
@@ -78,7 +85,11 @@ class Baseline(Struct, frozen=True):
 
     def accept_previous(self) -> "Baseline":
         return replace(
-            self, version=self.previous_version, codes=self.previous_codes, best_aurocs={}
+            self,
+            version=self.previous_version,
+            codes=self.previous_codes,
+            noise_levels={},
+            best_reference_codes=b"",
         )
 
 
@@ -119,36 +130,37 @@ def assess_version(
     """`codes` is the version's sample. The result has the baseline of the next version."""
     previous = _load_codes(baseline.previous_codes, codes)
     is_restored = is_replacement(manifest)
-    # The first versions correct the first release, so the baseline follows them.
-    is_new = baseline.version_count < EARLY_VERSION_COUNT
-    if is_new or manifest.find_retraction(baseline.version):
-        baseline = replace(baseline, version=manifest.version, codes=b"")
-    if is_new or is_restored or (reference and reference.id != baseline.reference_labels_id):
-        labels_id = reference.id if reference else ""
-        baseline = replace(baseline, reference_labels_id=labels_id, best_aurocs={})
+    baseline = _discard_outdated(baseline, manifest, reference)
     base = _fill_withheld(_load_codes(baseline.codes, codes), codes)
-    max_drift = get_max_drift(manifest.version - baseline.version)
-    summaries, alerts, best_aurocs = [], list[TeacherAlert](), dict(baseline.best_aurocs)
+    noise_levels = dict(baseline.noise_levels)
+    best = _load_codes(baseline.best_reference_codes, reference.codes).copy() if reference else None
+    summaries, alerts = [], list[TeacherAlert]()
     for index, summary in enumerate(summarize_coverage(manifest)):
         finding, column = summary.finding, codes[:, index]
         change = compute_distance(column, previous[:, index])
         drift = compute_distance(column, base[:, index])
+        noise_level = noise_levels.get(finding, MAX_NOISE_LEVEL)
+        max_change = get_max_change(noise_level)
+        max_drift = get_max_drift(noise_level, manifest.version - baseline.version)
+        if change and (finding not in noise_levels or baseline.version == manifest.version):
+            noise_levels[finding] = min(change.pattern, MAX_NOISE_LEVEL)
         details: dict[AlertKind, str | None] = {
             "sudden_change": (
                 None
                 if is_restored
-                else _describe_excess(change, MAX_CHANGE, baseline.previous_version)
+                else _describe_excess(change, max_change, baseline.previous_version)
             ),
             "drift": _describe_excess(drift, max_drift, baseline.version),
         }
         summary = replace(summary, change=change and change.pattern, drift=drift and drift.pattern)
-        if reference and (score := _score_finding(reference, index)):
-            summary = replace(summary, auroc=score.auroc, average_precision=score.average_precision)
-            best = best_aurocs[finding] = max(best_aurocs.get(finding, 0), score.auroc)
-            if best - score.auroc > score.max_fall:
-                details["falling_score"] = (
-                    f"The AUROC on the reference labels fell from {best:.3f} to {score.auroc:.3f}."
-                )
+        if reference and best is not None:
+            positions, is_positive = reference.labels.select_finding(index)
+            current, earlier = reference.codes[positions, index], best[positions, index]
+            if score := _score_labels(current, is_positive):
+                summary = replace(summary, auroc=score.auroc, average_precision=score.precision)
+            best[positions, index], details["falling_score"] = _compare_scores(
+                current, earlier, is_positive
+            )
         summaries.append(summary)
         alerts += _list_alerts(details, finding, manifest.version)
     successor = replace(
@@ -157,9 +169,23 @@ def assess_version(
         previous_version=manifest.version,
         previous_codes=(codes if is_restored else _fill_withheld(codes, previous)).tobytes(),
         version_count=baseline.version_count + bool((codes != NAN_CODE).any()),
-        best_aurocs=best_aurocs,
+        noise_levels=noise_levels,
+        best_reference_codes=b"" if best is None else best.tobytes(),
     )
     return Assessment(successor, summaries, alerts)
+
+
+def _discard_outdated(
+    baseline: Baseline, manifest: Manifest, reference: Reference | None
+) -> Baseline:
+    """The first versions correct the first release, so the baseline follows them."""
+    is_early = baseline.version_count < EARLY_VERSION_COUNT
+    if is_early or manifest.find_retraction(baseline.version):
+        baseline = replace(baseline, version=manifest.version, codes=b"")
+    labels_id = reference.id if reference else ""
+    if is_early or is_replacement(manifest) or labels_id != baseline.reference_labels_id:
+        baseline = replace(baseline, reference_labels_id=labels_id, best_reference_codes=b"")
+    return baseline
 
 
 def compute_distance(left: Codes, right: Codes) -> Distance | None:
@@ -178,20 +204,34 @@ def compute_distance(left: Codes, right: Codes) -> Distance | None:
 
 class _Score(NamedTuple):
     auroc: float
-    average_precision: float
-    max_fall: float
+    precision: float
+    rarer_class_count: int
 
 
-def _score_finding(reference: Reference, index: int) -> _Score | None:
+def _score_labels(codes: Codes, is_positive: NDArray[np.bool_]) -> _Score | None:
     """Score the published labels; None unless they include a positive and a negative."""
-    positions, is_positive = reference.labels.select_finding(index)
-    codes = reference.codes[positions, index]
     truth = is_positive[codes != NAN_CODE].astype(np.float64)
-    if not (rarer_count := min(truth.sum(), (1 - truth).sum())):
+    if not (rarer_class_count := int(min(truth.sum(), (1 - truth).sum()))):
         return None
     auroc, precision = compute_ranking_scores(codes[codes != NAN_CODE].astype(np.int16), truth)
-    max_fall = max(MAX_SCORE_FALL, SCORE_FALL_PER_LABEL / math.sqrt(rarer_count))
-    return _Score(round(auroc, 4), round(precision, 4), max_fall)
+    return _Score(round(auroc, 4), round(precision, 4), rarer_class_count)
+
+
+def _compare_scores(
+    current: Codes, best: Codes, is_positive: NDArray[np.bool_]
+) -> tuple[Codes, str | None]:
+    """Return the better codes, and any fall. Only cells that both versions published count."""
+    is_shared = (current != NAN_CODE) & (best != NAN_CODE)
+    score, best_score = (
+        _score_labels(c[is_shared], is_positive[is_shared]) for c in (current, best)
+    )
+    if score is None or best_score is None or score.auroc >= best_score.auroc:
+        return _fill_withheld(current, best), None
+    max_fall = max(MAX_SCORE_FALL, SCORE_FALL_PER_LABEL / math.sqrt(score.rarer_class_count))
+    detail = f"The AUROC on the reference labels fell from {best_score.auroc} to {score.auroc}."
+    return _fill_withheld(
+        best, current
+    ), detail if best_score.auroc - score.auroc > max_fall else None
 
 
 def _describe_excess(distance: Distance | None, limit: Distance, version: int) -> str | None:

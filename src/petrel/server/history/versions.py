@@ -1,6 +1,5 @@
 """Records and lists the history of versions. It reads only what was published."""
 
-from contextlib import suppress
 from datetime import datetime
 from itertools import groupby
 
@@ -100,16 +99,11 @@ class VersionRecorder:
             if manifest.algorithm_version == ALGORITHM_VERSION:  # The limits are for this rule.
                 alerts |= {key: a for a in raised if (key := (a.kind, a.finding)) not in alerts}
         changes = {
-            file_name: await self._files.write_file(
-                self._store.snapshot, file_name, content, manifests[-1].version
-            )
-            for file_name, content in [(name, summaries), (BASELINE_FILE, baseline)]
+            file: await self._files.write_file(snapshot, file, content, manifests[-1].version)
+            for file, content in [(name, summaries), (BASELINE_FILE, baseline)]
         }
-        await self._store.run_transaction(
-            history.record_versions,
-            {n: c._replace(previous=snapshot.get(HISTORY_FILES, n)) for n, c in changes.items()},
-            TeacherQuality(summaries[-1], list(alerts.values()), accepted_version),
-        )
+        result = TeacherQuality(summaries[-1], list(alerts.values()), accepted_version)
+        await self._store.run_transaction(history.record_versions, changes, result)
         for alert in alerts.values():
             if alert.version > last_version:
                 logger.warning("teacher alert", **msgspec.structs.asdict(alert))
@@ -119,13 +113,15 @@ class VersionRecorder:
     ) -> Assessment:
         """An old version whose files are pruned or lost gets only its coverage."""
         if manifest.version >= publication.get_first_kept_version(snapshot):
-            is_archived = snapshot.get(records.VERSIONS, manifest.version) is None
-            with suppress(*[UnavailableError] * is_archived):
+            try:
                 codes = await read_teacher_rows(self._blobs, manifest, baseline.get_image_indices())
                 reference = await self._read_reference(snapshot, manifest)
                 return await run_on_cpu(
                     quality.assess_version, baseline, manifest, codes, reference
                 )
+            except UnavailableError:
+                if snapshot.get(records.VERSIONS, manifest.version) is not None:
+                    raise
         return Assessment(baseline, quality.summarize_coverage(manifest), [])
 
     async def _read_reference(self, snapshot: Snapshot, manifest: Manifest) -> Reference | None:
