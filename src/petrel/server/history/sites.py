@@ -1,5 +1,6 @@
 """Records the history of sites, from the categories of each published round."""
 
+from dataclasses import dataclass
 from typing import Literal
 
 from petrel.etcd.store import MetadataStore
@@ -22,43 +23,36 @@ from petrel.storage.encryption import Keyring
 Effect = Literal["ignored", "down_weighted"]
 
 
+@dataclass(frozen=True)
 class SiteRecorder:
     """Its methods raise ApiError."""
 
-    def __init__(
-        self,
-        store: MetadataStore,
-        archive: Archive,
-        blobs: ReplicatedBlobs,
-        files: HistoryFiles,
-        keyring: Keyring,
-    ) -> None:
-        self._store = store
-        self._archive = archive
-        self._blobs = blobs
-        self._files = files
-        self._keyring = keyring
+    store: MetadataStore
+    archive: Archive
+    blobs: ReplicatedBlobs
+    files: HistoryFiles
+    keyring: Keyring
 
     async def read_histories(self, snapshot: Snapshot) -> SiteHistories:
-        histories = await self._files.read_file(snapshot, SITES_FILE, SiteHistories)
+        histories = await self.files.read_file(snapshot, SITES_FILE, SiteHistories)
         return histories or SiteHistories(None, [])
 
     async def record_rounds(self) -> None:
-        while history.list_unrecorded_rounds(self._store.snapshot):
-            await wait_for_downloads(self._store)
-            for round_ in history.list_unrecorded_rounds(snapshot := self._store.snapshot)[:1]:
+        while history.list_unrecorded_rounds(self.store.snapshot):
+            await wait_for_downloads(self.store)
+            for round_ in history.list_unrecorded_rounds(snapshot := self.store.snapshot)[:1]:
                 await self._record_round(snapshot, round_)
 
     async def _record_round(self, snapshot: Snapshot, round_: Round) -> None:
         number = round_.number
-        manifest = await self._archive.find_manifest(snapshot, round_.teacher_version or 0)
+        manifest = await self.archive.find_manifest(snapshot, round_.teacher_version or 0)
         assert manifest is not None, "a published round has a version"
-        categories = await read_site_categories(snapshot, number, self._blobs, self._keyring)
+        categories = await read_site_categories(snapshot, number, self.blobs, self.keyring)
         uploaders = set(snapshot.get_all(records.UPLOADS.select_round(number)))
         previous = await self.read_histories(snapshot)
         histories = await run_on_cpu(add_round, previous, manifest, categories, uploaders)
-        change = await self._files.write_file(snapshot, SITES_FILE, histories, number)
-        await self._store.run_transaction(history.replace_files, {SITES_FILE: change})
+        change = await self.files.write_file(snapshot, SITES_FILE, histories, number)
+        await self.store.run_transaction(history.replace_files, {SITES_FILE: change})
 
 
 def add_round(

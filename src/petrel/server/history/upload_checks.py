@@ -1,6 +1,7 @@
 """Compares each upload of a published round with its teacher, before the uploads are deleted."""
 
 import asyncio
+from dataclasses import dataclass
 
 import numpy as np
 import structlog
@@ -29,20 +30,13 @@ TIMEOUT_SECONDS = 60
 logger = structlog.get_logger()
 
 
+@dataclass(frozen=True)
 class UploadChecker:
-    def __init__(
-        self,
-        store: MetadataStore,
-        archive: Archive,
-        blobs: ReplicatedBlobs,
-        files: HistoryFiles,
-        workspaces: Workspaces,
-    ) -> None:
-        self._store = store
-        self._archive = archive
-        self._blobs = blobs
-        self._files = files
-        self._workspaces = workspaces
+    store: MetadataStore
+    archive: Archive
+    blobs: ReplicatedBlobs
+    files: HistoryFiles
+    workspaces: Workspaces
 
     async def list_problems(self, snapshot: Snapshot, site_name: str) -> list[UploadProblem]:
         """Raises ApiError."""
@@ -53,20 +47,20 @@ class UploadChecker:
         """A round that fails is left out, so that its uploads are still deleted promptly."""
         try:
             async with asyncio.timeout(TIMEOUT_SECONDS):
-                if number > history.get_last_number(self._store.snapshot, CHECKS_FILE):
+                if number > history.get_last_number(self.store.snapshot, CHECKS_FILE):
                     await self._check_uploads(number)
         except (ApiError, TimeoutError) as error:
             logger.warning("upload check skipped", round=number, reason=str(error) or "timeout")
 
     async def _check_uploads(self, number: int) -> None:
-        workspace = await self._workspaces.open_workspace(number, "published")
-        closed, geometry, snapshot = workspace.closed, workspace.plan.geometry, self._store.snapshot
-        manifest = await self._archive.find_manifest(snapshot, closed.round.teacher_version or 0)
+        workspace = await self.workspaces.open_workspace(number, "published")
+        closed, geometry, snapshot = workspace.closed, workspace.plan.geometry, self.store.snapshot
+        manifest = await self.archive.find_manifest(snapshot, closed.round.teacher_version or 0)
         closure = snapshot.get(records.CLOSURES, number)
         if manifest is None or closure is None:
             return
         parts, image_indices = await _read_votes(workspace)
-        teacher_codes = await read_teacher_rows(self._blobs, manifest, image_indices)
+        teacher_codes = await read_teacher_rows(self.blobs, manifest, image_indices)
         streaks = dict(await self._read_streaks(snapshot))
 
         def check_upload(row: int, site_index: int) -> None:
@@ -80,12 +74,12 @@ class UploadChecker:
 
         for row, upload in enumerate(closed.uploads):
             await run_on_cpu(check_upload, row, upload.site_index)
-        change = await self._files.write_file(snapshot, CHECKS_FILE, streaks, number)
-        await self._store.run_transaction(history.replace_files, {CHECKS_FILE: change})
+        change = await self.files.write_file(snapshot, CHECKS_FILE, streaks, number)
+        await self.store.run_transaction(history.replace_files, {CHECKS_FILE: change})
 
     async def _read_streaks(self, snapshot: Snapshot) -> dict[int, Streaks]:
         """By site index."""
-        return await self._files.read_file(snapshot, CHECKS_FILE, dict[int, Streaks]) or {}
+        return await self.files.read_file(snapshot, CHECKS_FILE, dict[int, Streaks]) or {}
 
 
 async def _read_votes(workspace: RoundWorkspace) -> tuple[list[Codes], NDArray[np.int64]]:

@@ -1,5 +1,6 @@
 """Records and lists the history of versions. It reads only what was published."""
 
+from dataclasses import dataclass
 from datetime import datetime
 from itertools import groupby
 
@@ -34,22 +35,15 @@ PAGE_PREFIX = "versions-"
 logger = structlog.get_logger()
 
 
+@dataclass(frozen=True)
 class VersionRecorder:
     """Its methods raise ApiError."""
 
-    def __init__(
-        self,
-        store: MetadataStore,
-        archive: Archive,
-        blobs: ReplicatedBlobs,
-        files: HistoryFiles,
-        keyring: Keyring,
-    ) -> None:
-        self._store = store
-        self._archive = archive
-        self._blobs = blobs
-        self._files = files
-        self._keyring = keyring
+    store: MetadataStore
+    archive: Archive
+    blobs: ReplicatedBlobs
+    files: HistoryFiles
+    keyring: Keyring
 
     async def read_history(self, snapshot: Snapshot, count: int, before: int) -> VersionHistory:
         """Return the last `count` recorded versions with a number below `before`."""
@@ -68,15 +62,15 @@ class VersionRecorder:
 
     async def record_versions(self) -> None:
         """Record the versions that the history lacks, also those of an earlier release."""
-        snapshot = self._store.snapshot
+        snapshot = self.store.snapshot
         latest = publication.get_latest_teacher(snapshot)
         last_version = history.get_last_number(snapshot, BASELINE_FILE)
         if latest is None or latest.manifest.version <= last_version:
             return
-        await wait_for_downloads(self._store)
-        manifests = await self._archive.list_manifests(self._store.snapshot, last_version + 1)
+        await wait_for_downloads(self.store)
+        manifests = await self.archive.list_manifests(self.store.snapshot, last_version + 1)
         for name, page in groupby(manifests, lambda manifest: _get_page_name(manifest.version)):
-            await self._extend_page(await self._store.read_snapshot(), name, list(page))
+            await self._extend_page(await self.store.read_snapshot(), name, list(page))
 
     async def _extend_page(self, snapshot: Snapshot, name: str, manifests: list[Manifest]) -> None:
         last_version = history.get_last_number(snapshot, BASELINE_FILE)
@@ -84,14 +78,14 @@ class VersionRecorder:
             return
         recorded = snapshot.get(TEACHER_QUALITY)
         accepted_version = recorded.accepted_version if recorded else 0
-        baseline = await self._files.read_file(snapshot, BASELINE_FILE, Baseline)
+        baseline = await self.files.read_file(snapshot, BASELINE_FILE, Baseline)
         if baseline is not None and accepted_version == last_version:
             baseline = baseline.accept_previous()
         summaries = list(await self._read_page(snapshot, name))
         alerts = {(alert.kind, alert.finding): alert for alert in history.list_alerts(snapshot)}
         for manifest in manifests:
             if baseline is None or not baseline.is_comparable(manifest):
-                seed = self._keyring.compute_digest("history-sample", manifest.proxy_set)
+                seed = self.keyring.compute_digest("history-sample", manifest.proxy_set)
                 baseline = quality.create_baseline(manifest, seed)
             baseline, findings, raised = await self._assess_version(snapshot, baseline, manifest)
             summaries.append(await self._summarize(snapshot, manifest, baseline, findings))
@@ -99,11 +93,11 @@ class VersionRecorder:
             if manifest.algorithm_version == ALGORITHM_VERSION:  # The limits are for this rule.
                 alerts |= {key: a for a in raised if (key := (a.kind, a.finding)) not in alerts}
         changes = {
-            file: await self._files.write_file(snapshot, file, content, manifests[-1].version)
+            file: await self.files.write_file(snapshot, file, content, manifests[-1].version)
             for file, content in [(name, summaries), (BASELINE_FILE, baseline)]
         }
         result = TeacherQuality(summaries[-1], list(alerts.values()), accepted_version)
-        await self._store.run_transaction(history.record_versions, changes, result)
+        await self.store.run_transaction(history.record_versions, changes, result)
         for alert in alerts.values():
             if alert.version > last_version:
                 logger.warning("teacher alert", **msgspec.structs.asdict(alert))
@@ -114,7 +108,7 @@ class VersionRecorder:
         """An old version whose files are pruned or lost gets only its coverage."""
         if manifest.version >= publication.get_first_kept_version(snapshot):
             try:
-                codes = await read_teacher_rows(self._blobs, manifest, baseline.get_image_indices())
+                codes = await read_teacher_rows(self.blobs, manifest, baseline.get_image_indices())
                 reference = await self._read_reference(snapshot, manifest)
                 return await run_on_cpu(
                     quality.assess_version, baseline, manifest, codes, reference
@@ -129,12 +123,12 @@ class VersionRecorder:
         if (label_set := snapshot.get(records.NEXT_REFERENCE_LABELS)) is None:
             return None
         sealed = snapshot.get_all(records.REFERENCE_LABELS)[label_set.id]
-        content = self._keyring.unseal(REFERENCE_LABELS_PURPOSE, sealed)
+        content = self.keyring.unseal(REFERENCE_LABELS_PURPOSE, sealed)
         change = msgspec.msgpack.decode(content, type=ReferenceLabelsChange)
         if change.proxy_set != manifest.proxy_set:
             return None
         labels = ReferenceLabels.from_change(change)
-        codes = await read_teacher_rows(self._blobs, manifest, labels.image_indices)
+        codes = await read_teacher_rows(self.blobs, manifest, labels.image_indices)
         return Reference(label_set.id, labels, codes)
 
     async def _summarize(
@@ -145,7 +139,7 @@ class VersionRecorder:
         findings: list[FindingSummary],
     ) -> VersionSummary:
         upload_count = round_seconds = publication_seconds = None
-        found = await self._archive.find_round(self._store.snapshot, manifest.round)
+        found = await self.archive.find_round(self.store.snapshot, manifest.round)
         if found and found[0].closed_at and not quality.is_replacement(manifest):
             closed_at, upload_count = found[0].closed_at, found[1]
             round_seconds = _count_seconds(found[0].window_start, closed_at)
@@ -165,7 +159,7 @@ class VersionRecorder:
         )
 
     async def _read_page(self, snapshot: Snapshot, name: str) -> list[VersionSummary]:
-        return await self._files.read_file(snapshot, name, list[VersionSummary]) or []
+        return await self.files.read_file(snapshot, name, list[VersionSummary]) or []
 
 
 def _get_page_name(version: int) -> str:
