@@ -69,10 +69,12 @@ def test_root_path_is_the_dashboard_and_sign_in_errors_blame_the_token(page, clu
         expect(page.get_by_role("alert")).to_contain_text(expected_error)
     sign_in(page, credentials.token)
     expect(page.locator("#summary")).to_contain_text("5 of 5 ready")
+    page.locator(".plot").first.hover()
     cluster.operator.revoke_operator("temporary")
     trigger_poll(page)
     expect(page.get_by_role("alert")).to_contain_text("revoked")
     expect(page.locator("main")).to_be_hidden()
+    page.get_by_label("Operator token").hover()
 
 
 def test_roster_below_the_quorum_is_withheld_until_the_remedy(dashboard, cluster):

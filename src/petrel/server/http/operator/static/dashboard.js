@@ -148,7 +148,8 @@ listen("#trend-finding", "change", showTrends);
 listen("#version-count", "change", pollCluster);
 listen("#version", "input", ({ target }) => selectVersion(target.valueAsNumber));
 listen("#trends", "pointermove", selectVersionAtPointer);
-listen("#trends", "pointerleave", () => selectVersion(Infinity));
+// A sign-out hides the charts, which also makes the pointer leave them.
+listen("#trends", "pointerleave", () => documents && selectVersion(Infinity));
 listen("#site-search", "input", () => limitSites(FIRST_SITE_COUNT));
 listen("#site-filter", "change", () => limitSites(FIRST_SITE_COUNT));
 listen("#sites", "click", ({ target }) => target.id === "more-sites" && limitSites(siteLimit + MORE_SITE_COUNT));
