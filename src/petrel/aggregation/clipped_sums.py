@@ -49,14 +49,17 @@ def compute_clipped_sums(
     lower_bounds: Codes,
     upper_bounds: Codes,
     variant: str = VARIANTS[0],
+    output: Integers | None = None,
 ) -> Integers:
     """Return the fields of ClippedSums [field, image] for `votes` [site, image]. Releases the GIL.
 
     Each voter's codes are mapped through its row of `tables` [site, 256], where a result of
     NAN_CODE is an abstention, and then clipped to the image's bounds, which are below NAN_CODE.
-    With `tables` [site, 16], `votes` is [site, pair]: two 4-bit votes per byte.
+    With `tables` [site, 16], `votes` is [site, pair]: two 4-bit votes per byte. The fields are
+    added to `output`, if one is given.
     """
-    output = np.zeros((len(ClippedSums._fields), len(lower_bounds)), np.int32)
+    if output is None:
+        output = np.zeros((len(ClippedSums._fields), len(lower_bounds)), np.int32)
     add_clipped_sums(
         VARIANTS.index(variant),
         votes if votes.strides[1] == 1 else np.ascontiguousarray(votes),

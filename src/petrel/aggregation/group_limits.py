@@ -4,7 +4,7 @@ Each limit is a 1-Lipschitz function of one group's pull, and otherwise reads on
 abstentions. The groups are disjoint, so the limits do not raise the sensitivity of the sum.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -19,18 +19,23 @@ EXCLUSION_LIMIT_DIVISOR = 80
 
 
 def sum_with_limits(
-    sum_rows: Callable[[Voters], Integers], voters: FindingVoters, width: int
+    sum_rows: Callable[[Sequence[Voters]], Integers],
+    voters: Sequence[FindingVoters],
+    widths: Integers,
 ) -> Integers:
-    """`sum_rows` returns the fields of ClippedSums [field, image], the first being the pull."""
-    fields, groups = sum_rows(voters.unlimited), []
-    for rows, limit_pulls in ((voters.family_members, _clip_pulls), (voters.excluded, _fold_pulls)):
-        if len(rows.rows):
-            group_fields = sum_rows(rows)
+    """`sum_rows` takes each finding's rows. It returns the fields of ClippedSums
+    [field, finding, image], the first being the pull. `widths` is [finding, 1].
+    """
+    _, unlimited, family_members, excluded = zip(*voters, strict=True)
+    fields, groups = sum_rows(unlimited), []
+    for members, limit_pulls in ((family_members, _clip_pulls), (excluded, _fold_pulls)):
+        if any(len(finding_members.rows) for finding_members in members):
+            group_fields = sum_rows(members)
             fields += group_fields
             groups.append((ClippedSums(*group_fields), limit_pulls))
     totals = ClippedSums(*fields)
     for group, limit_pulls in groups:
-        limited = limit_pulls(group.weighted_sums, width * totals.total_weights)
+        limited = limit_pulls(group.weighted_sums, widths * totals.total_weights)
         # A group that has most of a cell's votes is all that is known about it.
         is_minority = 2 * group.vote_counts < totals.vote_counts
         fields[0] += is_minority * (limited - group.weighted_sums)

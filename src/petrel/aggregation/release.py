@@ -67,20 +67,22 @@ class Tile:
         lower_bounds, upper_bounds = windows.get_bounds(codes, lower_radii, upper_radii)
         offsets = lower_bounds - codes
 
-        def sum_finding(index: int) -> Integers:
-            """Return the fields of ClippedSums, with the pull in place of the weighted sum."""
+        def sum_rows(groups: Sequence[Voters]) -> Integers:
+            """Return the fields of ClippedSums, with the pull in place of the weighted sum.
 
-            def sum_rows(rows: Voters) -> Integers:
-                bounds = lower_bounds[index], upper_bounds[index]
-                fields = compute_clipped_sums(
-                    self.votes[:, index], self.tables[:, index], rows, *bounds
-                )
-                fields[0] += offsets[index] * ClippedSums(*fields).total_weights
-                return fields
+            Every NumPy call hands the GIL to another thread, so only the kernel runs per finding.
+            """
+            fields = np.zeros((len(groups), len(ClippedSums._fields), codes.shape[1]), np.int32)
+            for index, rows in enumerate(groups):
+                if len(rows.rows):
+                    votes, tables = self.votes[:, index], self.tables[:, index]
+                    bounds = lower_bounds[index], upper_bounds[index]
+                    compute_clipped_sums(votes, tables, rows, *bounds, output=fields[index])
+            by_field = fields.swapaxes(0, 1)
+            by_field[0] += offsets * ClippedSums(*by_field).total_weights
+            return by_field
 
-            return sum_with_limits(sum_rows, voters[index], finding_windows[index].width)
-
-        totals = ClippedSums(*np.stack(list(map(sum_finding, range(len(voters)))), axis=1))
+        totals = ClippedSums(*sum_with_limits(sum_rows, voters, lower_radii + upper_radii))
         max_changes = MAX_WEIGHT * (lower_radii + upper_radii)
         sums = self._guard_pulls(totals, max_changes)
         return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)
@@ -193,12 +195,9 @@ class _Mechanism:
         samples = noise.sample_noise(
             self.noise_key, pass_index, first_cell_index, image_count * finding_count
         ).reshape(self.state_shape)
-        sensitivities = np.stack(
-            [
-                noise.get_sensitivities(self.settings, precision).take(counts, mode="clip")
-                for precision, counts in zip(precisions, pulls.vote_counts, strict=True)
-            ]
-        )
+        tables = np.array([noise.get_sensitivities(self.settings, p) for p in precisions])
+        row_starts = np.arange(0, tables.size, tables.shape[1])[:, None]
+        sensitivities = tables.take(row_starts + np.minimum(pulls.vote_counts, tables.shape[1] - 1))
         released = _divide_rounding(pulls.sums * sensitivities, pulls.max_changes)
         released += (samples if self.images is None else samples[self.images]).T
         shifts = _divide_rounding(
