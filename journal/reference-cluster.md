@@ -34,7 +34,6 @@ remaining first into round robin. It was later reproduced on loopback and fixed 
 
 | Miss | Idea |
 |---|---|
-| Close to publish | Statistics before the close; a profile of the shard tasks in a round |
-| A lost node | Spread its shards over all nodes, and decode ahead for the coordinator's |
+| Close to publish, and a lost node | Tried since: `teacher-wait.md` |
 | Burst | Leave the slowest node out of new stripes; gateway processes (`all-cores.md`) |
 | CPU and idling | Fewer linearizable reads per upload; etcd's probes (`control-plane.md`) |
