@@ -107,8 +107,8 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
     def verify_proxy_set() -> str:
         info = transport.send_request("GET", "/v1/proxy-set").decode(ProxySetInfo)
         load_proxy_set(info, transport, client.state)
-        summary = f"{info.image_count} images x {len(info.findings)} findings, verified"
-        return f"{summary}; a new set applies from the next round" if info.successor else summary
+        accepted = client.get_proxy_set()  # It warns of a set that the site has not accepted.
+        return f"{accepted.image_count} images x {len(accepted.findings)} findings, verified"
 
     def describe_round() -> str:
         current = client.get_current_round()
