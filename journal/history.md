@@ -30,6 +30,8 @@ populations: 15 runs of 12, 40 or 100 sites, 4,000 images, five findings with pr
   third of that.
 - **A change limit of 0.1** missed the swap on a real cluster. With 60% of the sites swapping, the rule
   counts everyone and moves slowly: the first version changes by 0.04 to 0.09, and later ones by less.
+  After three versions, 4 of 25 cluster secrets had no alert. With today's limits and rule, all of 40 have
+  one in the first.
 - **Fixed limits** raised a false `drift` with 34 sites, the default noise and a finding whose logits vary by
   0.5. Both limits now rise with the change that was measured at the baseline.
 

@@ -136,7 +136,6 @@ def test_a_majority_that_swaps_two_findings_raises_alerts_until_the_retraction(p
     wait_until(lambda: scrape_scores() == scores)
     assert pilot.list_alerts() == set()
 
-    # The rule follows 7 of 12 sites only slowly.
     findings = {finding.finding for finding in healthy.findings[:2]}
     for swapped_count in range(1, 21):
         pilot.publish_round(lambda index, logits: logits[:, [1, 0, 2]] if index < 7 else logits)

@@ -1,6 +1,7 @@
 """Compares each upload of a published round with its teacher, before the uploads are deleted."""
 
 import asyncio
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -26,6 +27,8 @@ from petrel.server.history.teacher_rows import read_teacher_rows
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 
 TIMEOUT_SECONDS = 60
+MAX_ATTEMPT_COUNT = 3
+RETRY_DELAY_SECONDS = 0.5
 
 logger = structlog.get_logger()
 
@@ -44,15 +47,22 @@ class UploadChecker:
         return feedback.list_problems((await self._read_streaks(snapshot)).get(site_index, {}))
 
     async def check_round(self, number: int) -> None:
-        """A round that fails is left out, so that its uploads are still deleted promptly."""
-        try:
+        """Skip a round that keeps failing, so that its uploads are still deleted promptly."""
+        reason = f"no result in {TIMEOUT_SECONDS} s"
+        with suppress(TimeoutError):
             async with asyncio.timeout(TIMEOUT_SECONDS):
-                if number > history.get_last_number(self.store.snapshot, CHECKS_FILE):
-                    await self._check_uploads(number)
-        except (ApiError, TimeoutError) as error:
-            logger.warning("upload check skipped", round=number, reason=str(error) or "timeout")
+                for attempt_index in range(MAX_ATTEMPT_COUNT):
+                    await asyncio.sleep(attempt_index * RETRY_DELAY_SECONDS)
+                    try:
+                        await self._check_uploads(number)
+                        return
+                    except ApiError as error:
+                        reason = error.detail
+        logger.warning("upload check skipped", round=number, reason=reason)
 
     async def _check_uploads(self, number: int) -> None:
+        if number <= history.get_last_number(self.store.snapshot, CHECKS_FILE):
+            return
         workspace = await self.workspaces.open_workspace(number, "published")
         closed, geometry, snapshot = workspace.closed, workspace.plan.geometry, self.store.snapshot
         manifest = await self.archive.find_manifest(snapshot, closed.round.teacher_version or 0)
