@@ -13,6 +13,7 @@ SLOW_TESTS := \
 	tests/admin/test_proxy_set_update.py \
 	tests/client/test_site_installation.py \
 	tests/dashboard \
+	tests/history/test_pages.py \
 	tests/history/test_pilot.py \
 	tests/history/test_quality.py \
 	tests/metadata/test_start_rules_model.py \

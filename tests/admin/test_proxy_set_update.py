@@ -156,6 +156,11 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
         assert categories.findings == NEW_FINDINGS
         assert categories.sites["site-7"][1:] == ["not_approved"] * 2
         assert network.list_actions().count("proxy-set.update") == 1
+        wait_until(lambda: len(operator.get_version_history().versions) == 3)
+        _, changed, last = operator.get_version_history().versions
+        assert [f.finding for f in changed.findings] == NEW_FINDINGS
+        assert changed.findings[0].change is None and last.findings[0].change is not None
+        assert operator.get_status().alerts == []
 
 
 def test_refusals_retraction_and_restore(tmp_path):
