@@ -31,15 +31,16 @@ Redescending flattens the honest votes' restoring force, and colluders simply vo
 | The fold's limit from the cell's total weight, not from chance | 13 excluded sites of 49 kept 1.2 to 2.3 on `digits` | 1.1 to 1.8: little gain, but one formula for both limits |
 | A contrast of at least 3 for every exclusion | 62 honest sites of `tabular` excluded at 1,000,000 images; theirs was 2.1 | None in the same six rounds |
 | Members must be nearer to their mean than to the rest, and a group is not searched twice | Up to 14 honest sites excluded beside the colluders of a finding | Up to 3 |
-| No second search on the signs of the votes | 26 honest sites of `backbones` (seed 404) excluded beside 36 colluders who lowered their level. Balanced sizes from the start: 0.21 to 0.59 | Those colluders are a family: 0.16 to 0.37. The search is about half as long |
+| No second search on the signs of the votes | 26 honest sites of `backbones` (seed 404) excluded beside 36 colluders who lowered their level. Balanced sizes from the start: 0.21 to 0.59 | Those colluders are a family: 0.16 to 0.37. The search takes 11 core-seconds, not 19 |
 
 With no attack, nobody was excluded in three rounds of 55 networks of 40 to 600 sites, seeds 0 and 404.
 
 ## Costs
 
 - **Accuracy.** Without noise, the limit on families cost 0.1 thousandths of AUROC, as a mean of six populations and two seeds: from a gain of 1.5 on `digits` to a loss of 2.2 on `pretrained`, whose smallest backbone is its best. That loss was on the findings with 60 and 135 voters: 10 and 7.5 with noise. A threshold that rises for few sites left 4.4 and 1.1. A limit of 1/60 cost a third more.
+- **Privacy.** One changed value changed the members of an excluded group in 20 of 100 trials, not 9, by at most 4 sites as before.
 - **Statistics** take 112 instead of 84 ms per finding, on a busy core. The kernel sums each vote once, as before; shards took 23 ms with families and 25 without.
-- **Version 1** waits for its scan. With 600 sites, 200,000 images and 20 findings, on three nodes of four cores of an overloaded machine, that was 35 of 42 s. The search does not shrink with the images, and runs only on the coordinator. Scanning every round first would add that to every teacher wait.
+- **Version 1** waits for its scan. With 600 sites, 200,000 images and 20 findings, on three nodes of four cores of an overloaded machine, that was 35 of 42 s, still with the search on signs. The search does not shrink with the images, and runs only on the coordinator. Scanning every round first would add that to every teacher wait.
 
 ## What failed
 
