@@ -55,7 +55,7 @@ The load generator is not the limit: its busiest process used at most half a cor
 
 Four nodes were restarted before round 4, and four others before round 5, for the comparisons above; that left the sites unevenly spread. Round 5 lost its coordinator. Every teacher passed the check.
 
-The goal of 2.5 s is missed from version 4 on. The steady patch needs 1.0 s of link time, so publication would have to take 1.3 s. It takes 1.8 s, no less than before: the standbys removed the slowest owner's lead, but a shard now costs 35 ms of CPU instead of 28, and a finding 0.15 s instead of 0.12.
+The goal of 2.5 s is missed from version 4 on. The steady patch needs 1.0 s of link time, so publication would have to take 1.3 s. It takes 1.8 s, no less than before: the standbys removed the slowest owner's lead, but a shard now costs 35 ms of CPU instead of 31, and a finding 0.12 to 0.16 s instead of 0.11.
 
 ## What failed, and wrong guesses
 
