@@ -43,7 +43,7 @@ The load generator is not the limit: its busiest process used at most half a cor
 
 **The receive window.** Every slow download was limited by the site's window, which stayed near 100 to 200 kB for a second. The probable cause is that Linux grows it once per estimated round trip, and takes a long poll for one. `SO_RCVBUF` is capped by `net.core.rmem_max` and ends the tuning; raising `SO_RCVLOWAT` for a moment has neither effect.
 
-**Standbys** cost a second copy of the votes in memory, 0.7 GB per node, and one more transfer of every upload. They pause while uploads wait, so a round that closes straight after a burst has none and decodes as before. A layout with fewer remote fragments would change the stored format and still decode after the close.
+**Standbys** cost a second copy of the votes in memory, 0.7 GB per node, and one more transfer of every upload. They pause while uploads wait, so a round that closes straight after a burst has none and decodes as before. A burst of 300 sites on 9 loopback nodes took 7.3 to 9.0 s with them and 7.5 to 10.3 s without, in three alternating runs of two rounds. A layout with fewer remote fragments would change the stored format and still decode after the close.
 
 ## The result
 
