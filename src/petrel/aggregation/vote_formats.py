@@ -43,6 +43,9 @@ class VoteFormat(ABC):
         )
         return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
 
+    def encode_block(self, values: Probabilities | Codes) -> Rows:
+        return self.encode_blocks([values])[0]
+
     @abstractmethod
     def get_shard_image_count(
         self, image_count: int, finding_count: int, settings: AggregationSettings
@@ -55,8 +58,8 @@ class VoteFormat(ABC):
     def get_sample_row_size(self, image_count: int) -> int: ...
 
     @abstractmethod
-    def encode_block(self, values: Probabilities | Codes) -> Rows:
-        """Encode valid probabilities or 8-bit codes [row, image] of one block."""
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes]) -> list[Rows]:
+        """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
 
     @abstractmethod
     def convert_block(self, rows: Rows, image_count: int) -> Rows:
@@ -111,10 +114,8 @@ class FourBitFormat(VoteFormat):
     def get_sample_row_size(self, image_count: int) -> int:
         return SAMPLE_HEADER_SIZE + image_count
 
-    def encode_block(self, values: Probabilities | Codes) -> Rows:
-        if values.dtype == np.uint8:
-            return votes.encode_block(_decode_in_order(values.view(np.uint8)), pack_votes)
-        return votes.encode_block(values.view(np.float16), pack_votes)
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes]) -> list[Rows]:
+        return votes.encode_blocks(list(map(_convert_to_probabilities, blocks)), pack_votes)
 
     def convert_block(self, rows: Rows, image_count: int) -> Rows:
         return rows
@@ -172,8 +173,11 @@ class EightBitFormat(VoteFormat):
     def get_sample_row_size(self, image_count: int) -> int:
         return image_count
 
-    def encode_block(self, values: Probabilities | Codes) -> Rows:
-        return values.view(np.uint8) if values.dtype == np.uint8 else encode_by_finding(values.T)
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes]) -> list[Rows]:
+        return [
+            values.view(np.uint8) if values.dtype == np.uint8 else encode_by_finding(values.T)
+            for values in blocks
+        ]
 
     def convert_block(self, rows: Rows, image_count: int) -> Rows:
         pairs, levels = FOUR_BIT_FORMAT.read_tile(rows)
@@ -253,8 +257,11 @@ def _build_scan_tables(levels: Floats, statistics: SiteStatistics) -> Codes:
     )
 
 
-def _decode_in_order(codes: Codes) -> Probabilities:
+def _convert_to_probabilities(values: Probabilities | Codes) -> Probabilities:
     """Avoid transposing the rows of a request body."""
+    if values.dtype != np.uint8:
+        return values.view(np.float16)
+    codes = values.view(np.uint8)
     return decode_codes(codes.T).T if codes.flags.f_contiguous else decode_codes(codes)
 
 

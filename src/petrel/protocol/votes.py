@@ -10,7 +10,7 @@ exactly one vote, which the privacy bounds require (journal/vote-encoding.md).
 Every step is an integer or a single IEEE operation, so all platforms produce the same bytes.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache, lru_cache
 
 import numpy as np
@@ -79,9 +79,20 @@ def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
 
 def encode_block(probabilities: Probabilities, pack: VotePacker = pack_votes) -> Rows:
     """Return the rows of one block's `probabilities` [row, image], each in [0, 1] or NaN."""
-    ranges = _compute_ranges(probabilities[:, list_range_indices(probabilities.shape[1])])
-    pairs = pack(probabilities, _compute_thresholds(ranges))
-    return np.concatenate([ranges.view(np.uint8), pairs], axis=1)
+    return encode_blocks([probabilities], pack)[0]
+
+
+def encode_blocks(blocks: Sequence[Probabilities], pack: VotePacker = pack_votes) -> list[Rows]:
+    """Like `encode_block`, for blocks of one shape, which share the many small NumPy calls."""
+    indices = list_range_indices(blocks[0].shape[1])
+    ranges = _compute_ranges(np.concatenate([block[:, indices] for block in blocks]))
+    shape = (len(blocks), len(blocks[0]))
+    thresholds = _compute_thresholds(ranges).reshape(*shape, ABSTENTION)
+    headers = ranges.view(np.uint8).reshape(*shape, RANGE_SIZE)
+    return [
+        np.concatenate([headers[index], pack(block, thresholds[index])], axis=1)
+        for index, block in enumerate(blocks)
+    ]
 
 
 def build_abstained_row(image_count: int) -> Rows:

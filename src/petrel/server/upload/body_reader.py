@@ -13,6 +13,7 @@ from petrel.protocol.votes import Probabilities, Rows, get_block_image_count
 
 # Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
 MAX_JOINED_CHUNK_BYTES = 4096
+MAX_STEP_BLOCK_COUNT = 8
 
 
 class BodyReader:
@@ -25,7 +26,7 @@ class BodyReader:
         self._length = length
         self._header: BodyHeader | None = None
         self._chunks: deque[memoryview] = deque()
-        self.buffered_size = 0
+        self._unread_size = 0
         self._received_size = 0
         self._block_image_count = get_block_image_count(
             geometry.image_count, geometry.finding_count
@@ -35,12 +36,16 @@ class BodyReader:
             geometry.vote_format, geometry.image_count, geometry.shard_image_count
         )
 
+    @property
+    def buffered_size(self) -> int:
+        return self._unread_size + sum(rows.nbytes for rows in self._cutter.slices)
+
     def add_chunk(self, chunk: bytes) -> None:
         if self._chunks and len(self._chunks[-1]) + len(chunk) <= MAX_JOINED_CHUNK_BYTES:
             self._chunks[-1] = memoryview(bytes(self._chunks[-1]) + chunk)
         else:
             self._chunks.append(memoryview(chunk))
-        self.buffered_size += len(chunk)
+        self._unread_size += len(chunk)
         self._received_size += len(chunk)
         if self._header is not None or self._received_size >= MAX_HEADER_BYTES:
             self._check_size()
@@ -60,7 +65,7 @@ class BodyReader:
     def read_shard(self) -> Rows:
         """Return the next shard's slice [finding, byte]; requires `has_shards(1)`."""
         while not self._cutter.slices:
-            self._read_block()
+            self._read_blocks()
         self.next_shard_index += 1
         return self._cutter.slices.popleft()
 
@@ -100,13 +105,24 @@ class BodyReader:
             return decode_codes(values.view(np.uint8))
         return values.view(np.float16)
 
-    def _read_block(self) -> None:
-        (header, data, images), vote_format = self._take_block(), self._geometry.vote_format
+    def _read_blocks(self) -> None:
+        """Read the next block, and the buffered ones of the same size that follow it."""
+        header, data, images = self._take_block()
+        vote_format, image_count = self._geometry.vote_format, len(images)
         if header.has_votes:
-            rows = vote_format.convert_block(header.decode_votes(data, images), len(images))
+            encoded = [vote_format.convert_block(header.decode_votes(data, images), image_count)]
         else:
-            rows = vote_format.encode_block(header.decode_values(data, images))
-        self._cutter.add_block(rows, len(images))
+            blocks = [header.decode_values(data, images)]
+            while (
+                len(blocks) < MAX_STEP_BLOCK_COUNT
+                and len(self._get_next_block()) == image_count
+                and self.has_block
+            ):
+                _, data, images = self._take_block()
+                blocks.append(header.decode_values(data, images))
+            encoded = vote_format.encode_blocks(blocks)
+        for rows in encoded:
+            self._cutter.add_block(rows, image_count)
 
     def _get_next_block(self) -> range:
         return range(self._next_image_index, self._geometry.image_count)[: self._block_image_count]
@@ -137,7 +153,7 @@ class BodyReader:
 
     def _take_bytes(self, size: int) -> bytes:
         parts = []
-        self.buffered_size -= size
+        self._unread_size -= size
         while size:
             chunk = self._chunks.popleft()
             if len(chunk) > size:
