@@ -148,7 +148,8 @@ class UploadHandlers:
         receipt = await self.receipts.get_receipt(caller.name, state.saved_round)
         return create_json_response(msgspec.Raw(receipt.encode_for_retry()))
 
-    @route("GET", UPLOAD_PATH, SITES)
+    # Every waiting upload repeats this probe, and a linearizable read involves all voters.
+    @route("GET", UPLOAD_PATH, SITES, max_read_age_seconds=1)
     async def get_upload_progress(
         self, caller: Caller, round: RoundNumber, upload_id: UploadId
     ) -> UploadProgress:
