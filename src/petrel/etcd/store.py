@@ -30,6 +30,8 @@ RETRY_DELAY_SECONDS = 0.05
 DAMAGE_RETRY_SECONDS = 1.0
 QUORUM_CHECK_INTERVAL_SECONDS = 15.0
 MAX_OPTIMISTIC_AGE_SECONDS = 1.0
+# Each read costs etcd's leader a message to every voter. A pause lets more requests share one.
+PACED_READ_PAUSE_SECONDS = 0.4
 # A watch that delivers nothing for this long, while etcd is known to be ahead, has lost events.
 WATCH_STALL_SECONDS = 2.5
 # The mirror covers every key, so every revision of etcd has a change for it.
@@ -56,11 +58,17 @@ class SupervisedMember(Protocol):
 class MetadataStore:
     """`snapshot` is the newest that the mirror has, and may be stale; `read_snapshot` is not."""
 
-    def __init__(self, client: EtcdClient, member: SupervisedMember) -> None:
+    def __init__(
+        self,
+        client: EtcdClient,
+        member: SupervisedMember,
+        should_pace_reads: Callable[[], bool] = lambda: False,
+    ) -> None:
         self.snapshot = Snapshot()
         self._client = client
         self._commits = create_commit_queue(client)
         self._member = member
+        self._should_pace_reads = should_pace_reads
         self._loaded_revision = 0
         """The watch has delivered every later revision of `snapshot`."""
         self._confirmed_at = float("-inf")
@@ -230,6 +238,8 @@ class MetadataStore:
                 except EtcdError:
                     self._confirmed_at = float("-inf")
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
+            if self._should_pace_reads():
+                await asyncio.sleep(PACED_READ_PAUSE_SECONDS)
 
     async def _mirror_changes(self) -> None:
         while True:

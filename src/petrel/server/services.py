@@ -9,6 +9,7 @@ from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import records
+from petrel.metadata.rounds import list_backlog
 from petrel.placement.membership import Membership
 from petrel.rpc.node_list import NodeRegistry
 from petrel.rpc.peers import Peers
@@ -100,7 +101,7 @@ class Services:
         self.peers, self.supervisor, self.etcd = connect(directory, data_path, registry)
         peers = self.peers
         self.quota = QuotaMonitor(self.etcd)
-        self.store = store = MetadataStore(self.etcd, self.supervisor)
+        self.store = store = MetadataStore(self.etcd, self.supervisor, self._should_pace_reads)
         self.keys = keys = ClusterKeys(directory.path, store, peers)
         self.keyring = keyring = Keyring(config.cluster_id, keys.list_secrets)
         self.epoch = epoch = StorageEpoch(index, store)
@@ -181,6 +182,10 @@ class Services:
         self.coordinator = Coordinator(
             peers, store, scheduler, publisher, scanner, archive, versions, sites
         )
+
+    def _should_pace_reads(self) -> bool:
+        """In a burst etcd's leader is the slowest holder. A publication must not wait, though."""
+        return has_upload_backlog(self.peers) and not list_backlog(self.store.snapshot)
 
     def get_membership(self) -> Membership:
         """Return the current membership; node.toml has it until etcd does."""
