@@ -73,3 +73,18 @@ def test_background_work_pauses_until_the_slowest_gateway_has_no_backlog(counts,
         for index, count in enumerate(counts)
     }
     assert balancing.has_upload_backlog(SimpleNamespace(statuses=statuses)) is expected
+
+
+def test_delayed_uploads_count_as_waiting_while_their_senders_are_active(tmp_path):
+    resources, sessions = PipelineResources(None, ResourceBudget(2, 2**33, 0), tmp_path), {}
+    for name, wait_seconds, active_offset_seconds in [
+        ("delayed", 60, 3600),
+        ("stalled", 60, -3600),
+        ("prompt", 0, 3600),
+    ]:
+        body = BodyDescription("", LENGTH, None)
+        session = sessions[name] = UploadSession(name, None, body, LENGTH, BodyHasher())
+        session.change_state(Storing(0, create_pipeline(resources, name, None)))
+        session.add_wait_seconds(wait_seconds)
+        session.active_at += active_offset_seconds
+    assert UploadBalancer(None, resources, sessions).count_waiting_uploads() == 1

@@ -166,7 +166,7 @@ class Services:
             self.fragment_reconciler,
             data_path,
             self.get_membership,
-            lambda: self.resources.waiting_count,
+            self.balancer.count_waiting_uploads,
             lambda: join_cluster(
                 directory, data, store, planner.rule, self.schedule_monitor.get_time()
             ),

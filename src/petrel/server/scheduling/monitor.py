@@ -21,12 +21,11 @@ from petrel.server.scheduling.reports import (
     merge_reports,
     select_clock_offset,
 )
-from petrel.server.upload.session import UploadSession
+from petrel.server.upload.session import MAX_SENDER_PAUSE_SECONDS, UploadSession
 
 SAMPLE_INTERVAL_SECONDS = 0.25
 MAX_LOOP_LAG_SECONDS = 0.05
 """With a longer lag, the event loop limits the uploads, and their sessions cannot measure that."""
-MAX_SENDER_PAUSE_SECONDS = 5.0
 COORDINATOR_POLL_SECONDS = 1.0
 POLL_SECONDS = 5.0
 QUIET_POLL_FACTOR = 8
@@ -143,8 +142,7 @@ class ScheduleMonitor:
         sessions = [
             session
             for session in self._sessions.values()
-            if not session.has_ended
-            and (session.is_busy or now - session.active_at < MAX_SENDER_PAUSE_SECONDS)
+            if not session.has_ended and session.is_active(now)
         ]
         delays = [session.get_wait_seconds(now) for session in sessions]
         delay_seconds = max([self._queue_delay.get_value(now), *delays])

@@ -23,6 +23,7 @@ TOLERATED_COUNT = 3
 MIN_WAIT_SECONDS = 5.0
 MAX_RECEIVED_FRACTION = 0.25
 MIN_BACKLOG_COUNT = 4
+MIN_BACKLOG_DELAY_SECONDS = 2.0
 
 logger = structlog.get_logger()
 
@@ -50,6 +51,20 @@ class UploadBalancer:
         self._resources = resources
         self._sessions = sessions
 
+    def count_waiting_uploads(self) -> int:
+        """Include those that the node has delayed, and that are still being sent.
+
+        If its network is the bottleneck, their bytes wait outside the node.
+        """
+        now = time.monotonic()
+        delayed_count = sum(
+            session.is_storing
+            and session.is_active(now)
+            and session.get_wait_seconds(now) >= MIN_BACKLOG_DELAY_SECONDS
+            for session in self._sessions.values()
+        )
+        return max(delayed_count, self._resources.waiting_count)
+
     async def refuse_surplus_uploads(self) -> None:
         """Refuse those that have waited, have barely begun, and were not refused before."""
         other_counts = [
@@ -57,7 +72,7 @@ class UploadBalancer:
             for index, status in self._peers.statuses.items()
             if index != self._peers.node_index and status.is_ready
         ]
-        surplus_count = count_surplus_uploads(self._resources.waiting_count, other_counts)
+        surplus_count = count_surplus_uploads(self.count_waiting_uploads(), other_counts)
         now, refused_count = time.monotonic(), 0
         for session in sorted(self._sessions.values(), key=lambda session: session.offset):
             if refused_count == surplus_count:

@@ -13,6 +13,8 @@ from petrel.server.upload.body_hasher import BodyHasher
 from petrel.server.upload.priority import MIN_BACKLOGGED_CHUNK_BYTES, Priority, get_priority
 from petrel.server.upload.states import UPLOAD_TRANSITIONS, Ended, Registering, Storing, UploadState
 
+MAX_SENDER_PAUSE_SECONDS = 5.0
+
 
 @dataclass(frozen=True)
 class BodyDescription:
@@ -71,6 +73,9 @@ class UploadSession:
     @property
     def is_busy(self) -> bool:
         return self._lock.locked()
+
+    def is_active(self, now: float) -> bool:
+        return self.is_busy or now - self.active_at < MAX_SENDER_PAUSE_SECONDS
 
     def get_progress(self) -> UploadProgress:
         length = self.body.length or self.offset
