@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 
 import pytest
 
@@ -12,6 +13,7 @@ from petrel.etcd.transaction import Table, Transaction
 from petrel.metadata import migrations
 from petrel.protocol.errors import ConflictError, UnavailableError
 from tests.metadata.member_cluster import MemberCluster
+from tests.metadata.simulated_etcd import IntactMember, ReliableClient, SimulatedEtcd
 
 COUNTERS = Table("counters", int)
 TEXTS = Table("texts", str)
@@ -129,3 +131,27 @@ async def test_migration_gives_every_record_a_checksum(store):
     snapshot = await store.read_snapshot()
     assert list(snapshot.get_all(COUNTERS).values()) == [7] * 60
     assert all(map(has_checksum, snapshot.get_all_encoded(COUNTERS).values()))
+
+
+async def test_requests_during_the_pause_of_paced_reads_share_the_next_one(monkeypatch):
+    class CountingClient(ReliableClient):
+        read_count = 0
+
+        async def get_revision(self):
+            self.read_count += 1
+            return await super().get_revision()
+
+    monkeypatch.setattr(store_module, "READ_TIMEOUT_SECONDS", 120)
+    client = CountingClient(SimulatedEtcd(check_commit=lambda changes: None))
+    store = MetadataStore(client, IntactMember(), should_pace_reads=lambda: True)
+    task = asyncio.create_task(store.run())
+    await store.run_transaction(claim_counter, "name", 1)
+    initial_count, reads, started_at = client.read_count, [], time.monotonic()
+    for _ in range(50):
+        reads.append(asyncio.create_task(store.read_snapshot()))
+        await asyncio.sleep(0.001)
+    snapshots = await asyncio.gather(*reads)
+    pause_count = (time.monotonic() - started_at) / store_module.PACED_READ_PAUSE_SECONDS
+    assert 1 <= client.read_count - initial_count <= pause_count + 2
+    assert all(snapshot.get(COUNTERS, "name") == 1 for snapshot in snapshots)
+    task.cancel()
