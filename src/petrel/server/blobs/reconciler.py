@@ -8,7 +8,12 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.history import HISTORY_FILES
-from petrel.metadata.publication import get_first_kept_version, get_latest_teacher, list_versions
+from petrel.metadata.publication import (
+    get_first_kept_version,
+    get_latest_teacher,
+    get_latest_version,
+    list_versions,
+)
 from petrel.metadata.records import Version
 from petrel.protocol.errors import ApiError
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
@@ -69,6 +74,7 @@ class BlobReconciler:
             snapshot.get_all(HISTORY_FILES),
             snapshot.count_records(records.PROXY_SETS),
             get_first_kept_version(snapshot),
+            get_latest_version(snapshot),
             self._epoch.value,
             time.monotonic() // RECONCILE_INTERVAL_SECONDS,
         )
@@ -81,7 +87,10 @@ class BlobReconciler:
         # Only a transaction on a round that is still in etcd can add a reference to its blobs.
         last_archived_round = pointers[-1].last_round if pointers else 0
         for name in present.difference(self._referenced):
-            if name.round_number <= last_archived_round:
+            round_ = snapshot.get(records.ROUNDS, name.round_number)
+            # The scan before version 1 leaves statistics that are never recorded.
+            is_unused = name.kind == "statistics" and round_ is not None and round_.is_finished
+            if is_unused or name.round_number <= last_archived_round:
                 await run_on_disk(self._blobs.store.delete_blob, name)
         self._damaged.intersection_update(self._referenced)
         intact = present - self._damaged
