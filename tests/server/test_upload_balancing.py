@@ -10,7 +10,6 @@ from petrel.rpc.methods import NodeStatus
 from petrel.server.resources import ResourceBudget
 from petrel.server.upload import balancing
 from petrel.server.upload.balancing import UploadBalancer, count_surplus_uploads
-from petrel.server.upload.body_hasher import BodyHasher
 from petrel.server.upload.pipeline import PipelineResources
 from petrel.server.upload.session import BodyDescription, UploadSession
 from petrel.server.upload.states import Storing
@@ -45,7 +44,7 @@ async def test_refused_uploads_are_movable_and_have_barely_begun(tmp_path, monke
     uploads |= {f"put-{index}": 0 for index in range(2)}
     for name, offset in uploads.items():
         body = BodyDescription("", LENGTH, None, is_movable=not name.startswith("put"))
-        session = sessions[name] = UploadSession(name, None, body, LENGTH, BodyHasher())
+        session = sessions[name] = UploadSession(name, None, body, LENGTH)
         session.change_state(Storing(0, create_pipeline(resources, name, None)))
         session.offset = offset
         tasks[name] = asyncio.create_task(send_chunk(session))
@@ -83,7 +82,7 @@ def test_delayed_uploads_count_as_waiting_while_their_senders_are_active(tmp_pat
         ("prompt", 0, 3600),
     ]:
         body = BodyDescription("", LENGTH, None)
-        session = sessions[name] = UploadSession(name, None, body, LENGTH, BodyHasher())
+        session = sessions[name] = UploadSession(name, None, body, LENGTH)
         session.change_state(Storing(0, create_pipeline(resources, name, None)))
         session.add_wait_seconds(wait_seconds)
         session.active_at += active_offset_seconds

@@ -16,7 +16,6 @@ Result = TypeVar("Result")
 _cpu_pool = ThreadPoolExecutor(1, "cpu")
 _disk_pool = ThreadPoolExecutor(8, "disk")
 _sync_pool = ThreadPoolExecutor(16, "sync")
-_hash_pool = ThreadPoolExecutor(1, "hash")
 
 
 def set_cpu_thread_count(thread_count: int) -> None:
@@ -37,11 +36,6 @@ def run_with_fsync(
     function: Callable[[*Arguments], Result], *args: *Arguments
 ) -> Awaitable[Result]:
     return asyncio.get_running_loop().run_in_executor(_sync_pool, function, *args)
-
-
-def run_hashing(function: Callable[[], Result]) -> Awaitable[Result]:
-    """Uploads wait for it, so it does not queue behind the computations of a publication."""
-    return asyncio.get_running_loop().run_in_executor(_hash_pool, function)
 
 
 class SingleFlight(Generic[Key, Result]):

@@ -34,7 +34,6 @@ from petrel.server.methods import UploadOutcome
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload.adoption import restore_body
-from petrel.server.upload.body_hasher import BodyHasher
 from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.conversion import ConvertingPipeline
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
@@ -100,8 +99,7 @@ class Gateway:
                 f"the body has {body.length} bytes; a float16 or float32 array of this proxy set "
                 f"has at most {max_body_size}",
             )
-        hasher = BodyHasher(self._resources.hash_executor)
-        session = UploadSession(secrets.token_hex(16), request, body, max_body_size, hasher)
+        session = UploadSession(secrets.token_hex(16), request, body, max_body_size)
         self.sessions[session.attempt_id] = session
         holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
         body_digest = self._compute_body_digest(request, body)
@@ -292,7 +290,7 @@ class Gateway:
 
     async def _save_upload(self, session: UploadSession) -> tuple[bytes, bool]:
         """Return the receipt, and whether an earlier attempt created it."""
-        request, sha256 = session.request, await session.verify_digest()
+        request, sha256 = session.request, session.verify_digest()
         match session.state:
             case Storing() as storing:
                 outcome = await self._commit_upload(session, storing, sha256)

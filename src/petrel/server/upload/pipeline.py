@@ -14,8 +14,8 @@ from petrel.protocol.errors import ApiError
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import spawn_task
 from petrel.server.batch_executor import BatchExecutor
-from petrel.server.concurrency import run_hashing, run_on_cpu
-from petrel.server.resources import REFERENCE_CORE_COUNT, ResourceBudget
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.outbox import Outboxes
@@ -49,8 +49,6 @@ class PipelineResources:
         self.temporary_directory = temporary_directory
         self.outboxes = Outboxes(peers)
         self.executor = BatchExecutor[Any](run_on_cpu, max(1, budget.core_count - 2))
-        has_spare_core = budget.core_count > REFERENCE_CORE_COUNT
-        self.hash_executor = BatchExecutor[None](run_hashing, 1) if has_spare_core else None
         self.free_buffer_bytes = budget.buffer_bytes
         self.input_slots = PrioritySemaphore(INPUT_BYTES_PER_ITERATION)
         self.transfer_slots = PrioritySemaphore(budget.transfer_bytes)

@@ -1,6 +1,7 @@
 """The state of one upload on its gateway, which may span several requests."""
 
 import asyncio
+import hashlib
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -9,7 +10,6 @@ from dataclasses import dataclass
 from petrel.metadata.attempts import UploadRequest
 from petrel.protocol.errors import ApiError, ErrorCode, ErrorRecord
 from petrel.protocol.messages import UploadProgress
-from petrel.server.upload.body_hasher import BodyHasher
 from petrel.server.upload.priority import MIN_BACKLOGGED_CHUNK_BYTES, Priority, get_priority
 from petrel.server.upload.states import UPLOAD_TRANSITIONS, Ended, Registering, Storing, UploadState
 
@@ -31,12 +31,7 @@ class BodyDescription:
 
 class UploadSession:
     def __init__(
-        self,
-        attempt_id: str,
-        request: UploadRequest,
-        body: BodyDescription,
-        max_length: int,
-        hasher: BodyHasher,
+        self, attempt_id: str, request: UploadRequest, body: BodyDescription, max_length: int
     ) -> None:
         self.attempt_id = attempt_id
         self.request = request
@@ -51,7 +46,7 @@ class UploadSession:
         self._is_admitted = False
         self._backlogged_size = 0
         self._unverified_content_id: str | None = None
-        self._hasher = hasher
+        self._sha256 = hashlib.sha256()
         self._lock = asyncio.Lock()
 
     @property
@@ -136,14 +131,14 @@ class UploadSession:
             self._backlogged_size += len(chunk)
         if self.offset == self.body.length:
             self.received_at = self.received_at or time.monotonic()
-        await self._hasher.add_chunk(chunk)
+        self._sha256.update(chunk)
         if isinstance(self._state, Storing):
             await self._state.pipeline.add_chunk(chunk, self.priority)
 
-    async def verify_digest(self) -> str:
+    def verify_digest(self) -> str:
         """Return the SHA-256 of the complete body; raise DIGEST_MISMATCH."""
         self.received_at = self.received_at or time.monotonic()
-        sha256 = await self._hasher.compute_digest()
+        sha256 = self._sha256.hexdigest()
         if self.body.sha256 not in (None, sha256):
             raise ApiError(
                 ErrorCode.DIGEST_MISMATCH,
