@@ -164,4 +164,4 @@ core was not reserved, so the bursts' lengths are not comparable.
 | Peak MiB | 1,000 | 384 |
 
 The moved uploads went to the two starved peers, whose queues were empty, and took the last 50 s. So a
-short queue does not prove that a node is faster.
+short queue does not prove that a node is faster, and the refusal of a `PUT` was removed (`burst.md`).
