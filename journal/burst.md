@@ -9,7 +9,7 @@ against goals of 18 and 30 s. Five 8-core nodes were no faster, and 5,000 sites 
 
 CPU milliseconds per SDK upload of 10 MB, summed over nine nodes on loopback, after the change to the
 peer frames. The machine was busy, and SHA-256 ran at 0.9 GB/s on it. The limit is for that machine:
-it counts only the passes over the bytes, at the speeds of the primitives, and is calculated.
+it counts only the passes over the bytes, and is an estimate.
 
 | Item | Measured | Limit |
 |---|---|---|
@@ -24,13 +24,13 @@ it counts only the passes over the bytes, at the speeds of the primitives, and i
 | Sum | 378 | 71 |
 
 The profile is flat, and the interpreter is 28% of it. On the reference cluster the nodes were also
-20% to 45% idle, while the tunnel took a tenth of each machine. A quarter of a node's samples were
+9% to 46% idle, while the tunnel took a tenth of each machine. A quarter of a node's samples were
 in `pwritev`, mostly first touches of pages that the virtual machine had returned to its host.
 
-**Wrong guess: the slowest node is a slow machine.** It was another one after each restart: etcd's
-leader. The nodes made 100 linearizable reads a second for 22 commits, and each read is a message
-from the leader to every voter and back. Its tunnel then starved its fragments, and it saved 49
-uploads while the others saved 70.
+**Wrong guess: the slowest node is a slow machine.** It changed with restarts, and always had the
+busiest etcd member; where we checked, that was the leader. The nodes made 100 linearizable reads a
+second for 22 commits, and each read is a message from the leader to every voter and back. Those
+packets probably crowd its tunnel. It saved 49 uploads while most others saved 70.
 
 ## Results
 
@@ -44,15 +44,18 @@ the nodes' logs. Differences under 10% are noise.
 | Whole frames, cheaper probes, and cache preparation in the burst | 53.2 |
 | Whole frames and cheaper probes | 48.6 |
 | Also paced reads | 34.9 |
-| **Also delayed uploads count as a backlog** | **33.7** |
+| **Also delayed uploads count as a backlog** | **33.7**, and 34.9 in a later run |
 
 | Change | Its own gain |
 |---|---|
 | A node pauses 0.4 s between reads while uploads wait | 48.6 to 34.9 s. A request may then wait that long for its read, so the pause ends when a round closes |
 | A progress probe reuses a read of the last second | None alone: other requests kept the reads running |
-| Delayed uploads count as a backlog, at any one node | Within the noise. A gateway that its network starves has no queue, so cache preparation resumed during its last uploads |
+| Delayed uploads count as a backlog, at any one node | Within the noise. A gateway that its network starves has no queue, so cache preparation could resume during its last uploads |
 | Whole frames instead of TLS records | On loopback, side by side, two runs each: the loop's time fell by 12% to 20% with SDK bodies and 7% to 8% with float16. No gain showed on the reference cluster |
 | The ranges of eight float16 blocks at once | Encoding alone: 73 to 60 ms per upload at best, on a busy machine |
+
+On that cluster float16 bodies took 46.2 s, and 5,000 sites 307 s at a steady 17 uploads a second.
+With a machine destroyed after 17 s, the SDK's burst took 43.3 s.
 
 ## Peer frames
 
