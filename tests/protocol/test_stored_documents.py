@@ -36,7 +36,7 @@ def test_a_stored_manifest_keeps_its_bytes_through_updates_and_archival():
     original = json.dumps(MANIFEST | {"signature": KEY.sign(message.encode()).hex()}).encode()
     stored_round = msgspec.json.decode(b'{"manifest":%s}' % original, type=migrations.Format1Round)
 
-    version = msgspec.structs.replace(stored_round.get_version(), status="retracted")
+    version = msgspec.structs.replace(stored_round.get_version(), state_sha256=None)
     archived = msgspec.json.decode(msgspec.json.encode(version), type=records.Version)
 
     assert msgspec.json.encode(archived.manifest_json) == original

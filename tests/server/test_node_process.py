@@ -54,7 +54,9 @@ from petrel.server import node
 list_loops = node._list_loops
 
 def add_stalled_upload(services):
-    services.gateway.sessions["stalled"] = types.SimpleNamespace(is_busy=True)
+    services.gateway.sessions["stalled"] = types.SimpleNamespace(
+        is_busy=True, is_storing=False, has_ended=True, state=None, offset=0
+    )
     return list_loops(services)
 
 def report_trim():
@@ -70,7 +72,8 @@ node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
 
 
 def test_node_that_is_never_idle_collects_cycles_and_releases_free_memory(tmp_path):
-    assert run_patched_node(tmp_path, NODE_WITH_STALLED_UPLOAD).stdout == "True\n"
+    result = run_patched_node(tmp_path, NODE_WITH_STALLED_UPLOAD)
+    assert result.stdout == "True\n", result.stderr
 
 
 def send_and_close(connection, data):
