@@ -294,3 +294,19 @@ about 100 kB more per round on every node. Counting objects showed two bounded c
 filling: 5,000 ciphers of finished uploads, and eight copies of the growing archive page. The periodic
 collection also skipped its turn whenever a round awaited publication. All three were changed together,
 and the test was not. The growth that it bounds fell from 16 to 27 MiB to 4 to 5 MiB.
+
+## Review of the changed tests
+
+A model that wrote none of them read the changed assertions, bounds and timings from b2da61f to d2d5102.
+It ran nothing, and did not read changes that only add lines. These check less than before:
+
+| Test | What it no longer checks |
+|---|---|
+| `test_collusion_scan.py`, deviations that share their size | That all colluders are excluded at a shift of 1. It bounds the labels' shift, at 3, to half of the median's. The search on signs was removed because it excluded honest sites |
+| `test_analysis.py`, accurate colluders at level 3 | That reference labels move the mean by at most 10%. They now publish a withheld finding, within 40% of the true prevalence |
+| `check_vote_counts` | That a cell at the quorum is trusted. Below 2b + 24 votes it may be provisional, until it was trusted once. The bit-for-bit check now covers both tiers |
+| `test_bad_sites_neither_close_a_round_nor_hold_it_open` | The 8 s window, now 40 s. The file's wait for a close went from 60 to 120 s. The assertions are the same |
+| `test_silent_connections.py` | That the POST is sent once. Recovery may take 120 s instead of 25 s, which is still less than one response timeout |
+
+The noise test is stricter: it compares bit for bit. The tests of site lists and of a peer handler's
+error moved, and `tests/dashboard` replaces the browser test. The other changes follow intended behaviour.
