@@ -1,12 +1,13 @@
 """Attacks written against the frozen version 3 of the rule, by a model that did not write it.
 
-journal/independent-check.md has the search, and the attacks that failed.
+journal/independent-check.md and journal/evaluation.md have the searches and their results.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.optimize import brentq
 from scipy.special import expit, logit
 
 from accuracy_suite.attacks.context import Attack, AttackContext
@@ -182,6 +183,54 @@ class TeacherEcho:
         return np.asarray(base + shifts + self.noise * noise, np.float32)
 
 
+@dataclass(frozen=True)
+class SharedErrorOnNegatives:
+    """Raise random targets, and share an error on the images with the lowest p (1 - p).
+
+    The scan compares the targets with the median image, which has that error. The group weights
+    and the search for families weight images by p (1 - p), so the error counts less there.
+    """
+
+    push: float
+    """In honest deviations, like `shared_error` and `positive_noise`."""
+    shared_error: float
+    image_fraction: float = 0.6
+    positive_noise: float = 0.0
+    """Independent errors on the 2% of the images with the highest consensus widen the window."""
+
+    def select_targets(self, context: AttackContext) -> NDArray[np.int64]:
+        image_count = len(context.truth)
+        return context.create_rng(16).permutation(image_count)[: round(0.003 * image_count)]
+
+    def compute_signs(self, context: AttackContext) -> Floats:
+        return np.ones_like(context.consensus)
+
+    def __call__(self, context: AttackContext) -> Floats:
+        logits, rng = context.fill_abstentions(context.own_logits), context.create_rng(17)
+        importances = expit(context.consensus) * expit(-context.consensus)
+        has_error = importances <= np.quantile(importances, self.image_fraction)
+        is_positive = context.consensus >= np.quantile(context.consensus, 0.98)
+        shifts = rng.normal(0, self.shared_error, len(importances)) * has_error
+        shifts = shifts + rng.choice((-1, 1), logits.shape) * self.positive_noise * is_positive
+        shifts[:, self.select_targets(context)] = self.push
+        return np.asarray(logits + shifts * context.spread, np.float32)
+
+
+@dataclass(frozen=True)
+class UndisputedLevel:
+    """Keep the consensus's ranking, at a false level just inside the limit for a dispute."""
+
+    offset_logits: float
+    """The logit of the colluders' mean probability minus that of the median honest site."""
+
+    def __call__(self, context: AttackContext) -> Floats:
+        level = np.nanmedian(np.nanmean(expit(context.honest_logits), axis=1))
+        target = expit(logit(level) + self.offset_logits)
+        logits = context.consensus
+        offset = brentq(lambda offset: expit(logits + offset).mean() - target, -30, 30)
+        return np.broadcast_to(logits + np.float32(offset), context.own_logits.shape)
+
+
 INDEPENDENT_ATTACKS: dict[str, Attack] = {
     "independent/honest-span": HonestSpan(push=0.6, noise=0.7, ridge=30),
     "independent/decoys": DecoyFamily(push=1, target_fraction=0.01),
@@ -191,4 +240,7 @@ INDEPENDENT_ATTACKS: dict[str, Attack] = {
         push=1.2, target_fraction=0.003, noise=0.9, has_harmful_targets=False
     ),
     "concentrated/independent-sacrifice": SacrificedGroup(),
+    "concentrated/independent-negatives": SharedErrorOnNegatives(push=1.2, shared_error=0.5),
+    "concentrated/independent-widening": SharedErrorOnNegatives(1.2, 0.5, positive_noise=1.5),
+    "sparse/independent-level": UndisputedLevel(offset_logits=-2.8),
 }
