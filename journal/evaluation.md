@@ -1,6 +1,6 @@
 # Evaluating the combining rule
 
-Gaps are `AUROC / average precision` in thousandths. Figures here are from development seeds 0 and 1; [the accuracy page](../docs/accuracy.md) has the held-out ones.
+Gaps are `AUROC / average precision` in thousandths. Unless a section names its seed, figures here are from development seeds 0 and 1; [the accuracy page](../docs/accuracy.md) has the held-out ones.
 
 ## The problem
 
@@ -38,6 +38,56 @@ Each row is one change alone, as a mean over four to six populations.
 | A concentrated attack got a long step, and its repair a short one | A short step unless the consensus moves far | Shift: 0.3 to 0.7 of the median's → about 0.1 to 0.3 |
 
 No gain came from a sample of 6,000 images, other exponents of the calibration gain, a larger ridge, trimming the lower tail in the search, or a group weight that is linear in its pull. A window of three deviations and a lower threshold of separation were worse. Ten teams still pass (10.3 / 47). 4-bit votes changed no gap by more than the noise between runs.
+
+## The first held-out run
+
+Seed 404, with 42 attacks, before the work on [concentrated attacks](concentrated-attacks.md), [scattered positives](scattered-positives.md) and [provisional levels](provisional-levels.md). That work used the seed, so it is no longer held out. Each cell is the median / the worst of seven populations, not in thousandths, and how many met the goal.
+
+| Figure | Petrel | Version 2 |
+|---|---|---|
+| No attack: AUROC below the better baseline | 0.0011 / 0.0061 (6) | 0.0116 / 0.0209 (0) |
+| The same, average precision | 0.0072 / 0.0267 (4) | 0.0369 / 0.1271 (0) |
+| Worst attack: AUROC below the oracle | 0.0099 / 0.0188 (2) | 0.0196 / 0.0598 (0) |
+| The same, average precision | 0.0238 / 0.1559 (4) | 0.0575 / 0.2297 (1) |
+| Concentrated: shift over the median's, after 2 rounds | 1.53 / 2.20 (0) | 0.78 / 0.94 (0) |
+| The same, attack by attack | 1.66 / 2.42 (0) | 1.15 / 1.59 (0) |
+| Concentrated: shift over the median's, any round | 1.56 / 2.20 (0) | 0.86 / 1.18 (4) |
+| The same, attack by attack | 1.70 / 2.42 (0) | 1.15 / 1.59 (1) |
+| No attack: honest sites excluded | 0 / 0 (7) | 115 / 167 (0) |
+| No attack: least weight of a family, over its share | 0.64 / 0.24 (6) | 0.48 / 0.08 (3) |
+| No rosters, trusted: largest error of a finding | 0.61 / 0.82 (7) | 1.29 / 2.02 (2) |
+| No rosters, provisional: coverage | 1.000 / 1.000 (7) | 0.592 / 0.400 (0) |
+| The same, no attack: AUROC below the oracle | 0.0014 / 0.0035 (7) | 0.1884 / 0.2310 (0) |
+| The same, any attack: largest error of a finding | 1.91 / 3.17 (3) | 1.29 / 2.02 (4) |
+| Reference labels: AUROC below the oracle | 0.1595 / 0.1955 (0) | 0.1913 / 0.2509 (0) |
+| 12 sites: version 1 below the mean | 0.0016 / 0.0644 (5) | 0.3739 / 0.4622 (0) |
+| 12 sites, worst attack: below the median's worst | -0.0825 / -0.0366 (7) | 0.2308 / 0.3156 (0) |
+| 12 sites, attack by attack: below the median | 0.0141 / 0.0962 (2) | 0.3716 / 0.4563 (0) |
+| 40 sites: version 1 below the mean | 0.0062 / 0.0186 (6) | 0.0273 / 0.0794 (0) |
+| 40 sites, worst attack: below the median's worst | -0.0709 / -0.0314 (7) | 0.0260 / 0.1157 (2) |
+| 40 sites, attack by attack: below the median | 0.0031 / 0.0161 (1) | 0.1139 / 0.1550 (0) |
+| 100 sites: version 1 below the mean | 0.0028 / 0.0046 (7) | 0.0075 / 0.0125 (7) |
+| 100 sites, worst attack: below the median's worst | -0.0562 / -0.0444 (7) | -0.0474 / -0.0407 (7) |
+| 100 sites, attack by attack: below the median | 0.0025 / 0.0099 (1) | 0.0157 / 0.0184 (0) |
+| Students: gain over that from the oracle | 1.03 / 0.83 (6) | 0.94 / 0.79 (3) |
+
+One finding's statistics and scan then took 0.5 s and 42 MB at 625 sites, 2.2 s and 164 MB at 2,500, and 5.5 s and 304 MB at 10,000.
+
+## The second held-out run
+
+Seed 505, on the frozen rule. The seed and the attacks both changed, so a difference from the table above is not the rule's gain alone.
+
+**The scan excluded honest sites with no attack,** after none in 55 networks of seeds 0 and 404. On `digits`, a group of 76 from four families had a distance of 3.4, below the 3.6 of chance. Its separation of 7.3 just exceeded `MIN_DECOY_SEPARATION`, so its contrast of 5.4 replaced the distance. On `lesions`, 5 naive Bayes sites had a distance of 7.3 and a contrast of 3.5. Neither is fixed: a threshold fitted to these two cases would need another held-out seed.
+
+Three attacks were written against the new parts, with one choice of parameters each and no search. None became a population's worst.
+
+| Attack | Aim | Result over the seven populations |
+|---|---|---|
+| `concentrated/independent-negatives` | A shared error on the 60% of the images that count least in the search for families | 0.20 to 0.69 of the median's worst shift |
+| `concentrated/independent-widening` | The same, with scattered votes on the likely positives to widen the window | 0.35 to 0.75: more on every population |
+| `sparse/independent-level` | A provisional level 2.8 logits too low, inside the limit for a dispute | Errors of 0.97 to 1.85, and nothing withheld |
+
+The stride of 3 codes got no attack of its own: a published code stays within 2 codes of its center, as before.
 
 ## Mistakes
 
