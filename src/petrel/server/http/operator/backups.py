@@ -37,7 +37,8 @@ class BackupHandlers:
         """The encrypted metadata, and the files that it refers to. Only the audit log changes."""
         await self.actions.run_action(caller, record_backup)
         now, snapshot = self.actions.get_time(), await self.store.read_snapshot()
-        names = sorted(set(map(str, await self.reconciler.list_referenced_blobs(snapshot))))
+        # Newest first: the next rounds supersede some of those, so a copy must start with them.
+        names = list(dict.fromkeys(map(str, await self.reconciler.list_referenced_blobs(snapshot))))
         metadata = await run_on_cpu(export_metadata, snapshot, names, now)
         cluster, latest = snapshot.get(records.CLUSTER), get_latest_teacher(snapshot)
         assert cluster is not None
