@@ -136,8 +136,8 @@ class MetricsMonitor:
         )
 
     def _scrape_nodes(self) -> dict[str, dict[str, float]]:
-        urls = self._transport.credentials.endpoints
-        endpoints = sorted(self._transport.endpoints, key=lambda endpoint: urls.index(endpoint.url))
+        urls = self._transport.endpoint_store.list_endpoints()
+        endpoints = [each for url in urls for each in self._transport.endpoints if each.url == url]
         with ThreadPoolExecutor(len(endpoints)) as executor:
             results = zip(urls, executor.map(self._scrape_node, endpoints), strict=True)
         return {url: metrics for url, metrics in results if PEAK_MEMORY_METRIC in metrics}
