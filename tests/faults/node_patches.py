@@ -66,7 +66,9 @@ def keep_parent_shard():
     replace_attribute(aggregation, "combine_shard", combine_shard)
 
 
-def _select_uploads(select_rows):
+def _select_uploads(select_rows, restore_rows):
+    """`restore_rows` hides the defect from the site history, which would end the node."""
+    get_categories = aggregation.SiteStatistics.get_categories
     original = closed_round.load_closed_round
 
     def load_closed_round(*arguments):
@@ -82,14 +84,17 @@ def _select_uploads(select_rows):
         return dataclasses.replace(closed, uploads=uploads, inputs=inputs)
 
     replace_attribute(closed_round, "load_closed_round", load_closed_round)
+    replace_attribute(
+        aggregation.SiteStatistics, "get_categories", lambda s: restore_rows(get_categories(s))
+    )
 
 
 def skip_upload():
-    _select_uploads(lambda rows: rows[:-1])
+    _select_uploads(lambda rows: rows[:-1], lambda rows: [*rows, rows[-1]])
 
 
 def count_upload_twice():
-    _select_uploads(lambda rows: [*rows, rows[-1]])
+    _select_uploads(lambda rows: [*rows, rows[-1]], lambda rows: rows[:-1])
 
 
 def coordinate_on_every_node():
