@@ -1,6 +1,6 @@
 """Time whole rounds against a local or a remote cluster, and check every teacher.
 
-docs/simulation.md defines the figures.
+docs/performance.md defines the figures.
 """
 
 import os

@@ -21,7 +21,7 @@ mkdir -p ../round-data
     --node-python "$PWD/.venv/bin/python"
 ```
 
-The candidate's load generator drives both versions, so the client timeouts are equal. Each version initialises its own cluster, with its own defaults. The runs alternated, baseline first, without a warm-up. [The simulation page](../docs/simulation.md#the-round-benchmark) defines the figures.
+The candidate's load generator drives both versions, so the client timeouts are equal. Each version initialises its own cluster, with its own defaults. The runs alternated, baseline first, without a warm-up. [The simulation page](../docs/performance.md#the-round-benchmark) defines the figures.
 
 No run on this page failed. Every round had 600 receipts, measured all nodes, and matched the reference in all 10,000 checked cells, none of them withheld. `eligible_bad_fraction` was always 0.0.
 

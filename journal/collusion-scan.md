@@ -1,6 +1,6 @@
 # The collusion scan
 
-It replaces the audit of [version 2](combining-version-2.md). [docs/collusion-scan.md](../docs/collusion-scan.md) describes the result.
+It replaces the audit of [version 2](combining-version-2.md). [docs/combining.md](../docs/combining.md#group-limits) describes the result.
 
 ## Problem
 

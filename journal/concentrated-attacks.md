@@ -1,6 +1,6 @@
 # Decoys, false families and the first release
 
-[docs/collusion-scan.md](../docs/collusion-scan.md) describes the result. A figure is the shift of the attacked images over the shift that extreme votes give a median, as a mean of five findings. Unless marked otherwise, it is of seed 0, 600 sites with rosters, and 60 of 20,000 images. The finding with 60 voters adds about 0.1 of noise. Pushes and errors are in honest standard deviations.
+[docs/combining.md](../docs/combining.md#group-limits) describes the result. A figure is the shift of the attacked images over the shift that extreme votes give a median, as a mean of five findings. Unless marked otherwise, it is of seed 0, 600 sites with rosters, and 60 of 20,000 images. The finding with 60 voters adds about 0.1 of noise. Pushes and errors are in honest standard deviations.
 
 ## Problem
 

@@ -2,7 +2,7 @@
 
 Unless a row says otherwise, a round has 600 sites, 1,000,000 images and 20 findings, sent as 40 MB
 float16 bodies. All settings are the defaults, with TLS, fsync and noise on, and every teacher was
-checked against a NumPy reference. [The simulation page](../docs/simulation.md#the-round-benchmark) defines
+checked against a NumPy reference. [The simulation page](../docs/performance.md#the-round-benchmark) defines
 the figures and the method.
 
 ## Hardware
@@ -68,7 +68,7 @@ from 4 Mbit/s to 1 Gbit/s, 60 sites stall halfway, and the other 540 aim to fini
 | 3 | 540 | 3.5 | 697 |
 
 That rush is about as much as the cluster can take in a minute. In these runs the close did not
-[wait for delayed uploads](../docs/rounds.md#what-moves-the-deadline), which cost round 1 its 18 receipts.
+[wait for delayed uploads](../docs/settings.md#what-moves-the-deadline), which cost round 1 its 18 receipts.
 
 ## Scale
 

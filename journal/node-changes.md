@@ -55,7 +55,7 @@ The seeded defect `no_limit_on_earlier_lists` shows the loss.
 
 ## Model checking
 
-Both searches call the real rules, and skip no state within the fault model of `docs/nodes.md`. The
+Both searches call the real rules, and skip no state within the fault model of `docs/changes.md`. The
 first also checks in every state that a recovery with all nodes elects a leader. Its first version kept
 the set of nodes that had synced the list, and did not finish 3 to 5 nodes in 3 minutes; one flag and
 sorted interchangeable nodes made that 160 s.

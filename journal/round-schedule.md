@@ -17,7 +17,7 @@ Each window also began one period after the previous opening, so every outage mo
 for good, away from the sites' cron jobs. Between windows, uploads were refused.
 
 `tests/faults/test_round_deadlines.py` has 15 cases. 13 fail on 0.1.0; the other two check that the
-fixes give bad sites no way to hold a round open. [Rounds](../docs/rounds.md) has the rules.
+fixes give bad sites no way to hold a round open. [Rounds](../docs/settings.md#how-a-round-opens-and-closes) has the rules.
 
 ## Screening before the close
 

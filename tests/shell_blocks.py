@@ -15,7 +15,11 @@ COMMAND_PATH = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
 
 
 def list_shell_blocks(page_name):
-    page = (REPOSITORY / "docs" / page_name).read_text()
+    """Return the blocks of `PAGE.md`, or of `PAGE.md#Heading` for one top-level section."""
+    file_name, _, heading = page_name.partition("#")
+    page = (REPOSITORY / "docs" / file_name).read_text()
+    if heading:
+        page = page.split(f"\n## {heading}\n")[1].split("\n## ")[0]
     return re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
 
 

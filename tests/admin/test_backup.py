@@ -40,13 +40,13 @@ def test_runbook_continues_past_the_lost_history(tmp_path):
         cluster, admin_path = network.cluster, network.cluster.admin_credentials_path
         network.publish_round()
         network.operator.abandon_round(2)
-        run_shell_block("backup.md", 0, tmp_path)
+        run_shell_block("incidents.md#Backups", 0, tmp_path)
         for _ in range(3):
             network.publish_round()
         [unpublished] = network.upload_round([1])
         saved, receipt = client.get_latest_teacher(), client.get_receipt(1)
         saved_summary = wait_for_histories(cluster)
-        run_shell_block("backup.md", 0, tmp_path)
+        run_shell_block("incidents.md#Backups", 0, tmp_path)
         actions = network.list_actions()
         run_command(admin_path, "cluster", "rotate-keys", cluster.directory)
         network.publish_round([0, *range(2, 8)])
@@ -59,7 +59,9 @@ def test_runbook_continues_past_the_lost_history(tmp_path):
         old_disk = lose_every_disk(network)
 
         run_command(*restore)
-        assert "tokens of that time work again" in run_shell_block("backup.md", 1, tmp_path)
+        assert "tokens of that time work again" in run_shell_block(
+            "incidents.md#Backups", 1, tmp_path
+        )
         start_restored_nodes(network)
 
         assert network.list_actions()[: len(actions)] == actions
@@ -70,7 +72,7 @@ def test_runbook_continues_past_the_lost_history(tmp_path):
         with pytest.raises(HistoryForkError):
             client.get_latest_teacher()
         [number] = {receipt.round for receipt in network.upload_round()}
-        run_shell_block("backup.md", 2, tmp_path)
+        run_shell_block("incidents.md#Backups", 2, tmp_path)
         network.close_round(number)
         first = client.wait_for_teacher(number, timeout=120).manifest
         assert first.round > lost.round + 1000 and first.version > lost.version + 1000
@@ -81,7 +83,7 @@ def test_runbook_continues_past_the_lost_history(tmp_path):
         summaries = network.operator.get_version_history().versions
         assert summaries[3] == saved_summary and summaries[4].findings[0].change is not None
         wait_until(lambda: network.operator.get_site_histories().sites[0].upload_count == 6)
-        assert "All are intact" in run_shell_block("backup.md", 0, tmp_path)
+        assert "All are intact" in run_shell_block("incidents.md#Backups", 0, tmp_path)
 
         cluster.kill_node(0)
         shutil.rmtree(cluster.get_data_directory(0))

@@ -42,10 +42,10 @@ def test_sites_follow_a_rotation_and_the_old_keys_sign_nothing_new(network):
     old_receipt = upload_predictions(site, create_predictions(SHAPE, 0))
     old_pair = read_secrets(cluster.get_node_directory(0))
 
-    output = run_shell_block("keys.md", 1, network.directory)
+    output = run_shell_block("incidents.md#Keys", 1, network.directory)
 
     assert "from round 3" in output
-    assert run_shell_block("keys.md", 1, network.directory) == output
+    assert run_shell_block("incidents.md#Keys", 1, network.directory) == output
     network.publish_round(range(1, 8))
     assert retry_upload(site, old_receipt) == old_receipt
     receipts = network.upload_round()
@@ -115,7 +115,7 @@ def test_cluster_directory_alone_replaces_every_operator_token(network):
             client.recover_operator()
     admin_path.unlink()
 
-    assert "Revoked: admin, thief" in run_shell_block("keys.md", 0, network.directory)
+    assert "Revoked: admin, thief" in run_shell_block("incidents.md#Keys", 0, network.directory)
 
     for credentials in (operator.credentials, thief):
         with OperatorClient(credentials) as client, pytest.raises(ProblemError, match="revoked"):

@@ -97,7 +97,7 @@ def test_commands_resume_and_refuse(tmp_path):
 
 
 def test_runbook_adds_moves_and_removes_nodes(tmp_path):
-    with start_five_node_script(read_shell_blocks("nodes.md"), tmp_path) as shell:
+    with start_five_node_script(read_shell_blocks("changes.md#Nodes"), tmp_path) as shell:
         assert shell.wait(600) == 0, (tmp_path / "output.txt").read_text()
         status = run_json_command(tmp_path / "cluster/admin.toml", "status")
         assert [(node["index"], node["state"]) for node in status["nodes"]] == [

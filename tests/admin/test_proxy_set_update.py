@@ -103,9 +103,9 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
         old_id = operator.get_proxy_set().id
         network.upload_round(change=lambda index, _: old_values[index])
 
-        run_shell_block("proxy-set.md", 0, tmp_path)
+        run_shell_block("changes.md#The proxy set", 0, tmp_path)
         write_table(tmp_path)
-        output = run_shell_block("proxy-set.md", 1, tmp_path)
+        output = run_shell_block("changes.md#The proxy set", 1, tmp_path)
 
         assert "applies from round 3" in output and "350, with 70 added" in output
         assert "20 images, of which 20 have reference labels" in output
@@ -114,7 +114,7 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
         expected = aggregator.combine_round(old_values, round_number=2)
         assert np.array_equal(first.labels, expected, equal_nan=True)
         aggregator.change_proxy_set(MAPPING.rows, MAPPING.columns)
-        run_shell_block("proxy-set.md", 2, tmp_path)
+        run_shell_block("changes.md#The proxy set", 2, tmp_path)
         [new_id] = {clients[index].accept_proxy_set().id for index in (3, 4, 5, 6)}
         for round_number in (3, 4):
             uploads = {index: convert_to_new_order(values) for index, values in old_values.items()}

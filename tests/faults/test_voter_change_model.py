@@ -125,7 +125,7 @@ class ChangeModel:
                     yield action, (stage_index, is_synced, nodes)
 
     def is_within_promise(self, current_list, nodes):
-        """The fault model of docs/nodes.md. No state within it is skipped."""
+        """The fault model of docs/changes.md. No state within it is skipped."""
         faulty_nodes = {index for index, node in enumerate(nodes) if node.is_faulty}
         removed_nodes = {i for i in faulty_nodes - current_list.voters if nodes[i].is_running}
         return not faulty_nodes or all(
@@ -272,7 +272,7 @@ class ModelWithoutListComparison(ChangeModel):
 
 
 class ModelWithoutLimitOnEarlierLists(ChangeModel):
-    """Shows that the limit in docs/nodes.md is real."""
+    """Shows that the limit in docs/changes.md is real."""
 
     def list_promised_lists(self, current_list, nodes):
         return [current_list]

@@ -62,7 +62,7 @@ def get_blocking_reason(
     causes = {"do not answer": unreachable_nodes, "have no usable data": empty_nodes}
     details = " and ".join(f"nodes {nodes} {cause}" for cause, nodes in causes.items() if nodes)
     if log_count == 0 and not unreachable_nodes:
-        details += "; mount the volumes, or see 'The first start' in docs/containers.md"
+        details += "; mount the volumes, or see 'The first start' in docs/operations.md"
     return MemberStatus(
         MemberState.WAITING_FOR_QUORUM,
         f"{log_count} of the required {quorum_size} nodes have etcd data; "

@@ -35,7 +35,7 @@ def _describe_fork(fork: Fork) -> ClusterProblem:
             f"{fork.reporter} saw a version {fork.manifest.version} that the cluster lacks, as "
             "after a restore from old copies. Revoked tokens may work again."
         ],
-        "Return to the newer data directories if they exist. Otherwise follow docs/forks.md.",
+        "Return to the newer data directories if they exist. Otherwise follow docs/incidents.md.",
         ["petrel teacher acknowledge-fork --dry-run"],
     )
 

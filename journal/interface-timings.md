@@ -42,4 +42,4 @@ Without `--files-only`, the benchmark also times the SDK calls and the operator'
 | `petrel cluster init`, synthetic and from CSV | 2.1 and 2.7 |
 | `petrel cluster up` until ready, first start and restart | 5.1 and 6.0 |
 
-[The round benchmark](simulation.md#the-round-benchmark) measures loaded rounds.
+[The round benchmark](../docs/performance.md#the-round-benchmark) measures loaded rounds.
