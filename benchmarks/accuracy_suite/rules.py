@@ -52,7 +52,7 @@ def create_petrel(trial: Trial, settings: dict, reference_positive_count: int) -
             labels,
             aggregator.get_labels(include_provisional=True),
             aggregator.statistics.weights,
-            list(aggregator.excluded_until),
+            list(aggregator.limited_until),
         )
 
     return combine

@@ -25,7 +25,7 @@ from load_suite.bodies import RoundPredictions, is_bad_site
 from load_suite.reference import ReferenceFinding
 from petrel import aggregation
 from petrel.aggregation.noise import sample_noise
-from petrel.aggregation.statistics import Category
+from petrel.aggregation.statistics import Group
 from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
@@ -159,7 +159,7 @@ class RoundReplay:
         self._load_indices = load_indices
         self._executor = executor
         exclusions = set(recorded.exclusions)
-        is_excluded = np.array(
+        is_limited = np.array(
             [
                 [(site_index, index) in exclusions for index in range(predictions.finding_count)]
                 for site_index in recorded.site_indices
@@ -169,9 +169,9 @@ class RoundReplay:
             round_number=predictions.round_number,
             settings=recorded.settings,
             site_indices=recorded.site_indices,
-            may_vote=np.ones_like(is_excluded),
+            may_vote=np.ones_like(is_limited),
             fault_budgets=recorded.fault_budgets,
-            is_excluded=is_excluded,
+            is_limited=is_limited,
         )
 
     def release_cells(
@@ -277,8 +277,8 @@ def release_images(
             ),
             statistics.weights[rows, index].astype(np.int64),
             statistics.sites["prior"][rows, index].astype(np.int64),
-            statistics.categories[rows, index] == Category.EXCLUDED,
-            statistics.sites["is_in_family"][rows, index],
+            statistics.sites["group"][rows, index] == Group.CONCENTRATED,
+            statistics.sites["group"][rows, index] == Group.FAMILY,
             inputs.settings,
             inputs.fault_budgets[index],
             int(inputs.trusted_vote_counts[index]),

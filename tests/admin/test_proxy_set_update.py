@@ -273,4 +273,4 @@ def test_exclusion_follows_its_finding():
 
     inputs = load_closed_round(snapshot, 3, keyring).inputs
 
-    assert inputs.is_excluded.tolist() == [[False, False, True]]
+    assert inputs.is_limited.tolist() == [[False, False, True]]

@@ -3,7 +3,13 @@
 import numpy as np
 
 from petrel.aggregation import AggregationSettings, RoundInputs, compute_fault_budgets
-from petrel.aggregation.statistics import SITE_DTYPE, Category, FindingParameters, SiteStatistics
+from petrel.aggregation.statistics import (
+    SITE_DTYPE,
+    Category,
+    FindingParameters,
+    Group,
+    SiteStatistics,
+)
 from petrel.aggregation.windows import Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE
 
@@ -48,9 +54,8 @@ def create_statistics(
         CODES_PER_LOGIT,
         -MIN_LOGIT * CODES_PER_LOGIT,
     )
-    sites["category"] = np.where(is_excluded, Category.EXCLUDED, Category.ELIGIBLE)
     sites["category"][sites["weight"] == 0] = Category.UNCORRELATED
     sites["prior"] = weights if priors is None else priors
-    sites["is_in_family"] = is_in_family
+    sites["group"] = np.where(is_excluded, Group.CONCENTRATED, Group.FAMILY * is_in_family)
     window = Window(window_width // 3, window_width - window_width // 3)
     return SiteStatistics(sites, [FindingParameters(window, step, precision)] * sites.shape[1])

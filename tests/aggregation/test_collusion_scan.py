@@ -6,6 +6,7 @@ from scipy.special import expit, logit
 
 from petrel.aggregation import Aggregator
 from petrel.aggregation.collusion_scan import ImageSelector, RoundScan, Selection, selection
+from petrel.aggregation.statistics import Group
 from petrel.protocol.codes import NAN_CODE
 from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
 
@@ -33,7 +34,7 @@ def combine_logits(aggregator, logits):
 def find_exclusions(logits):
     aggregator = create_aggregator(*logits.shape)
     combine_logits(aggregator, logits)
-    return set(aggregator.excluded_until)
+    return set(aggregator.limited_until)
 
 
 @pytest.mark.parametrize(
@@ -99,7 +100,7 @@ def test_scan_covers_every_finding_in_every_round_with_any_levels():
 
     aggregator.combine_round(dict(enumerate(expit(logits).swapaxes(1, 2))))
 
-    assert set(aggregator.excluded_until) == {(i, f) for i in range(BAD_COUNT) for f in (1, 2)}
+    assert set(aggregator.limited_until) == {(i, f) for i in range(BAD_COUNT) for f in (1, 2)}
 
 
 @pytest.mark.parametrize("site_count", [60, 200, 600])
@@ -168,7 +169,7 @@ def test_exclusions_apply_from_the_next_round_and_expire():
 
     for image_indices in (slice(0), TARGETS, slice(0), slice(0), slice(0)):
         combine_logits(aggregator, attack_images(image_indices))
-        excluded_counts.append(aggregator.statistics.get_categories().count(["excluded"]))
+        excluded_counts.append((aggregator.statistics.sites["group"] == Group.CONCENTRATED).sum())
 
     assert excluded_counts == [0, 0, BAD_COUNT, BAD_COUNT, 0]
 
@@ -179,8 +180,8 @@ def test_scan_leaves_three_times_the_fault_budget():
     for _ in range(2):
         combine_logits(aggregator, attack_images(TARGETS)[:110])
 
-    assert set(aggregator.excluded_until) <= COLLUDERS
-    assert len(aggregator.excluded_until) == 110 - 3 * BAD_COUNT
+    assert set(aggregator.limited_until) <= COLLUDERS
+    assert len(aggregator.limited_until) == 110 - 3 * BAD_COUNT
 
 
 def test_attack_shifts_labels_by_less_than_half_of_the_shift_of_the_median():

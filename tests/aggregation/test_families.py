@@ -17,7 +17,7 @@ def combine_logits(logits):
         SITE_COUNT, IMAGE_COUNT, 1, settings={"enable_audit": False}, secret=SECRET
     )
     labels = aggregator.combine_codes(list(range(SITE_COUNT)), encode_logits(logits)[:, None])
-    is_in_family = aggregator.statistics.sites["is_in_family"][:, 0]
+    is_in_family = aggregator.statistics.sites["group"][:, 0]
     return logit(labels[:, 0].astype(float)), set(np.flatnonzero(is_in_family))
 
 

@@ -78,7 +78,7 @@ def _select_uploads(select_rows, restore_rows):
             closed.inputs,
             site_indices=[closed.inputs.site_indices[row] for row in rows],
             may_vote=closed.inputs.may_vote[rows],
-            is_excluded=closed.inputs.is_excluded[rows],
+            is_limited=closed.inputs.is_limited[rows],
         )
         uploads = [closed.uploads[row] for row in rows]
         return dataclasses.replace(closed, uploads=uploads, inputs=inputs)

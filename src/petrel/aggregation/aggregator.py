@@ -70,8 +70,8 @@ class Aggregator:
         """The number of the last combined round."""
         self.statistics: SiteStatistics | None = None
         """The last round's statistics; rows are its sites by ascending index."""
-        self.excluded_until: dict[tuple[int, int], int] = {}
-        """The last round of each of the scan's exclusions, by (site index, finding index)."""
+        self.limited_until: dict[tuple[int, int], int] = {}
+        """The last round of each of the scan's limits, by (site index, finding index)."""
         self._secret = secret or secrets.token_bytes(32)
         self._state = np.zeros((image_count, finding_count), dtype=np.uint16)
         self._image_keys = np.arange(image_count)
@@ -100,9 +100,9 @@ class Aggregator:
         has_all = self.rosters.all(axis=1, keepdims=True)
         self.rosters = np.where(mapping.columns < 0, has_all, self.rosters[:, mapping.columns])
         columns = {previous: index for index, previous in enumerate(mapping.columns.tolist())}
-        self.excluded_until = {
+        self.limited_until = {
             (site_index, columns[finding_index]): last_round
-            for (site_index, finding_index), last_round in self.excluded_until.items()
+            for (site_index, finding_index), last_round in self.limited_until.items()
             if finding_index in columns
         }
 
@@ -199,7 +199,7 @@ class Aggregator:
         pairs = None
         if self.version == 0 and not is_replay:
             pairs = self._scan_slices(inputs, statistics, slices, sample)
-            statistics = statistics.exclude_sites(inputs.site_indices, pairs)
+            statistics = statistics.limit_sites(inputs.site_indices, pairs)
         parent_sha256 = hashlib.sha256(self._state.astype("<u2").data).hexdigest()
         noise_key = keys.derive_noise_key(
             self._secret,
@@ -217,7 +217,7 @@ class Aggregator:
         if pairs is None:
             pairs = self._scan_slices(inputs, statistics, slices, sample)
         last_round = inputs.round_number + self.settings.exclusion_round_count
-        self.excluded_until |= dict.fromkeys(pairs, last_round)
+        self.limited_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
         self.version += 1
 
@@ -275,19 +275,19 @@ class Aggregator:
                 f"round_number is {round_number!r}; expected an integer above {self.round_number}"
             )
         if exclusions is None:
-            exclusions = [pair for pair, end in self.excluded_until.items() if end >= round_number]
-        is_excluded = np.zeros_like(self.rosters)
+            exclusions = [pair for pair, end in self.limited_until.items() if end >= round_number]
+        is_limited = np.zeros_like(self.rosters)
         for site_index, finding_index in exclusions:
-            _check_index("site", site_index, is_excluded.shape[0])
-            _check_index("finding", finding_index, is_excluded.shape[1])
-            is_excluded[site_index, finding_index] = True
+            _check_index("site", site_index, is_limited.shape[0])
+            _check_index("finding", finding_index, is_limited.shape[1])
+            is_limited[site_index, finding_index] = True
         return RoundInputs(
             int(round_number),
             self.settings,
             site_indices,
             self.rosters[site_indices],
             compute_fault_budgets(self.rosters, self.settings),
-            is_excluded[site_indices],
+            is_limited[site_indices],
         )
 
     def _compute_vote_digest(self, slices: list[Rows], row_index: int) -> str:

@@ -31,6 +31,7 @@ from petrel.aggregation.statistics import (
     SITE_DTYPE,
     Category,
     FindingParameters,
+    Group,
     SiteStatistics,
 )
 from petrel.aggregation.windows import SampledVotes, Window
@@ -102,12 +103,13 @@ def analyze_finding(
             calibration.importances,
         )
         order = draw_integers(secret, "blocks", inputs.round_number, len(priors))
-        factors, sites["is_in_family"][:, 0] = weighting.compute_group_weights(
+        factors, is_in_family = weighting.compute_group_weights(
             residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order
         )
-        categories[factors < 1 / 2] = Category.CORRELATED_GROUP
+        sites["group"][is_in_family] = Group.FAMILY
+        categories[is_in_family & (factors < 1 / 2)] = Category.CORRELATED_GROUP
         weights *= factors
-    categories[inputs.is_excluded[:, 0] & (priors > 0)] = Category.EXCLUDED
+    sites["group"][inputs.is_limited[:, 0] & (priors > 0)] = Group.CONCENTRATED
     sites["category"][:, 0] = categories
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
     sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets

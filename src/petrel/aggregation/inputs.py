@@ -32,8 +32,8 @@ class RoundInputs:
     may_vote: NDArray[np.bool_]
     """[site, finding]: the site is on the finding's roster."""
     fault_budgets: list[int]
-    is_excluded: NDArray[np.bool_]
-    """[site, finding]: the collusion scan has excluded the site."""
+    is_limited: NDArray[np.bool_]
+    """[site, finding]: the site is in a group that the collusion scan has limited."""
 
     @cached_property
     def group_sizes(self) -> list[int]:
@@ -67,7 +67,7 @@ class RoundInputs:
             self,
             may_vote=self.may_vote[:, columns],
             fault_budgets=self.fault_budgets[columns],
-            is_excluded=self.is_excluded[:, columns],
+            is_limited=self.is_limited[:, columns],
         )
 
 

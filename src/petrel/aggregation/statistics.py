@@ -22,7 +22,7 @@ SITE_DTYPE = np.dtype(
         ("category", "u1"),
         ("weight", "u1"),
         ("prior", "u1"),
-        ("is_in_family", "?"),
+        ("group", "u1"),
         ("gain", "<f4"),
         ("offset", "<f4"),
     ]
@@ -40,21 +40,26 @@ class Category(IntEnum):
     CONSTANT = 3
     UNCORRELATED = 4
     CORRELATED_GROUP = 5
-    """Counts, with less than half of the weight that it would have alone."""
+    """In a family, and with less than half of the weight that it would have alone."""
     WEAK = 6
     """Only in rounds that version 2 of the rule published."""
-    EXCLUDED = 7
-    """Counts, except on the cells where the sites that the scan excluded move together."""
     DISPUTED = 8
     """The finding has too few voters to be trusted, and they contradict each other."""
 
 
-COUNTED_CATEGORIES = (
-    Category.ELIGIBLE,
-    Category.CORRELATED_GROUP,
-    Category.WEAK,
-    Category.EXCLUDED,
-)
+COUNTED_CATEGORIES = (Category.ELIGIBLE, Category.CORRELATED_GROUP, Category.WEAK)
+_STORED_EXCLUDED_CATEGORY = 7
+"""Earlier releases stored it in place of Group.CONCENTRATED."""
+
+
+class Group(IntEnum):
+    """Why a site's pull is limited jointly with other sites'. It is no verdict on the site."""
+
+    NONE = 0
+    FAMILY = 1
+    """The sites share an error on the sample."""
+    CONCENTRATED = 2
+    """The collusion scan found that the sites move together on few images."""
 
 
 class FindingParameters(msgspec.Struct, frozen=True):
@@ -103,7 +108,7 @@ class SiteStatistics:
 
     @cached_property
     def voters(self) -> list[FindingVoters]:
-        return self._select_voters(self.weights, self.sites["is_in_family"])
+        return self._select_voters(self.weights, self.sites["group"] == Group.FAMILY)
 
     @cached_property
     def prior_voters(self) -> list[FindingVoters]:
@@ -111,7 +116,7 @@ class SiteStatistics:
         return self._select_voters(self.sites["prior"], np.zeros(self.sites.shape, np.bool_))
 
     def _select_voters(self, weights: NDArray[np.uint8], is_in_family: Mask) -> list[FindingVoters]:
-        is_excluded = self.categories == Category.EXCLUDED
+        is_excluded = self.sites["group"] == Group.CONCENTRATED
         masks = True, ~is_in_family & ~is_excluded, is_in_family & ~is_excluded, is_excluded
         by_finding = np.stack([weights * mask for mask in masks]).transpose(2, 0, 1)
         return [FindingVoters(*map(Voters.from_weights, parts)) for parts in by_finding]
@@ -127,16 +132,16 @@ class SiteStatistics:
         # The kernel reads one finding's tables at a time.
         return np.ascontiguousarray(tables.swapaxes(0, 1)).swapaxes(0, 1)
 
-    def exclude_sites(self, site_indices: list[int], pairs: Iterable[tuple[int, int]]) -> Self:
+    def limit_sites(self, site_indices: list[int], pairs: Iterable[tuple[int, int]]) -> Self:
         """`site_indices` name the rows; `pairs` are counted (site index, finding index)."""
         sites = self.sites.copy()
         for site_index, finding_index in pairs:
-            sites["category"][site_indices.index(site_index), finding_index] = Category.EXCLUDED
+            sites["group"][site_indices.index(site_index), finding_index] = Group.CONCENTRATED
         return replace(self, sites=sites)
 
     def get_categories(self) -> list[list[str]]:
         """Return the lower-case category names, [site][finding]."""
-        names = [category.name.lower() for category in Category]
+        names = {category.value: category.name.lower() for category in Category}
         return [[names[value] for value in row] for row in self.categories.tolist()]
 
     def to_bytes(self) -> bytes:
@@ -152,10 +157,14 @@ class SiteStatistics:
         if stored.format_version == 1:
             sites = np.zeros(stored.shape, SITE_DTYPE)
             sites["category"] = np.frombuffer(stored.categories, np.uint8).reshape(stored.shape)
-            return cls(sites, [])
-        if stored.format_version != FORMAT_VERSION:
+        elif stored.format_version == FORMAT_VERSION:
+            sites = np.frombuffer(stored.sites, SITE_DTYPE).reshape(stored.shape).copy()
+        else:
             raise ValueError(
                 f"site statistics have format_version {stored.format_version}; "
                 f"expected at most {FORMAT_VERSION}"
             )
-        return cls(np.frombuffer(stored.sites, SITE_DTYPE).reshape(stored.shape), stored.findings)
+        was_excluded = sites["category"] == _STORED_EXCLUDED_CATEGORY
+        sites["category"][was_excluded] = Category.ELIGIBLE
+        sites["group"][was_excluded] = Group.CONCENTRATED
+        return cls(sites, stored.findings)

@@ -93,7 +93,7 @@ class RoundScan:
 
     def _list_rows(self, finding_index: int) -> NDArray[np.intp]:
         """Leave out the excluded sites, whose attack would hide that of another group."""
-        is_scanned = self.is_eligible & ~self.inputs.is_excluded
+        is_scanned = self.is_eligible & ~self.inputs.is_limited
         return np.flatnonzero(is_scanned[:, finding_index])
 
     def _count_excludable_sites(self, finding_index: int) -> int:

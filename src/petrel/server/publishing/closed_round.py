@@ -51,21 +51,19 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     masks = [closure.get_vote_mask(index) for index in site_indices]
     bits = range(len(closure.fault_budgets))
     may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks], np.bool_)
-    is_excluded = np.zeros_like(may_vote)
+    is_limited = np.zeros_like(may_vote)
     rows = {site_index: row for row, site_index in enumerate(site_indices)}
     finding_keys = get_finding_keys(snapshot, round_)
     for exclusion in unseal_exclusions(keyring, closure.sealed_exclusions, number):
         if exclusion.site_index in rows:
-            is_excluded[rows[exclusion.site_index], finding_keys.index(exclusion.finding_key)] = (
-                True
-            )
+            is_limited[rows[exclusion.site_index], finding_keys.index(exclusion.finding_key)] = True
     inputs = RoundInputs(
         number,
         round_.settings.aggregation,
         site_indices,
         may_vote,
         closure.fault_budgets,
-        is_excluded,
+        is_limited,
     )
     return ClosedRound(round_, ordered, inputs)
 

@@ -134,7 +134,7 @@ class Publisher:
     ) -> SiteStatistics:
         sha256, _ = await self._replicate_statistics(inputs.round_number, statistics)
         pairs = await self._scanner.scan_first_round(inputs.round_number, sha256)
-        return statistics.exclude_sites(inputs.site_indices, pairs)
+        return statistics.limit_sites(inputs.site_indices, pairs)
 
     async def _record_statistics(
         self, number: int, parent_version: int, statistics: SiteStatistics

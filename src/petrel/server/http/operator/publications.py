@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from petrel.aggregation.statistics import Category
+from petrel.aggregation.statistics import Group
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
@@ -64,7 +64,7 @@ class PublicationReader:
             # Only the statistics record the scan that precedes version 1.
             statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
             site_indices = reports.list_uploader_indices(snapshot, number)
-            cells = np.argwhere(statistics.categories == Category.EXCLUDED).tolist()
+            cells = np.argwhere(statistics.sites["group"] == Group.CONCENTRATED).tolist()
             pairs |= {(site_indices[row], finding_index) for row, finding_index in cells}
         return sorted(pairs)
 
