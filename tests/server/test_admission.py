@@ -66,7 +66,7 @@ async def test_indebted_client_delays_another_by_turns_and_one_within_its_allowa
     for request in heavy_requests:
         request.cancel()
     scheduler.set_round(2)
-    assert not scheduler.get_account("heavy").is_in_debt
+    assert not scheduler.get_account("heavy").has_deficit
 
 
 async def test_small_debt_is_repaid_before_any_turn_of_clients_with_large_debts():
@@ -88,7 +88,7 @@ async def test_small_debt_is_repaid_before_any_turn_of_clients_with_large_debts(
 async def test_debtors_share_less_of_a_busy_event_loop(is_busy, total_fraction):
     scheduler = CpuScheduler(lambda: 0)
     scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
-    waits = [scheduler.wait_for_repayment(0) for _ in range(100)]
+    waits = [scheduler.wait_for_replenishment(0) for _ in range(100)]
     *_, last_share_seconds = await asyncio.gather(*waits)
     assert last_share_seconds == pytest.approx(MIN_WAIT_SECONDS * total_fraction / 100)
 

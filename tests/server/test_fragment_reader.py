@@ -13,7 +13,7 @@ from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.encryption import Keyring
-from petrel.storage.fragment_store import FileName, FragmentStore
+from petrel.storage.fragment_store import AttemptKey, FragmentStore
 from petrel.storage.layout import get_layout
 from tests.server.isolated_node import create_isolated_peers
 
@@ -25,7 +25,7 @@ SLICE_SIZE = LAYOUT.geometry.get_slice_size(SHARD_INDEX)
 SLICES = np.random.default_rng(0).integers(0, 256, (4, SLICE_SIZE), np.uint8)
 UPLOADS = [
     StoredUpload(
-        FileName(7, name),
+        AttemptKey(7, name),
         LAYOUT,
         Keyring("cluster", lambda: {1: bytes(32)}).create_slice_cipher(7, 0, name),
     )

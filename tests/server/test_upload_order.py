@@ -111,11 +111,11 @@ async def list_grants(semaphore, priorities, before_release=lambda: None):
     grants = []
 
     async def request(name):
-        await semaphore.acquire(name, 1, priorities[name])
+        await semaphore.acquire(1, priorities[name])
         grants.append(name)
         semaphore.release(1)
 
-    await semaphore.acquire("first", 5, (True, 0))
+    await semaphore.acquire(5, (True, 0))
     tasks = {}
     for name in priorities:
         tasks[name] = asyncio.create_task(request(name))

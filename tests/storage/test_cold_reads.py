@@ -5,7 +5,7 @@ import os
 import pytest
 
 from petrel.storage import fragment_store
-from petrel.storage.fragment_store import Extent, FileName, FragmentStore
+from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
 
 
 @pytest.mark.parametrize(("cached_count", "expected_indices"), [(0, [1, 2, 3]), (2, [3]), (5, [])])
@@ -13,7 +13,7 @@ def test_fragments_after_the_first_cold_one_are_requested_in_advance(
     tmp_path, monkeypatch, cached_count, expected_indices
 ):
     store = FragmentStore(tmp_path)
-    fragments = [(FileName(1, f"attempt-{i}"), Extent(4096 * i, 2**17)) for i in range(5)]
+    fragments = [(AttemptKey(1, f"attempt-{i}"), Extent(4096 * i, 2**17)) for i in range(5)]
     contents = [os.urandom(2**17) for _ in range(4)]  # The last file is absent.
     store.write_fragments(
         (name, extent.offset, content)

@@ -6,9 +6,9 @@ import pytest
 
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.storage import fragment_store
-from petrel.storage.fragment_store import RECORD_HEADER_SIZE, Extent, FileName, FragmentStore
+from petrel.storage.fragment_store import RECORD_HEADER_SIZE, AttemptKey, Extent, FragmentStore
 
-NAME = FileName(1, "attempt")
+NAME = AttemptKey(1, "attempt")
 FRAGMENT_SIZE = 48
 RECORD_SIZE = RECORD_HEADER_SIZE + FRAGMENT_SIZE
 FRAGMENTS = {
@@ -63,7 +63,7 @@ def test_record_at_another_offset_is_missing(store, path):
 
 def test_file_of_another_attempt_is_missing(store, path):
     path.rename(path.with_name("other"))
-    assert store.sync_file(FileName(1, "other"), EXTENTS) == EXTENTS
+    assert store.sync_file(AttemptKey(1, "other"), EXTENTS) == EXTENTS
 
 
 def test_sync_reports_the_writes_before_a_deletion_as_missing(store, path):
@@ -74,7 +74,7 @@ def test_sync_reports_the_writes_before_a_deletion_as_missing(store, path):
 
 
 def test_deletion_keeps_other_files_and_the_directory_of_the_open_round(store, tmp_path):
-    kept, *deleted = [FileName(number, "other") for number in (1, 2, 3)]
+    kept, *deleted = [AttemptKey(number, "other") for number in (1, 2, 3)]
     store.write_fragments((name, 0, b"fragment") for name in [kept, *deleted])
     store.delete_files([NAME, NAME, *deleted], open_round=3)
     assert store.list_files() == {kept}
@@ -84,6 +84,6 @@ def test_deletion_keeps_other_files_and_the_directory_of_the_open_round(store, t
 def test_write_into_the_disk_reserve_is_refused(store, monkeypatch):
     monkeypatch.setattr(fragment_store, "get_usable_bytes", lambda path: 0)
     with pytest.raises(ApiError) as refusal:
-        store.write_fragments([(FileName(1, "other"), 0, b"fragment")])
+        store.write_fragments([(AttemptKey(1, "other"), 0, b"fragment")])
     assert refusal.value.code is ErrorCode.INSUFFICIENT_STORAGE
     assert store.list_files() == {NAME}

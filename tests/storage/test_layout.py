@@ -21,8 +21,8 @@ for_each_redundancy = pytest.mark.parametrize("redundancy", ["replicated", "code
 
 def create_layout(redundancy, node_count, holders, geometry=GEOMETRY):
     placement = Placement(create_first_membership(node_count))
-    data_count = placement.choose_data_count(redundancy, len(holders))
-    return Layout(geometry, placement, tuple(holders), data_count)
+    data_fragment_count = placement.choose_data_fragment_count(redundancy, len(holders))
+    return Layout(geometry, placement, tuple(holders), data_fragment_count)
 
 
 def list_layouts(redundancy, node_count):
@@ -36,7 +36,7 @@ def list_layouts(redundancy, node_count):
 
 def is_recoverable(layout, surviving_nodes):
     return all(
-        len(surviving_nodes.intersection(stripe.nodes)) >= stripe.code.data_count
+        len(surviving_nodes.intersection(stripe.nodes)) >= stripe.code.data_fragment_count
         for stripe in layout.stripes
     )
 
@@ -116,7 +116,7 @@ def test_node_ids_are_not_ring_positions(redundancy):
     placement = Placement(Membership(3, node_ids))
     for layout in list_layouts(redundancy, 5):
         holders = tuple(node_ids[position] for position in layout.holders)
-        renamed = Layout(GEOMETRY, placement, holders, layout.data_count)
+        renamed = Layout(GEOMETRY, placement, holders, layout.data_fragment_count)
         assert [stripe.nodes for stripe in renamed.stripes] == [
             tuple(node_ids[position] for position in stripe.nodes) for stripe in layout.stripes
         ]

@@ -7,7 +7,7 @@ import pytest
 
 from petrel.protocol.errors import UnavailableError
 from petrel.storage.blob_store import BlobMissingError, BlobStore
-from petrel.storage.fragment_store import Extent, FileName, FragmentStore
+from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
 
 
 @contextmanager
@@ -37,7 +37,7 @@ def test_blob_stays_verified(tmp_path):
 
 
 def test_fragment_is_neither_missing_nor_deleted(tmp_path):
-    store, name, extent = FragmentStore(tmp_path), FileName(1, "attempt"), Extent(0, 7)
+    store, name, extent = FragmentStore(tmp_path), AttemptKey(1, "attempt"), Extent(0, 7)
     store.write_fragments([(name, 0, b"content")])
     check_calls_are_postponed(
         [

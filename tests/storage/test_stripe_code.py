@@ -12,9 +12,9 @@ from petrel.storage.layout import SLICE_ALIGNMENT
 from petrel.storage.stripe_code import get_stripe_code
 
 
-def encode_random_stripe(data_count, width):
-    slices = random.Random(width).randbytes(data_count * SLICE_ALIGNMENT)
-    code = get_stripe_code(data_count, width)
+def encode_random_stripe(data_fragment_count, width):
+    slices = random.Random(width).randbytes(data_fragment_count * SLICE_ALIGNMENT)
+    code = get_stripe_code(data_fragment_count, width)
     return code, slices, code.encode(slices)
 
 
@@ -24,10 +24,10 @@ def check_reconstruction(code, fragments, sources, positions):
         assert code.reconstruct(available, position) == fragments[position], (sources, position)
 
 
-@pytest.mark.parametrize(("data_count", "width"), [(1, 3), (2, 5), (3, 8), (4, 9)])
-def test_every_subset_of_k_fragments_recovers_every_other_fragment(data_count, width):
-    code, _, fragments = encode_random_stripe(data_count, width)
-    for sources in combinations(range(width), data_count):
+@pytest.mark.parametrize(("data_fragment_count", "width"), [(1, 3), (2, 5), (3, 8), (4, 9)])
+def test_every_subset_of_k_fragments_recovers_every_other_fragment(data_fragment_count, width):
+    code, _, fragments = encode_random_stripe(data_fragment_count, width)
+    for sources in combinations(range(width), data_fragment_count):
         check_reconstruction(code, fragments, sources, set(range(width)).difference(sources))
 
 
@@ -40,10 +40,14 @@ def test_every_subset_decodes_at_a_width_where_the_vandermonde_code_fails():
 def test_stripes_of_every_cluster_size_are_systematic_and_decode_in_any_order():
     generator = random.Random(0)
     for width in range(2, MAX_NODE_COUNT + 1):
-        data_count = Placement(create_first_membership(width)).choose_data_count("coded", width)
-        code, slices, fragments = encode_random_stripe(data_count, width)
+        data_fragment_count = Placement(create_first_membership(width)).choose_data_fragment_count(
+            "coded", width
+        )
+        code, slices, fragments = encode_random_stripe(data_fragment_count, width)
         assert [len(part) for part in fragments] == [code.header_size + SLICE_ALIGNMENT] * width
-        assert b"".join(part[code.header_size :] for part in fragments[:data_count]) == slices
+        assert (
+            b"".join(part[code.header_size :] for part in fragments[:data_fragment_count]) == slices
+        )
         for _ in range(10):
-            position, *sources = generator.sample(range(width), data_count + 1)
+            position, *sources = generator.sample(range(width), data_fragment_count + 1)
             check_reconstruction(code, fragments, sources, [position])

@@ -34,20 +34,22 @@ class Placement:
     def list_shards(self, owner: int, shard_count: int) -> list[int]:
         return [index for index in range(shard_count) if self.get_owner(index) == owner]
 
-    def choose_data_count(self, redundancy: Redundancy, holder_count: int) -> int:
+    def choose_data_fragment_count(self, redundancy: Redundancy, holder_count: int) -> int:
         """Return k. Coded stripes span all holders and keep one spare fragment."""
         if redundancy == "replicated":
             return 1
         return max(1, holder_count - self.membership.copy_count)
 
     def place_stripe(
-        self, first_shard: int, holders: Collection[int], data_count: int
+        self, first_shard: int, holders: Collection[int], data_fragment_count: int
     ) -> tuple[int, ...]:
         """Return the nodes of a stripe's k + f + 1 fragments, or of as many as there are holders.
 
         Each slice goes to its shard's owner if that is a holder, and the rest go in ring order.
         """
         ring = [self.get_owner(first_shard + step) for step in range(self.membership.node_count)]
-        free_nodes = [node for node in ring[data_count:] if node in holders]
-        data_nodes = [node if node in holders else free_nodes.pop(0) for node in ring[:data_count]]
-        return tuple(data_nodes + free_nodes)[: data_count + self.membership.copy_count]
+        free_nodes = [node for node in ring[data_fragment_count:] if node in holders]
+        data_nodes = [
+            node if node in holders else free_nodes.pop(0) for node in ring[:data_fragment_count]
+        ]
+        return tuple(data_nodes + free_nodes)[: data_fragment_count + self.membership.copy_count]

@@ -188,8 +188,8 @@ class Peers(PeerTransport):
         while detector.is_connected:
             detector.probe_bulk_connection_if_due()
             contact_time = detector.get_contact_time(self._contact_times.get(node_index, 0))
-            silent_seconds = time.monotonic() - contact_time
-            remaining_seconds = factor * self._interval_seconds - silent_seconds
+            unresponsive_seconds = time.monotonic() - contact_time
+            remaining_seconds = factor * self._interval_seconds - unresponsive_seconds
             if remaining_seconds > 0 and not is_requested.is_set():
                 with suppress(TimeoutError):
                     async with asyncio.timeout(remaining_seconds):

@@ -8,11 +8,11 @@ from petrel.rpc.methods import Empty as Empty
 from petrel.rpc.methods import Method
 from petrel.server.scheduling.reports import ScheduleReport
 from petrel.storage.blob_store import BlobKind, BlobName
-from petrel.storage.fragment_store import Extent, FileName
+from petrel.storage.fragment_store import AttemptKey, Extent
 
 
 class SyncRequest(Struct, frozen=True):
-    name: FileName
+    name: AttemptKey
     extents: list[Extent]
 
 
@@ -102,7 +102,7 @@ class ScanRequest(Struct, frozen=True):
         return self.statistics_sha256 is not None
 
 
-FragmentList = list[tuple[FileName, Extent]]
+FragmentList = list[tuple[AttemptKey, Extent]]
 
 WRITE_FRAGMENTS = Method(4, FragmentList, Empty, 30, is_bulk=True)
 SYNC_FRAGMENTS = Method(5, SyncRequest, int, 60)

@@ -232,7 +232,6 @@ def list_steps(services: Services) -> list[Loop]:
         Loop(compact_if_coordinating, uploading, 5),
         Loop(services.attempt_budget.record_attempts, [ATTEMPTS], 0.1),
         Loop(services.gateway.expire_attempts, uploading, 1, has_sessions),
-        Loop(services.balancer.refuse_surplus_uploads, [ATTEMPTS], 0.5, has_sessions),
         Loop(fragments.repair_files, [*uploading, EPOCHS], 1, has_fragments),
         Loop(fragments.delete_unneeded_files, uploading, 1, has_fragments, 4),
         Loop(

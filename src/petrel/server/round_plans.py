@@ -21,7 +21,7 @@ from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.proxy_sets import ProxySets
 from petrel.storage.encryption import Keyring, SliceCipher
-from petrel.storage.fragment_store import FileName
+from petrel.storage.fragment_store import AttemptKey
 from petrel.storage.layout import Layout, get_layout
 
 CACHED_ROUND_COUNT = 5
@@ -40,7 +40,7 @@ class RoundPlan:
 class StoredUpload:
     """All that is needed to write or read one attempt's fragments."""
 
-    name: FileName
+    name: AttemptKey
     layout: Layout
     cipher: SliceCipher
 
@@ -97,8 +97,10 @@ class RoundPlanner:
 
     def describe_attempt(self, round_: Round, site_index: int, attempt: Attempt) -> StoredUpload:
         placement, redundancy = self.get_plan(round_).placement, round_.settings.storage.redundancy
-        data_count = placement.choose_data_count(redundancy, len(attempt.holders))
-        return self._describe_file(round_, site_index, attempt.id, attempt.holders, data_count)
+        data_fragment_count = placement.choose_data_fragment_count(redundancy, len(attempt.holders))
+        return self._describe_file(
+            round_, site_index, attempt.id, attempt.holders, data_fragment_count
+        )
 
     def _describe_file(
         self,
@@ -106,12 +108,12 @@ class RoundPlanner:
         site_index: int,
         attempt_id: str,
         holders: Sequence[int],
-        data_count: int,
+        data_fragment_count: int,
     ) -> StoredUpload:
         plan = self.get_plan(round_)
         return StoredUpload(
-            FileName(round_.number, attempt_id),
-            get_layout(plan.geometry, plan.placement, tuple(holders), data_count),
+            AttemptKey(round_.number, attempt_id),
+            get_layout(plan.geometry, plan.placement, tuple(holders), data_fragment_count),
             self._keyring.create_slice_cipher(round_.number, site_index, attempt_id),
         )
 

@@ -50,7 +50,7 @@ from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
 from petrel.server.upload.attempt_budget import AttemptBudget
-from petrel.server.upload.balancing import UploadBalancer, has_upload_backlog
+from petrel.server.upload.balancing import has_upload_backlog
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.pipeline import PipelineResources
 from petrel.server.upload.resumption import ResumeRouter
@@ -133,7 +133,6 @@ class Services:
             keyring,
             keys,
         )
-        self.balancer = UploadBalancer(peers, self.resources, self.gateway.sessions)
         self.preparer = ShardPreparer(
             peers, store, planner, reader, cache, lambda: bool(self.gateway.sessions)
         )
@@ -166,7 +165,7 @@ class Services:
             self.fragment_reconciler,
             data_path,
             self.get_membership,
-            self.balancer.count_waiting_uploads,
+            lambda: self.resources.waiting_count,
             lambda: join_cluster(
                 directory, data, store, planner.rule, self.schedule_monitor.get_time()
             ),

@@ -24,7 +24,7 @@ RECORD_HEADER_SIZE = RECORD_HEADER.size
 MAX_BUFFERS_PER_WRITE = os.sysconf("SC_IOV_MAX")
 
 
-class FileName(NamedTuple):
+class AttemptKey(NamedTuple):
     round_number: int
     attempt_id: str
 
@@ -36,7 +36,7 @@ class Extent(NamedTuple):
     size: int
 
 
-FragmentWrite = tuple[FileName, int, bytes | memoryview]
+FragmentWrite = tuple[AttemptKey, int, bytes | memoryview]
 """A file, the offset of a record, and its fragment."""
 
 
@@ -54,7 +54,7 @@ class FragmentStore:
             for name, offset, buffers in _join_records(writes):
                 self._write_records(name, offset, buffers)
 
-    def read_fragment(self, name: FileName, extent: Extent) -> memoryview | None:
+    def read_fragment(self, name: AttemptKey, extent: Extent) -> memoryview | None:
         """Return None if the fragment is missing, unreadable or corrupt.
 
         Raises UnavailableError if the process lacks descriptors or memory.
@@ -67,7 +67,7 @@ class FragmentStore:
             return None
 
     def read_fragments(
-        self, fragments: list[tuple[FileName, Extent]]
+        self, fragments: list[tuple[AttemptKey, Extent]]
     ) -> Iterator[memoryview | None]:
         """Yield what `read_fragment` returns for each.
 
@@ -82,7 +82,7 @@ class FragmentStore:
                     self._start_reading(*later_fragment)
             yield self.read_fragment(*fragment)
 
-    def sync_file(self, name: FileName, extents: list[Extent]) -> list[Extent]:
+    def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
         """Return the extents that are missing or corrupt; if none is, they are now durable.
 
         Reading them back catches a file that was lost or replaced since the writes.
@@ -106,7 +106,7 @@ class FragmentStore:
                 raise
         return []
 
-    def list_files(self) -> set[FileName]:
+    def list_files(self) -> set[AttemptKey]:
         names = set()
         with translate_disk_errors():
             for directory in self._directory.glob("*"):
@@ -115,10 +115,10 @@ class FragmentStore:
                     with suppress(FileNotFoundError, NotADirectoryError):
                         number = int(directory.name)
                         attempt_ids = os.listdir(directory)  # noqa: PTH208 (paths cost more)
-                        names |= {FileName(number, attempt_id) for attempt_id in attempt_ids}
+                        names |= {AttemptKey(number, attempt_id) for attempt_id in attempt_ids}
         return names
 
-    def delete_files(self, names: Iterable[FileName], open_round: int) -> None:
+    def delete_files(self, names: Iterable[AttemptKey], open_round: int) -> None:
         """Delete `names`, and the empty directories of the rounds before `open_round`."""
         with translate_disk_errors():
             for name in names:
@@ -128,13 +128,13 @@ class FragmentStore:
                     with suppress(OSError):
                         directory.rmdir()
 
-    def _start_reading(self, name: FileName, extent: Extent) -> None:
+    def _start_reading(self, name: AttemptKey, extent: Extent) -> None:
         with suppress(OSError), open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
             size = RECORD_HEADER_SIZE + extent.size
             os.posix_fadvise(descriptor, extent.offset, size, os.POSIX_FADV_WILLNEED)
 
     def _write_records(
-        self, name: FileName, offset: int, buffers: list[bytes | memoryview]
+        self, name: AttemptKey, offset: int, buffers: list[bytes | memoryview]
     ) -> None:
         path = self._get_path(name)
         try:
@@ -152,7 +152,7 @@ class FragmentStore:
         finally:
             os.close(descriptor)
 
-    def _get_path(self, name: FileName) -> str:
+    def _get_path(self, name: AttemptKey) -> str:
         return f"{self._directory}/{name.round_number}/{name.attempt_id}"
 
 
@@ -163,10 +163,10 @@ def _get_read_block_count() -> int:
 
 def _join_records(
     writes: Iterable[FragmentWrite],
-) -> list[tuple[FileName, int, list[bytes | memoryview]]]:
+) -> list[tuple[AttemptKey, int, list[bytes | memoryview]]]:
     """Return the file, the offset and the content of each run of adjacent records."""
     runs = []
-    runs_by_end: dict[tuple[FileName, int], list[bytes | memoryview]] = {}
+    runs_by_end: dict[tuple[AttemptKey, int], list[bytes | memoryview]] = {}
     for name, offset, fragment in writes:
         buffers = runs_by_end.pop((name, offset), [])
         if not buffers:
@@ -177,12 +177,12 @@ def _join_records(
     return runs
 
 
-def _build_header(name: FileName, offset: int, fragment: bytes | memoryview) -> bytes:
+def _build_header(name: AttemptKey, offset: int, fragment: bytes | memoryview) -> bytes:
     seed = xxhash.xxh3_64_intdigest(name.attempt_id.encode(), offset)
     return RECORD_HEADER.pack(FORMAT_VERSION, xxhash.xxh3_64_intdigest(fragment, seed))
 
 
-def _read_record(descriptor: int, name: FileName, extent: Extent) -> memoryview | None:
+def _read_record(descriptor: int, name: AttemptKey, extent: Extent) -> memoryview | None:
     record = os.pread(descriptor, RECORD_HEADER_SIZE + extent.size, extent.offset)
     fragment = memoryview(record)[RECORD_HEADER_SIZE:]
     return fragment if record.startswith(_build_header(name, extent.offset, fragment)) else None

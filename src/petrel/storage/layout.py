@@ -27,7 +27,7 @@ class Stripe:
     code: StripeCode
 
     def has_fragment(self, node_index: int, position: int) -> bool:
-        if self.code.data_count == 1:
+        if self.code.data_fragment_count == 1:
             return node_index in self.nodes
         return self.nodes[position] == node_index
 
@@ -37,7 +37,7 @@ class Layout:
     geometry: Geometry
     placement: Placement
     holders: tuple[int, ...]
-    data_count: int
+    data_fragment_count: int
 
     @property
     def padded_slice_size(self) -> int:
@@ -46,10 +46,10 @@ class Layout:
     @cached_property
     def stripes(self) -> list[Stripe]:
         groups = [
-            self.placement.place_stripe(first_shard, self.holders, self.data_count)
-            for first_shard in range(0, self.geometry.shard_count, self.data_count)
+            self.placement.place_stripe(first_shard, self.holders, self.data_fragment_count)
+            for first_shard in range(0, self.geometry.shard_count, self.data_fragment_count)
         ]
-        code = get_stripe_code(self.data_count, len(groups[0]))
+        code = get_stripe_code(self.data_fragment_count, len(groups[0]))
         size = code.header_size + self.padded_slice_size
         stride = RECORD_HEADER_SIZE + size
         stripes = [
@@ -63,7 +63,7 @@ class Layout:
         """Return the stripe and position of a shard's slice, or of the sample."""
         if slice_index == self.geometry.sample_slice_index:
             return self.stripes[-1], 0
-        stripe_index, position = divmod(slice_index, self.data_count)
+        stripe_index, position = divmod(slice_index, self.data_fragment_count)
         return self.stripes[stripe_index], position
 
     def list_stripes(self, node_index: int) -> list[Stripe]:
@@ -71,7 +71,7 @@ class Layout:
 
     def is_durable(self, synced_nodes: Collection[int]) -> bool:
         """Return whether `synced_nodes` can recover every stripe after any f further losses."""
-        required_count = self.data_count + self.placement.membership.fault_tolerance
+        required_count = self.data_fragment_count + self.placement.membership.fault_tolerance
         return all(
             len(group.intersection(synced_nodes)) >= required_count for group in self._groups
         )

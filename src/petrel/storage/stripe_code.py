@@ -11,7 +11,7 @@ Buffer = bytes | memoryview
 class StripeCode(Protocol):
     """Systematic: after `header_size` bytes, fragment i < k is slice i."""
 
-    data_count: int
+    data_fragment_count: int
     header_size: int
 
     def encode(self, slices: bytes) -> list[bytes]: ...
@@ -22,7 +22,7 @@ class StripeCode(Protocol):
 class Repetition:
     """k = 1: every fragment is a full copy."""
 
-    data_count = 1
+    data_fragment_count = 1
     header_size = 0
 
     def __init__(self, width: int) -> None:
@@ -43,9 +43,11 @@ class ReedSolomon:
 
     header_size = 80
 
-    def __init__(self, data_count: int, width: int) -> None:
-        self.data_count = data_count
-        self._driver = ECDriver(k=data_count, m=width - data_count, ec_type="isa_l_rs_cauchy")
+    def __init__(self, data_fragment_count: int, width: int) -> None:
+        self.data_fragment_count = data_fragment_count
+        self._driver = ECDriver(
+            k=data_fragment_count, m=width - data_fragment_count, ec_type="isa_l_rs_cauchy"
+        )
 
     def encode(self, slices: bytes) -> list[bytes]:
         return list(self._driver.encode(slices))
@@ -55,5 +57,7 @@ class ReedSolomon:
 
 
 @cache
-def get_stripe_code(data_count: int, width: int) -> StripeCode:
-    return Repetition(width) if data_count == 1 else ReedSolomon(data_count, width)
+def get_stripe_code(data_fragment_count: int, width: int) -> StripeCode:
+    return (
+        Repetition(width) if data_fragment_count == 1 else ReedSolomon(data_fragment_count, width)
+    )

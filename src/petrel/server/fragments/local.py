@@ -10,42 +10,42 @@ from petrel.server.batch_executor import BatchExecutor
 from petrel.server.concurrency import SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
 from petrel.server.resources import ResourceBudget
-from petrel.storage.fragment_store import Extent, FileName, FragmentStore, FragmentWrite
+from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore, FragmentWrite
 
 
 class LocalFragments:
     """The only user of the store.
 
-    A file is complete once this process has verified and synced it. It is damaged once it is found
-    to be incomplete again: lost, or deleted because it is not needed.
+    A file is complete once this process has verified and synced it. It is lost once it is found
+    to be incomplete again: corrupt, missing, or deleted because it is not needed.
     """
 
     def __init__(self, store: FragmentStore, epoch: StorageEpoch, budget: ResourceBudget) -> None:
         self._store = store
         self._epoch = epoch
-        self._complete_files: set[FileName] = set()
-        self._damaged_files: set[FileName] = set()
+        self._complete_files: set[AttemptKey] = set()
+        self._lost_files: set[AttemptKey] = set()
         self._write_executor = BatchExecutor[None](run_on_disk, max(1, budget.core_count // 4))
-        self._syncs = SingleFlight[FileName, list[Extent]]()
+        self._syncs = SingleFlight[AttemptKey, list[Extent]]()
 
-    def get_complete_files(self) -> frozenset[FileName]:
+    def get_complete_files(self) -> frozenset[AttemptKey]:
         return frozenset(self._complete_files)
 
-    def get_damaged_files(self) -> frozenset[FileName]:
-        return frozenset(self._damaged_files)
+    def get_lost_files(self) -> frozenset[AttemptKey]:
+        return frozenset(self._lost_files)
 
-    def clear_damage(self, names: Iterable[FileName]) -> None:
-        self._damaged_files.difference_update(names)
+    def clear_losses(self, names: Iterable[AttemptKey]) -> None:
+        self._lost_files.difference_update(names)
 
-    async def list_files(self) -> set[FileName]:
-        """A complete file that has vanished becomes damaged."""
+    async def list_files(self) -> set[AttemptKey]:
+        """A complete file that has vanished is recorded as lost."""
         complete_files = self.get_complete_files()
         names = await run_on_disk(self._store.list_files)
         for name in complete_files - names:
-            self._report_damage(name)
+            self._record_loss(name)
         return names
 
-    async def delete_files(self, names: set[FileName], open_round: int) -> None:
+    async def delete_files(self, names: set[AttemptKey], open_round: int) -> None:
         self._complete_files -= names
         await run_on_disk(self._store.delete_files, names, open_round)
 
@@ -56,13 +56,13 @@ class LocalFragments:
     async def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
         await self._write_executor.submit_step(partial(self._store.write_fragments, writes))
 
-    async def sync_file(self, name: FileName, extents: list[Extent]) -> list[Extent]:
+    async def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
         """Verify and sync all of this node's extents of a file; return the missing ones."""
 
         async def verify_and_sync() -> list[Extent]:
             missing = await run_with_fsync(self._store.sync_file, name, extents)
             if missing:
-                self._report_damage(name)
+                self._record_loss(name)
             else:
                 self._complete_files.add(name)
             return missing
@@ -85,7 +85,7 @@ class LocalFragments:
         results = await run_on_disk(lambda: list(self.read_fragments(fragments)))
         for (name, _extent), result in zip(fragments, results, strict=True):
             if result is None:
-                self._report_damage(name)
+                self._record_loss(name)
         return [r is not None for r in results], [r for r in results if r is not None]
 
     async def handle_sync(self, request: methods.SyncRequest) -> int:
@@ -97,7 +97,7 @@ class LocalFragments:
             )
         return epoch
 
-    def _report_damage(self, name: FileName) -> None:
+    def _record_loss(self, name: AttemptKey) -> None:
         if name in self._complete_files:
             self._complete_files.remove(name)
-            self._damaged_files.add(name)
+            self._lost_files.add(name)

@@ -16,7 +16,7 @@ from petrel.server.fragments.local import LocalFragments
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import StoredUpload
-from petrel.storage.fragment_store import FileName
+from petrel.storage.fragment_store import AttemptKey
 from petrel.storage.layout import Stripe
 from petrel.storage.stripe_code import Buffer
 from petrel.storage.tile_cache import CachedMatrix
@@ -32,7 +32,7 @@ SLOW_READ_SECONDS = 3.0
 class FragmentRead:
     """The search for the fragment at `position` of one stripe."""
 
-    name: FileName
+    name: AttemptKey
     stripe: Stripe
     position: int
     fragments: dict[int, Buffer] = field(default_factory=dict)
@@ -46,7 +46,10 @@ class FragmentRead:
 
     @property
     def is_complete(self) -> bool:
-        return self.holder in self.fragments or len(self.fragments) >= self.stripe.code.data_count
+        return (
+            self.holder in self.fragments
+            or len(self.fragments) >= self.stripe.code.data_fragment_count
+        )
 
     def get_fragment(self) -> Buffer:
         if self.holder in self.fragments:
@@ -238,7 +241,7 @@ class FragmentReader:
             and node not in read.fragments
             and node not in read.failed_nodes
         ]
-        missing_count = read.stripe.code.data_count - len(read.fragments)
+        missing_count = read.stripe.code.data_fragment_count - len(read.fragments)
         has_alternative = len(candidates) >= missing_count + 1
         if read.holder in candidates and not (is_avoided(read.holder) and has_alternative):
             return [read.holder]

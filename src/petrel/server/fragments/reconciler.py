@@ -15,7 +15,7 @@ from petrel.server.epoch import StorageEpoch
 from petrel.server.fragments.local import LocalFragments
 from petrel.server.fragments.reader import READ_BATCH_FRAGMENT_COUNT, FragmentRead, FragmentReader
 from petrel.server.round_plans import RoundPlanner, StoredUpload
-from petrel.storage.fragment_store import FileName
+from petrel.storage.fragment_store import AttemptKey
 
 SCRUB_INTERVAL_SECONDS = 300
 
@@ -79,19 +79,19 @@ class FragmentReconciler:
 
     async def _report_losses(self) -> None:
         """A new epoch fails every pending commit, so a deleted file must not count as lost."""
-        if names := self._local.get_damaged_files():
+        if names := self._local.get_lost_files():
             for name in _select_needed_files(await self._store.read_snapshot(), names):
                 self._epoch.report_loss(f"fragments of round {name.round_number}")
-            self._local.clear_damage(names)
+            self._local.clear_losses(names)
 
-    def _list_uploads(self, snapshot: Snapshot, skipped: Set[FileName]) -> list[StoredUpload]:
+    def _list_uploads(self, snapshot: Snapshot, skipped: Set[AttemptKey]) -> list[StoredUpload]:
         return [
             self._planner.describe_upload(round_, upload)
             for round_ in list_rounds(snapshot)
             if not round_.is_finished
             for upload in snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
             if self._node_index in upload.holders
-            and FileName(round_.number, upload.attempt_id) not in skipped
+            and AttemptKey(round_.number, upload.attempt_id) not in skipped
         ]
 
     async def _repair_file(self, upload: StoredUpload) -> None:
@@ -116,7 +116,7 @@ class FragmentReconciler:
         logger.info("fragments rebuilt", round=upload.name.round_number, count=len(missing))
 
 
-def _select_needed_files(snapshot: Snapshot, names: Set[FileName]) -> set[FileName]:
+def _select_needed_files(snapshot: Snapshot, names: Set[AttemptKey]) -> set[AttemptKey]:
     """Delete the other `names` only if `snapshot` is from a linearizable read after listing."""
     numbers = {name.round_number for name in names}
     needed_ids = {number: list_needed_attempts(snapshot, number) for number in numbers}

@@ -51,10 +51,10 @@ async def admit_request(request: web.Request, handler: Handler) -> web.StreamRes
         account, scheduler = connection.get_account(), request.app[SCHEDULER]
         # SDKs and load balancers take a failed probe for a failed node.
         is_poll = is_site and request.method == "GET" and request.path.startswith("/v1/")
-        is_refused = is_poll and account.is_in_debt and scheduler.is_contended
+        is_refused = is_poll and account.has_deficit and scheduler.is_contended
         # An anonymous request may be a load balancer's, or have a token too new for the mirror.
         # It never waits for the shared account: past the allowance, it costs a new handshake.
-        is_unpaid = client == ANONYMOUS and account.is_in_debt
+        is_unpaid = client == ANONYMOUS and account.has_deficit
         if not is_unpaid:
             await account.acquire(REQUEST_SECONDS)
         response = _create_overload_response() if is_refused else await handler(request)

@@ -230,8 +230,7 @@ class UploadHandlers:
     ) -> UploadSession:
         check_idempotency_key(messages.IDEMPOTENCY_KEY_HEADER, key)
         sha256 = digests.get_upload_digest(request.headers, has_content=request.method == "PUT")
-        is_movable = request.method == "POST" and previous_id is None
-        body = BodyDescription(request.content_type, length, sha256, is_movable, proxy_set_id)
+        body = BodyDescription(request.content_type, length, sha256, proxy_set_id)
         max_body_size = get_max_body_size(*self.gateway.find_proxy_set(body).shape)
         newest = get_newest_round(self.store.snapshot)
         limit = get_limits(self.store.snapshot).attempts_per_minute

@@ -90,7 +90,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._byte_credit_seconds = 0.0
         self._handshake = HandshakeCost(registry.handshake_time)
         self._chunked_read_size = SMALL_READ_BYTES
-        self._repayment: asyncio.Task[None] | None = None
+        self._replenishment: asyncio.Task[None] | None = None
         self._is_parser_paused = False
         self._transport: asyncio.Transport | None = None
         self._tls: TlsTransport | None = None
@@ -131,9 +131,9 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._registry.assign_client(self, client)
         account, handshake_seconds = self.get_account(), self._handshake.charged_seconds
         if client != ANONYMOUS and handshake_seconds and account.consume_free_handshake():
-            if is_excess and not account.is_in_debt:
+            if is_excess and not account.has_deficit:
                 account.charge(handshake_seconds)
-            self._handshake.refund()
+            self._handshake.release()
             self._registry.clear_suspicion(self.address)
 
     def accept_body(self, is_stored: bool) -> None:
@@ -202,8 +202,8 @@ class PublicConnection(asyncio.BufferedProtocol):
             # Otherwise the client may not be known yet. `_resume_input` charges the held bytes.
             is_head = state is State.HEAD
             account = self._charge_read(byte_count, started_at, 0 if is_head else READ_SECONDS)
-            if not is_head and account.is_in_debt and self._repayment is None:
-                self._repayment = spawn_task(self._repay_debt(account))
+            if not is_head and account.has_deficit and self._replenishment is None:
+                self._replenishment = spawn_task(self._replenish_account(account))
             if state is State.BODY and byte_count > MAX_HEAD_BYTES:
                 self._registry.require_bulk_slot(self, self._client)
         self._update_reading()
@@ -234,19 +234,19 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._registry.remove_connection(self)
         if self._handshake.charged_seconds:
             self._registry.mark_suspect(self.address)
-        if self._repayment is not None:
-            self._repayment.cancel()
+        if self._replenishment is not None:
+            self._replenishment.cancel()
 
-    async def _repay_debt(self, account: CpuAccount) -> None:
+    async def _replenish_account(self, account: CpuAccount) -> None:
         await account.acquire(READ_SECONDS)
-        self._repayment = None
+        self._replenishment = None
         self._update_reading()
 
     def _update_reading(self) -> None:
         if self._transport is None or self._transport.is_closing():
             return
         is_parser_paused = self._is_parser_paused and self._state is not State.DISCARD
-        if is_parser_paused or self._held_input or self._repayment is not None:
+        if is_parser_paused or self._held_input or self._replenishment is not None:
             self._transport.pause_reading()
         else:
             self._transport.resume_reading()

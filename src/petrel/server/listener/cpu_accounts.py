@@ -41,7 +41,7 @@ class CpuAccount:
         self._lock = asyncio.Lock()
 
     @property
-    def is_in_debt(self) -> bool:
+    def has_deficit(self) -> bool:
         return self._balance.get_level() < 0
 
     def charge(self, cpu_seconds: float) -> None:
@@ -55,11 +55,11 @@ class CpuAccount:
 
     async def acquire(self, cpu_seconds: float) -> None:
         """Wait until the debt is repaid, then charge `cpu_seconds`."""
-        if self.is_in_debt:
+        if self.has_deficit:
             async with self._lock:
-                while (debt_seconds := -self._balance.get_level()) > 0:
-                    step_seconds = min(debt_seconds, QUANTUM_SECONDS)
-                    self.charge(-await self._scheduler.wait_for_repayment(step_seconds))
+                while (deficit_seconds := -self._balance.get_level()) > 0:
+                    step_seconds = min(deficit_seconds, QUANTUM_SECONDS)
+                    self.charge(-await self._scheduler.wait_for_replenishment(step_seconds))
         self.charge(cpu_seconds)
 
     async def acquire_response_bytes(self, byte_count: int) -> None:
@@ -90,8 +90,8 @@ class CpuScheduler:
             self._accounts[client] = CpuAccount(self, self._get_free_response_bytes())
         return self._accounts[client]
 
-    async def wait_for_repayment(self, debt_seconds: float) -> float:
-        """Wait until the refill and an equal share have covered `debt_seconds`; return the share.
+    async def wait_for_replenishment(self, deficit_seconds: float) -> float:
+        """Wait until the refill and an equal share cover `deficit_seconds`; return the share.
 
         There is no queue, so a small debt is a short wait, whatever other clients do.
         """
@@ -100,7 +100,7 @@ class CpuScheduler:
             is_overloaded = self.is_contended and self.loop_load.is_busy
             total_fraction = CONTENDED_CPU_FRACTION if is_overloaded else SHARED_CPU_FRACTION
             cpu_fraction = total_fraction / self._waiting_client_count
-            wait_seconds = debt_seconds / (cpu_fraction + ALLOWANCE_REFILL_PER_SECOND)
+            wait_seconds = deficit_seconds / (cpu_fraction + ALLOWANCE_REFILL_PER_SECOND)
             wait_seconds = max(MIN_WAIT_SECONDS, wait_seconds)
             await asyncio.sleep(wait_seconds)
             return cpu_fraction * wait_seconds

@@ -19,5 +19,5 @@ class HandshakeCost:
         self._budget.charge(cpu_seconds)
         self.charged_seconds += cpu_seconds
 
-    def refund(self) -> None:
+    def release(self) -> None:
         self.add_cpu_time(-self.charged_seconds)

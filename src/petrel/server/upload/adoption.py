@@ -38,8 +38,13 @@ async def restore_body(
         return reads
 
     shards = range(layout.geometry.shard_count - 1)
-    first_shards = shards[reader.next_shard_index - reader.next_shard_index % layout.data_count :]
-    stripes = [shards[i : i + layout.data_count] for i in first_shards[:: layout.data_count]]
+    first_shards = shards[
+        reader.next_shard_index - reader.next_shard_index % layout.data_fragment_count :
+    ]
+    stripes = [
+        shards[i : i + layout.data_fragment_count]
+        for i in first_shards[:: layout.data_fragment_count]
+    ]
     for start in range(0, len(stripes), CONCURRENT_STRIPE_COUNT):
         group = stripes[start : start + CONCURRENT_STRIPE_COUNT]
         for reads in await asyncio.gather(*map(read_stripe, group)):

@@ -339,7 +339,7 @@ class Gateway:
             storing.site_index,
             session.attempt_id,
             list(layout.holders),
-            layout.data_count,
+            layout.data_fragment_count,
             vote_digest,
         )
         try:

@@ -8,14 +8,14 @@ from petrel.protocol.errors import ApiError, ErrorRecord
 from petrel.rpc.batch_queue import BatchQueue
 from petrel.rpc.peers import Peers
 from petrel.server import methods
-from petrel.storage.fragment_store import Extent, FileName
+from petrel.storage.fragment_store import AttemptKey, Extent
 
 MAX_BATCH_BYTES = 4 * 2**20
 CONCURRENT_BATCH_COUNT = 2
 
 
 class _Write(NamedTuple):
-    name: FileName
+    name: AttemptKey
     fragments: list[tuple[Extent, bytes]]
 
 
@@ -28,7 +28,7 @@ class Outbox:
         )
 
     def submit_write(
-        self, name: FileName, fragments: list[tuple[Extent, bytes]]
+        self, name: AttemptKey, fragments: list[tuple[Extent, bytes]]
     ) -> asyncio.Future[None]:
         """Return a future that fails with ApiError. Cancelling it drops a write not yet sent."""
         return self._queue.submit_item(_Write(name, fragments))

@@ -10,7 +10,6 @@ from blake3 import blake3
 
 from petrel.aggregation.vote_formats import Indices
 from petrel.metadata.epochs import Acknowledgements
-from petrel.protocol.errors import ApiError
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import spawn_task
 from petrel.server.batch_executor import BatchExecutor
@@ -84,12 +83,12 @@ class Pipeline:
 
     async def wait_for_admission(self) -> None:
         slots = self._resources.input_slots
-        await slots.acquire(self, ADMISSION_BYTES, ADMISSION_PRIORITY)
+        await slots.acquire(ADMISSION_BYTES, ADMISSION_PRIORITY)
         asyncio.get_running_loop().call_soon(slots.release, ADMISSION_BYTES)
 
     async def add_chunk(self, chunk: bytes, priority: Priority) -> None:
         slots = self._resources.input_slots
-        await slots.acquire(self, len(chunk), priority)
+        await slots.acquire(len(chunk), priority)
         try:
             self.reader.add_chunk(chunk)
             await self._process_buffered_shards(priority)
@@ -102,11 +101,6 @@ class Pipeline:
         await self._process_buffered_shards(priority)
         await self._wait_for_transfers(0)
         return self._encoder.vote_hasher.hexdigest(), await self._writer.sync_holders()
-
-    def refuse_if_waiting(self, error: ApiError) -> bool:
-        """Make a call that waits for its turn raise `error`; return whether there is one."""
-        semaphores = (self._resources.input_slots, self._resources.transfer_slots)
-        return any(semaphore.fail_request(self, error) for semaphore in semaphores)
 
     def close(self) -> None:
         self._charge_buffer(0)
@@ -141,7 +135,7 @@ class Pipeline:
         """Keep a few batches in transfer while the next one is received."""
         slots, size = self._resources.transfer_slots, self._encoder.encoded_batch_size
         await self._wait_for_transfers(MAX_TRANSFER_COUNT - 1)
-        await slots.acquire(self, size, priority)
+        await slots.acquire(size, priority)
         try:
             stripes = await self._run_step(self._encoder.encode_batch)
         except BaseException:

@@ -6,7 +6,7 @@ import itertools
 import sys
 import time
 from collections import deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from typing import NamedTuple
 
 # A sender that is faster than the node fills the HTTP parser's buffer.
@@ -53,21 +53,9 @@ class PrioritySemaphore:
         self._by_priority: list[_Waiter] = []
         self._by_age: deque[_Waiter] = deque()
         self._overdue_credit = 1.0
-        self._grants: dict[Hashable, asyncio.Future[None]] = {}
+        self.waiting_count = 0
 
-    @property
-    def waiting_count(self) -> int:
-        return len(self._grants)
-
-    def fail_request(self, owner: Hashable, error: Exception) -> bool:
-        """Make `acquire` raise `error` if `owner` is waiting in it; return whether it is."""
-        if (grant := self._grants.get(owner)) is None or grant.done():
-            return False
-        grant.set_exception(error)
-        return True
-
-    async def acquire(self, owner: Hashable, size: int, priority: Priority) -> None:
-        """The calls of one `owner` must not overlap."""
+    async def acquire(self, size: int, priority: Priority) -> None:
         if self._free_size > 0:
             self._free_size -= size
             return
@@ -75,15 +63,15 @@ class PrioritySemaphore:
         waiter = _Waiter(priority, next(self._sequence_numbers), size, expires_at, asyncio.Future())
         heapq.heappush(self._by_priority, waiter)
         self._by_age.append(waiter)
-        self._grants[owner] = waiter.grant
+        self.waiting_count += 1
         try:
             await waiter.grant
         except asyncio.CancelledError:
-            if not waiter.grant.cancelled() and waiter.grant.exception() is None:
+            if not waiter.grant.cancelled():
                 self.release(size)
             raise
         finally:
-            del self._grants[owner]
+            self.waiting_count -= 1
 
     def release(self, size: int) -> None:
         self._free_size += size

@@ -23,8 +23,6 @@ class BodyDescription:
     media_type: str
     length: int | None
     sha256: str | None
-    is_movable: bool = False
-    """Whether the sender is at the first node that it tried, and can start again at another."""
     proxy_set_id: str | None = None
     """The set whose order the body has. None is the open round's."""
 

@@ -37,7 +37,7 @@ class StripeEncoder:
         self._temporary_directory = temporary_directory
         self._sample_parts: list[Rows] = []
         self._reference_parts: list[Rows] = []
-        self._stripe_size = upload.layout.data_count * upload.layout.padded_slice_size
+        self._stripe_size = upload.layout.data_fragment_count * upload.layout.padded_slice_size
         self._batch_size = max(1, round(BATCH_BYTES / self._stripe_size)) * self._stripe_size
         self._has_last_shard = False
         self._start_batch()
@@ -68,7 +68,7 @@ class StripeEncoder:
             self._stripes.append(stripe)
         ciphertext = self._upload.cipher.encrypt_slice(shard_index, plaintext)
         self._has_last_shard = shard_index == geometry.shard_count - 1
-        slot_count = layout.data_count - position if self._has_last_shard else 1
+        slot_count = layout.data_fragment_count - position if self._has_last_shard else 1
         padded_size = slot_count * layout.padded_slice_size
         with translate_disk_errors():
             self._pending.write(ciphertext)
