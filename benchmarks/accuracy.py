@@ -9,15 +9,18 @@ import os
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import sys
-from concurrent.futures import Executor, ProcessPoolExecutor
+from collections.abc import Iterable
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from fnmatch import fnmatch
 from itertools import product
-from pathlib import Path
 
 import click
 from accuracy_suite import plan, tables
 from accuracy_suite.attacks import ATTACKS
-from accuracy_suite.closed_loop import run_closed_loop
+from accuracy_suite.closed_loop import report
+from accuracy_suite.closed_loop.goals import BASELINES
+from accuracy_suite.closed_loop.jobs import Rule, measure_history
+from accuracy_suite.closed_loop.scenarios import SCENARIOS
 from accuracy_suite.goals import Measurements
 from accuracy_suite.populations import BENCHMARK_DESIGNS
 from accuracy_suite.runs import Contender, Run, load_oracle, measure_run, measure_student_gain
@@ -25,6 +28,17 @@ from accuracy_suite.scaling import measure_statistics
 from accuracy_suite.trials import Scenario
 
 QUICK_POPULATIONS = ("skill", "pretrained", "backbones", "digits")
+
+
+def match_names(names: Iterable[str], patterns: tuple[str, ...]) -> list[str]:
+    for pattern in patterns:
+        if not any(fnmatch(name, pattern) for name in names):
+            raise click.BadParameter(f"{pattern!r} matches none of {', '.join(names)}")
+    return [name for name in names if any(fnmatch(name, pattern) for pattern in patterns)]
+
+
+def parse_overrides(overrides: tuple[str, ...]) -> tuple[tuple[str, str], ...]:
+    return tuple(text.partition("=")[::2] for text in overrides)
 
 
 def score_oracle(scenario: Scenario) -> dict:
@@ -67,7 +81,49 @@ def main() -> None:
     """Measure the teacher's accuracy."""
 
 
-@main.command("goals", context_settings={"show_default": True})
+@main.command("closed-loop", context_settings={"show_default": True})
+@click.option("--scenario", "patterns", multiple=True, default=["*"], help="A name or a glob.")
+@click.option("--skip", "skipped_patterns", multiple=True, help="Scenarios to leave out.")
+@click.option("--seed", "seeds", type=click.IntRange(0), multiple=True, default=[0])
+@click.option("--set", "overrides", multiple=True, help="Override a setting: KEY=VALUE.")
+@click.option(
+    "--compare",
+    "interpreters",
+    type=(str, click.Path(exists=True, dir_okay=False)),
+    multiple=True,
+    metavar="TITLE PYTHON",
+    help="Also run the rule of the commit that another interpreter has installed.",
+)
+@click.option("--details", "has_details", is_flag=True, help="Print every scenario's figures.")
+@click.option("--processes", "process_count", type=click.IntRange(1), default=os.cpu_count())
+def report_closed_loop(
+    patterns, skipped_patterns, seeds, overrides, interpreters, has_details, process_count
+) -> None:
+    """Let the sites distill from every teacher, and print a figure for every goal."""
+    skipped_names = match_names(SCENARIOS, skipped_patterns)
+    names = [name for name in match_names(SCENARIOS, patterns) if name not in skipped_names]
+    rules = {"petrel": Rule("petrel", settings=parse_overrides(overrides))}
+    rules |= {title: Rule("petrel", python) for title, python in interpreters}
+    rules |= {name: Rule(name) for name in BASELINES}
+    with ThreadPoolExecutor(process_count) as pool:
+        futures = {
+            (title, name): [
+                pool.submit(measure_history, rules[title], SCENARIOS[name], seed) for seed in seeds
+            ]
+            for name in sorted(names, key=lambda name: -SCENARIOS[name].round_count)
+            for title in rules
+        }
+        with click.progressbar(list(product(names, rules)), file=sys.stderr) as progress:
+            histories = {
+                (title, name): [future.result() for future in futures[title, name]]
+                for name, title in progress
+            }
+    if has_details:
+        click.echo(report.format_metrics(histories) + "\n")
+    click.echo(report.format_goals(histories, has_details))
+
+
+@main.command("open-loop", context_settings={"show_default": True})
 @click.option("--quick", "is_quick", is_flag=True, help="By default, 4 populations and 7 attacks.")
 @click.option("--population", "names", type=click.Choice(BENCHMARK_DESIGNS), multiple=True)
 @click.option("--group", "groups", type=click.Choice(plan.GROUPS), multiple=True)
@@ -78,14 +134,9 @@ def main() -> None:
 @click.option("--findings", "finding_count", type=click.IntRange(1), default=5)
 @click.option("--set", "overrides", multiple=True, help="Override a setting: KEY=VALUE.")
 @click.option("--petrel/--no-petrel", "has_petrel", default=True, help="Run the current rule.")
-@click.option(
-    "--version-2-python",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    help="An interpreter that has commit 039d992 installed, to run version 2 too.",
-)
 @click.option("--details", "has_details", is_flag=True, help="Also print each attack's effect.")
 @click.option("--processes", "process_count", type=click.IntRange(1), default=os.cpu_count())
-def report_goals(
+def report_open_loop(
     is_quick,
     names,
     groups,
@@ -93,25 +144,18 @@ def report_goals(
     seed,
     overrides,
     has_petrel,
-    version_2_python,
     has_details,
     process_count,
     **sizes,
 ) -> None:
-    """Run the attacks and print a figure for every goal."""
-    for pattern in patterns:
-        if not any(fnmatch(name, pattern) for name in ATTACKS):
-            raise click.BadParameter(f"no attack matches {pattern!r}; known: {', '.join(ATTACKS)}")
+    """Attack a few rounds of 600 fixed models of many kinds."""
+    match_names(ATTACKS, patterns)
     names = names or (QUICK_POPULATIONS if is_quick else BENCHMARK_DESIGNS)
     groups = groups or (["rosters"] if is_quick else plan.GROUPS)
     patterns = patterns or (plan.QUICK_ATTACKS if is_quick else ())
     contenders = [Contender("baselines")]
     if has_petrel:
-        contenders.append(
-            Contender("petrel", tuple(text.partition("=")[::2] for text in overrides))
-        )
-    if version_2_python:
-        contenders.append(Contender("version 2", python=version_2_python))
+        contenders.append(Contender("petrel", parse_overrides(overrides)))
     scenarios = [Scenario(name, seed, **sizes) for name in names]
     jobs = [
         (scenario, group, run, contender)
@@ -129,31 +173,6 @@ def report_goals(
         click.echo(tables.format_goals(by_name, rule, has_details) + "\n")
     if not is_quick:
         click.echo(tables.format_comparison(by_name))
-
-
-@main.command("closed-loop", context_settings={"show_default": True})
-@click.option("--population", "name", type=click.Choice(BENCHMARK_DESIGNS), default="pretrained")
-@click.option("--attack", "attack_name", type=click.Choice(ATTACKS), default="quiet/half-push")
-@click.option("--seed", type=click.IntRange(0), default=0)
-@click.option("--rounds", "round_count", type=click.IntRange(1), default=10)
-def report_closed_loop(name: str, attack_name: str, seed: int, round_count: int) -> None:
-    """Let 200 sites distill in every round, from the oracle, the median and Petrel."""
-    scenario = Scenario(name, seed, 200, finding_count=5, min_known_fraction=0.3)
-    cases = [
-        ("oracle", "none"),
-        ("petrel", "none"),
-        ("petrel", attack_name),
-        ("median", attack_name),
-    ]
-    runs = [Run(scenario, attack, round_count) for _, attack in cases]
-    with ProcessPoolExecutor(len(cases)) as pool:
-        histories = list(pool.map(run_closed_loop, runs, [rule for rule, _ in cases]))
-    rows = [
-        [number, *("{:.4f}, {:+.4f}, {}".format(*record) for record in records)]
-        for number, records in enumerate(zip(*histories, strict=True), start=1)
-    ]
-    header = ["Teacher's AUROC, students' gain, honest exclusions", *map(", ".join, cases)]
-    click.echo(tables.format_table(header, rows))
 
 
 @main.command("scaling")

@@ -1,12 +1,17 @@
 """Values that take long to compute, in the user's cache directory."""
 
 import fcntl
+import hashlib
 import pickle
 from collections.abc import Callable
+from functools import cache
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 from platformdirs import user_cache_path
+
+import petrel
 
 CACHE_DIRECTORY = user_cache_path("petrel") / "accuracy"
 
@@ -31,3 +36,13 @@ def load_or_compute(name: str, compute: Callable[[], Any]) -> Any:
                 file.flush()
                 partial_path.rename(path)
     return np.asarray(np.load(path, mmap_mode="r")) if is_array else pickle.loads(path.read_bytes())
+
+
+@cache
+def hash_rule_source() -> str:
+    """Identify the combining rule of the running interpreter."""
+    root = Path(petrel.__file__).parent
+    names = ("aggregation_settings", "codes", "votes")
+    paths = [*root.glob("aggregation/**/*.*"), *(root / f"protocol/{name}.py" for name in names)]
+    sources = [path.read_bytes() for path in sorted(paths) if path.suffix in (".py", ".c", ".h")]
+    return hashlib.sha256(b"".join(sources)).hexdigest()

@@ -1,11 +1,7 @@
 """The combining rules under one interface: a function from a round's codes to its `Teacher`."""
 
 import hashlib
-import pickle
-import subprocess
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from pathlib import Path
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -56,22 +52,6 @@ def create_petrel(trial: Trial, settings: dict, reference_positive_count: int) -
         )
 
     return combine
-
-
-@contextmanager
-def start_version_2(trial: Trial, python: Path) -> Iterator[Rule]:
-    """Run the rule of commit 039d992 under `python`, an interpreter that has it installed."""
-    command = [python, "-I", Path(__file__).with_name("version_2_worker.py")]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-
-        def combine(votes: np.ndarray) -> Teacher:
-            pickle.dump(votes, process.stdin, protocol=5)
-            process.stdin.flush()
-            labels, weights, exclusions = pickle.load(process.stdout)
-            return Teacher(labels, labels, weights, exclusions)
-
-        pickle.dump(_list_arguments(trial), process.stdin)
-        yield combine
 
 
 def create_baselines(trial: Trial) -> dict[str, Rule]:

@@ -3,16 +3,14 @@
 import hashlib
 from dataclasses import dataclass, replace
 from functools import cache, lru_cache
-from pathlib import Path
 
 import numpy as np
 from scipy.special import logit
 
-import petrel
 from accuracy_suite import rules
 from accuracy_suite.attacks import ATTACKS
 from accuracy_suite.baselines import compute_baselines
-from accuracy_suite.cache import load_or_compute
+from accuracy_suite.cache import hash_rule_source, load_or_compute
 from accuracy_suite.trials import Scenario, Trial
 from petrel.protocol.codes import NAN_CODE
 from petrel.simulation.populations import Site
@@ -53,11 +51,10 @@ class Result:
 
 @dataclass(frozen=True)
 class Contender:
-    """`name` is `petrel`, `version 2`, or `baselines` for the plain rules."""
+    """`name` is `petrel`, or `baselines` for the plain rules."""
 
     name: str
     settings: tuple[tuple[str, str], ...] = ()
-    python: Path | None = None
 
 
 @lru_cache(1)
@@ -70,7 +67,7 @@ def measure_run(run: Run, contender: Contender) -> dict[str, Result]:
     if contender.name != "petrel":
         run = replace(run, reference_positive_count=0)
     trial = load_trial(run.scenario, run.has_rosters, run.has_specialists)
-    version = _hash_rule_source() if contender.name == "petrel" else ""
+    version = hash_rule_source() if contender.name == "petrel" else ""
     identity = (RESULT_FORMAT, run, contender.name, contender.settings, version, _hash_attack(run))
     key = hashlib.sha256(repr(identity).encode()).hexdigest()
 
@@ -82,12 +79,8 @@ def measure_run(run: Run, contender: Contender) -> dict[str, Result]:
             )
         if contender.name == "baselines":
             return _run_rounds(run, trial, rules.create_baselines(trial), clean)
-        if contender.name == "petrel":
-            settings = dict(contender.settings)
-            rule = rules.create_petrel(trial, settings, run.reference_positive_count)
-            return _run_rounds(run, trial, {"petrel": rule}, clean)
-        with rules.start_version_2(trial, contender.python) as rule:
-            return _run_rounds(run, trial, {"version 2": rule}, clean)
+        rule = rules.create_petrel(trial, dict(contender.settings), run.reference_positive_count)
+        return _run_rounds(run, trial, {"petrel": rule}, clean)
 
     return load_or_compute(f"{contender.name}/{key}.pickle", run_rules)
 
@@ -121,14 +114,6 @@ def measure_student_gain(scenario: Scenario, labels: np.ndarray) -> float:
 
     key = hashlib.sha256(labels.tobytes()).hexdigest()
     return load_or_compute(f"students/{scenario.name}-{key}.pickle", train_students)
-
-
-@cache
-def _hash_rule_source() -> str:
-    root = Path(petrel.__file__).parent
-    paths = [*root.glob("aggregation/**/*.*"), *root.glob("protocol/*.*"), Path(rules.__file__)]
-    sources = [path.read_bytes() for path in sorted(paths) if path.suffix in (".py", ".c", ".h")]
-    return hashlib.sha256(b"".join(sources)).hexdigest()
 
 
 def _hash_attack(run: Run) -> str:

@@ -5,7 +5,7 @@ from tabulate import tabulate
 
 from accuracy_suite.goals import GOALS, PRECISION, SCORED_ROUNDS, Goal, Measurements
 
-RULES = ("petrel", "version 2", "median", "trimmed mean")
+RULES = ("petrel", "median", "trimmed mean")
 
 
 def format_table(header: list, rows: list[list]) -> str:
@@ -18,8 +18,8 @@ def format_goals(data: dict[str, Measurements], rule: str, has_attack_names: boo
     for goal in GOALS:
         worsts = [goal.find_worst(measurements, rule) for measurements in data.values()]
         if any(worsts):
-            cells = [_format_figure(goal, worst, has_attack_names) for worst in worsts]
-            rows.append([goal.title, _format_limit(goal), *cells])
+            cells = [_format_worst(goal, worst, has_attack_names) for worst in worsts]
+            rows.append([goal.title, format_limit(goal), *cells])
     return format_table([rule, "Goal", *data], rows)
 
 
@@ -37,7 +37,7 @@ def format_comparison(data: dict[str, Measurements]) -> str:
             texts = [f"{x:.{goal.digit_count}f}" for x in (np.median(figures), figures[-1])]
             cells.append(f"{' / '.join(texts)} ({sum(map(goal.is_met, figures))})")
         if any(cells):
-            rows.append([goal.title, _format_limit(goal), *cells])
+            rows.append([goal.title, format_limit(goal), *cells])
     return format_table(
         [f"Median / worst (goal met on how many of {len(data)})", "Goal", *RULES], rows
     )
@@ -70,14 +70,17 @@ def _format_attack(data: Measurements, group: str, rule: str, name: str) -> str:
     return text
 
 
-def _format_limit(goal: Goal) -> str:
+def format_limit(goal: Goal) -> str:
     return f"{'≥' if goal.is_lower_limit else '≤'} {goal.limit}"
 
 
-def _format_figure(goal: Goal, worst: tuple[str, float] | None, has_attack_name: bool) -> str:
+def format_figure(goal: Goal, figure: float) -> str:
+    text = f"{figure:z.{goal.digit_count}f}"
+    return text if goal.is_met(figure) else f"**{text}**"
+
+
+def _format_worst(goal: Goal, worst: tuple[str, float] | None, has_attack_name: bool) -> str:
     if worst is None:
         return ""
-    name, figure = worst
-    text = f"{figure:.{goal.digit_count}f}"
-    text = text if goal.is_met(figure) else f"**{text}**"
+    name, text = worst[0], format_figure(goal, worst[1])
     return f"{text} {name}" if has_attack_name and "/" in name else text

@@ -85,7 +85,7 @@ def test_shift_is_relative_to_the_other_cells_and_skips_withheld_ones():
 def test_command_reports_every_goal(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     script = Path(__file__).parents[2] / "benchmarks" / "accuracy.py"
-    options = "goals --population skill --sites 60 --images 1000 --findings 1 --processes 1"
+    options = "open-loop --population skill --sites 60 --images 1000 --findings 1 --processes 1"
     options += " --attack extreme/rank --attack concentrated/2%"
 
     output = subprocess.check_output([sys.executable, script, *options.split()], text=True)

@@ -1,0 +1,1 @@
+"""Rounds in which every site distills from the last teacher before it uploads again."""
