@@ -27,7 +27,7 @@ SLOW_TESTS := \
 	tests/test_tutorial.py \
 	tests/upgrade
 
-.PHONY: install demo test test-slow faults lint clean
+.PHONY: install demo demo-on-conda-forge test test-slow faults lint clean
 
 install: $(INSTALLED)
 
@@ -38,6 +38,11 @@ $(INSTALLED): pyproject.toml $(wildcard setup.py src/petrel/*/*.c src/petrel/*/*
 
 demo: install
 	$(BIN)/petrel demo
+
+demo-on-conda-forge: install
+	$(BIN)/python .ci/install_conda_forge_python.py .venv/conda-forge
+	$(BIN)/uv pip install --quiet --python .venv/conda-forge/bin/python --reinstall-package petrel-distill .
+	cd .venv/conda-forge && bin/petrel demo
 
 test: install
 	$(PYTEST) $(addprefix --ignore=,tests/faults $(SLOW_TESTS))

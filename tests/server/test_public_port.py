@@ -186,8 +186,9 @@ def test_sighup_is_logged_and_stops_the_node_cleanly(tmp_path):
 
 
 NODE_WITH_DEFECT_AND_SHORT_TIMEOUTS = """
-import sys
+import socket, sys
 from pathlib import Path
+vars(socket).pop("TCP_NOTSENT_LOWAT", None)  # The constant is absent on conda-forge's Python.
 from petrel.server import node
 from petrel.server.listener import acceptor, connection
 from petrel.server.http import access, probes, routes

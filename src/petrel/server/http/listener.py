@@ -30,6 +30,8 @@ LISTEN_BACKLOG = 4096
 READ_BUFFER_BYTES = 2**16
 # Otherwise the kernel takes up to 4 MiB of each download that nobody reads.
 MAX_UNSENT_BYTES = 2**18
+# The number in <linux/tcp.h>. conda-forge builds Python on older headers, which lack it.
+TCP_NOTSENT_LOWAT = 25
 
 
 class PublicListener:
@@ -70,7 +72,7 @@ class PublicListener:
         _defer_expectations(self._runner.server)
         address = (config.bind_host, config.nodes[config.node_index].public_port)
         listening_socket = create_listening_socket(*address, LISTEN_BACKLOG)
-        listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+        listening_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
         acceptor = Acceptor(
             listening_socket, self._registry, self._start_connection, self._record_queue_delay
         )
