@@ -17,6 +17,7 @@ from petrel.protocol.upload_body import build_votes_body
 from tests.client.network import create_predictions
 
 PREDICTIONS = create_predictions(2000)
+MAX_RECOVERY_SECONDS = 30
 BODY_SIZE = len(build_votes_body(PREDICTIONS.astype(np.float16).T))
 
 
@@ -103,7 +104,7 @@ def test_upload_resumes_from_its_offset(client, relay, monkeypatch):
     offsets = record_chunk_offsets(monkeypatch, silence_second_chunk)
     started_at = time.monotonic()
     client.upload_predictions(PREDICTIONS)
-    assert time.monotonic() - started_at < transport.RESPONSE_TIMEOUT_SECONDS
+    assert time.monotonic() - started_at < MAX_RECOVERY_SECONDS
     assert offsets == [0, 2000, 2000]
 
 
@@ -132,7 +133,7 @@ def test_upload_is_saved_whichever_request_goes_silent(
     record_chunk_offsets(monkeypatch, silence_once)
     started_at = time.monotonic()
     assert client.upload_predictions(PREDICTIONS).round == network.get_round_number()
-    assert time.monotonic() - started_at < transport.RESPONSE_TIMEOUT_SECONDS
+    assert time.monotonic() - started_at < MAX_RECOVERY_SECONDS
     assert relay.generation == 1
 
 
