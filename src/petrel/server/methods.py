@@ -40,6 +40,12 @@ class UploadOutcome(Struct, frozen=True):
     is_retry: bool = False
 
 
+class FailedAttempt(Struct, frozen=True):
+    round_number: int
+    site_name: str
+    attempt_id: str
+
+
 class AnalysisRequest(Struct, frozen=True):
     """`parent_version` is 0 before the first version, here and in BuildKey."""
 
@@ -115,6 +121,8 @@ READ_BLOB = Method(8, BlobRange, Empty, 10, is_bulk=True)
 FETCH_BLOBS = Method(60, list[BlobName], int, 120)
 """Replies with the storage epoch."""
 RESUME_UPLOAD = Method(9, ResumeRequest, UploadOutcome, 120, is_bulk=True)
+EXEMPT_ATTEMPT = Method(70, FailedAttempt, Empty, 10)
+"""The cluster failed this attempt, so it does not count against its site's budget."""
 ANALYZE_FINDING = Method(10, AnalysisRequest, bytes, 120)
 COMBINE_SHARD = Method(11, ShardRequest, Empty, 300)
 STORE_TEACHER_SLICE = Method(12, SliceHeader, Empty, 30, is_bulk=True)

@@ -142,6 +142,7 @@ def register_peer_methods(services: Services) -> None:
     peers.register_call(methods.COMBINE_SHARD, services.worker.combine_shard)
     peers.register_call(methods.LIST_CACHED_SHARDS, services.worker.list_cached_shards)
     peers.register_call(methods.GET_SCHEDULE_REPORT, services.schedule_monitor.create_report)
+    peers.register_call(methods.EXEMPT_ATTEMPT, services.attempt_budget.exempt_attempt)
     peers.register_exchange(methods.RESUME_UPLOAD, services.resume_router.handle_resume)
 
 

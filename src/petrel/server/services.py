@@ -123,6 +123,7 @@ class Services:
             index, store, planner, epoch, fragments, reader
         )
         self.resources = PipelineResources(peers, budget, data.temporary_path)
+        self.attempt_budget = AttemptBudget(store, peers, proxy_sets.get_current_cell_count)
         self.gateway = Gateway(
             proxy_sets,
             store,
@@ -132,12 +133,12 @@ class Services:
             reader,
             keyring,
             keys,
+            self.attempt_budget,
         )
         self.preparer = ShardPreparer(
             peers, store, planner, reader, cache, lambda: bool(self.gateway.sessions)
         )
         self.standby_preparer = StandbyPreparer(peers, store, planner, reader, cache)
-        self.attempt_budget = AttemptBudget(store, proxy_sets.get_current_cell_count)
         self.resume_router = ResumeRouter(peers, self.gateway, keyring)
         self.workspaces = workspaces = Workspaces(store, planner, reader, keyring)
         self.parents = parents = ParentStateCache(store, blobs, proxy_sets)

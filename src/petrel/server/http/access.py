@@ -1,7 +1,7 @@
 """Authentication, roles and per-token limits."""
 
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Hashable
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -13,7 +13,7 @@ from petrel.metadata.records import Principal, Role
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.server.http.admission import TOKEN_SHA256, accept_body, get_connection
-from petrel.server.listener.token_bucket import TokenBucket
+from petrel.server.listener.token_bucket import RateLimiter
 
 PUBLIC: tuple[Role, ...] = ()
 SITES: tuple[Role, ...] = ("site",)
@@ -31,25 +31,6 @@ class Caller:
 
 
 AuthorizedHandler = Callable[[web.Request, Caller], Awaitable[web.StreamResponse]]
-
-
-class RateLimiter:
-    """Token buckets. Each holds one period's tokens, and is refilled when `reset_key` changes."""
-
-    def __init__(self, setting_name: str, period_seconds: float) -> None:
-        self._setting_name = setting_name
-        self._period_seconds = period_seconds
-        self._buckets: dict[str, tuple[Hashable, TokenBucket]] = {}
-
-    def consume_token(self, key: str, limit: int, reset_key: Hashable = None) -> None:
-        """Raises RATE_LIMITED."""
-        parameters, bucket = self._buckets.get(key, (None, None))
-        if bucket is None or parameters != (reset_key, limit):
-            bucket = TokenBucket(limit, limit / self._period_seconds)
-            self._buckets[key] = ((reset_key, limit), bucket)
-        if bucket.get_level() < 1:
-            raise ApiError(ErrorCode.RATE_LIMITED, f"{self._setting_name} = {limit} is exceeded")
-        bucket.charge(1)
 
 
 class Authorizer:

@@ -75,7 +75,6 @@ def _create_handlers(services: Services) -> list[object]:
             services.gateway,
             services.resume_router,
             services.receipts,
-            services.attempt_budget,
             keyring,
         ),
         SiteReportHandlers(store, services.receipts, services.upload_checker),

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import secrets
 from collections.abc import Coroutine
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -15,21 +15,20 @@ from msgspec import Meta
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata.attempts import UploadRequest
-from petrel.metadata.rounds import get_limits, get_newest_round
+from petrel.metadata.rounds import get_limits
 from petrel.protocol import messages
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
-from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, get_max_body_size
+from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE
 from petrel.rpc.tasks import spawn_task
 from petrel.server.blobs.receipts import Receipts, compute_key_digests
 from petrel.server.http import digests
-from petrel.server.http.access import SITES, Caller, RateLimiter
+from petrel.server.http.access import SITES, Caller
 from petrel.server.http.admission import accept_body, get_connection
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
 from petrel.server.http.responses import create_json_response
 from petrel.server.http.routes import Header, route
 from petrel.server.methods import ResumeRequest, UploadOutcome
-from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.resumption import ResumeRouter
 from petrel.server.upload.session import BodyDescription, UploadSession
@@ -83,11 +82,7 @@ class UploadHandlers:
     gateway: Gateway
     resume_router: ResumeRouter
     receipts: Receipts
-    attempt_budget: AttemptBudget
     keyring: Keyring
-    attempt_limiter: RateLimiter = field(
-        default_factory=lambda: RateLimiter("limits.attempts_per_minute", 60)
-    )
 
     @route(
         "PUT",
@@ -231,25 +226,11 @@ class UploadHandlers:
         check_idempotency_key(messages.IDEMPOTENCY_KEY_HEADER, key)
         sha256 = digests.get_upload_digest(request.headers, has_content=request.method == "PUT")
         body = BodyDescription(request.content_type, length, sha256, proxy_set_id)
-        max_body_size = get_max_body_size(*self.gateway.find_proxy_set(body).shape)
-        newest = get_newest_round(self.store.snapshot)
-        limit = get_limits(self.store.snapshot).attempts_per_minute
-        self.attempt_limiter.consume_token(caller.token_sha256, limit, newest.number)
         key_digests = compute_key_digests(self.keyring, caller.name, key)
         upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digests)
-        # A .npy body cannot be smaller than its cells, even if its length is unknown.
-        is_compact = body.media_type in MAGIC_BY_MEDIA_TYPE
-        body_length = length or (0 if is_compact else max_body_size)
-        self.attempt_budget.check_attempt(caller.name, body_length, None)
         queue_seconds = get_connection(request).queue_seconds
         session = await self.gateway.start_upload(upload, body, previous_id)
         session.add_wait_seconds(queue_seconds)
-        try:
-            if session.is_storing:
-                self.attempt_budget.check_attempt(caller.name, body_length, session.attempt_id)
-        except ApiError:
-            session.end()
-            raise
         return session
 
     async def _find_gateway(self, caller: Caller, round_number: int, upload_id: str) -> int:

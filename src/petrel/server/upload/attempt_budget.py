@@ -2,6 +2,9 @@
 
 An attempt costs as much as its proxy set has cells, however small or wrong its body is. Every node
 counts the attempts of all gateways in its mirror, so a site gains nothing by changing nodes.
+
+An attempt that the cluster failed is exempt. Its gateway tells the other nodes, and a node that
+cannot reach the gateway assumes it.
 """
 
 import time
@@ -12,9 +15,13 @@ from dataclasses import dataclass, field
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Table
 from petrel.metadata import records
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.attempts import UploadRequest
+from petrel.metadata.rounds import get_limits, get_newest_round
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.listener.token_bucket import TokenBucket
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import spawn_task
+from petrel.server.listener.token_bucket import RateLimiter, TokenBucket
+from petrel.server.methods import EXEMPT_ATTEMPT, Empty, FailedAttempt
 
 # Many sites need a retry at once, after a node's failure or a timeout.
 FREE_ATTEMPT_COUNT = 3
@@ -24,16 +31,29 @@ MAX_CELLS_PER_BYTE = 4
 # For the further attempts of all sites on this node: about a twentieth of one core.
 SHARED_CELLS_PER_SECOND = 2_000_000
 SHARED_BURST_CELLS = 20_000_000
+# No request of a site causes these errors.
+CLUSTER_ERROR_CODES = {
+    ErrorCode.UNAVAILABLE,
+    ErrorCode.NOT_DURABLE,
+    ErrorCode.BACKLOG_FULL,
+    ErrorCode.OUTCOME_UNKNOWN,
+    ErrorCode.INSUFFICIENT_STORAGE,
+}
 
 
 @dataclass
 class _History:
     attempt_ids: set[str] = field(default_factory=set)
+    exempt_ids: set[str] = field(default_factory=set)
     started_at: float = field(default_factory=time.monotonic)
 
 
 class AttemptBudget:
-    def __init__(self, store: MetadataStore, get_cell_count: Callable[[], int]) -> None:
+    def __init__(
+        self, store: MetadataStore, peers: Peers, get_cell_count: Callable[[], int]
+    ) -> None:
+        self._peers = peers
+        self._start_limiter = RateLimiter("limits.attempts_per_minute", 60)
         self._store = store
         self._get_cell_count = get_cell_count
         self._shared_cells = TokenBucket(SHARED_BURST_CELLS, SHARED_CELLS_PER_SECOND)
@@ -42,9 +62,32 @@ class AttemptBudget:
 
     async def record_attempts(self) -> None:
         """Record the attempts of other gateways, which the mirror holds only while they live."""
-        table = self._select_attempts()
+        table, gateways = self._select_attempts(), self._peers.list_operational_nodes()
         for site_name, live_attempts in self._store.snapshot.get_all(table).items():
-            self._histories[site_name].attempt_ids.update(attempt.id for attempt in live_attempts)
+            history = self._histories[site_name]
+            history.attempt_ids.update(attempt.id for attempt in live_attempts)
+            history.exempt_ids.update(
+                a.id for a in live_attempts if a.gateway_index not in gateways
+            )
+
+    def charge_start(self, request: UploadRequest) -> None:
+        """Apply `limits.attempts_per_minute` on this node. Raises RATE_LIMITED."""
+        snapshot = self._store.snapshot
+        limit, round_ = get_limits(snapshot).attempts_per_minute, get_newest_round(snapshot)
+        self._start_limiter.consume_token(request.token_sha256, limit, round_.number)
+
+    def record_failure(self, request: UploadRequest, attempt_id: str, code: ErrorCode) -> None:
+        """Undo both charges for an attempt of this node, if the cluster caused its error `code`."""
+        if code in CLUSTER_ERROR_CODES:
+            self._start_limiter.return_token(request.token_sha256)
+            attempt = FailedAttempt(request.round_number, request.site_name, attempt_id)
+            for node_index in self._peers.statuses:
+                spawn_task(self._peers.call(node_index, EXEMPT_ATTEMPT, attempt))
+
+    async def exempt_attempt(self, attempt: FailedAttempt) -> Empty:
+        if attempt.round_number == self._round_number:
+            self._histories[attempt.site_name].exempt_ids.add(attempt.attempt_id)
+        return Empty()
 
     def check_attempt(self, site_name: str, body_length: int, attempt_id: str | None) -> None:
         """Raise RATE_LIMITED, or admit the attempt.
@@ -60,7 +103,7 @@ class AttemptBudget:
         free_count = (FREE_ATTEMPT_COUNT + age_seconds // FREE_ATTEMPT_INTERVAL_SECONDS) // (
             FREE_ATTEMPT_COUNT if is_sparse else 1
         )
-        earlier_count = len(history.attempt_ids) - (attempt_id in history.attempt_ids)
+        earlier_count = len(history.attempt_ids - history.exempt_ids - {attempt_id})
         uploads = records.UPLOADS.select_round(self._round_number)
         # A site with a receipt stores nothing more, and its retry must get that receipt.
         if earlier_count < free_count or self._store.snapshot.get(uploads, site_name) is not None:

@@ -2,7 +2,8 @@
 
 import secrets
 import time
-from collections.abc import Awaitable
+from collections.abc import AsyncIterator, Awaitable
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from datetime import UTC, datetime
 from typing import TypeVar
@@ -26,7 +27,7 @@ from petrel.protocol.errors import (
     StorageFullError,
 )
 from petrel.protocol.messages import PROXY_SET_HEADER, Receipt
-from petrel.protocol.upload_body import get_max_body_size
+from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, get_max_body_size
 from petrel.server.blobs.receipts import Receipts, encrypt_receipt
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.fragments.reader import FragmentReader
@@ -34,6 +35,7 @@ from petrel.server.methods import UploadOutcome
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload.adoption import restore_body
+from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.body_reader import BodyReader
 from petrel.server.upload.conversion import ConvertingPipeline
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
@@ -60,6 +62,7 @@ class Gateway:
         fragments: FragmentReader,
         keyring: Keyring,
         keys: ClusterKeys,
+        budget: AttemptBudget,
     ) -> None:
         self.sessions: dict[str, UploadSession] = {}
         """By attempt ID, from before the attempt's registration until it is no longer live."""
@@ -72,6 +75,7 @@ class Gateway:
         self._peers = resources.peers
         self._keyring = keyring
         self._keys = keys
+        self._budget = budget
 
     def find_proxy_set(self, body: BodyDescription) -> ProxySet:
         """Raises PROXY_SET_MISMATCH."""
@@ -99,12 +103,16 @@ class Gateway:
                 f"the body has {body.length} bytes; a float16 or float32 array of this proxy set "
                 f"has at most {max_body_size}",
             )
+        # A .npy body cannot be smaller than its cells, even if its length is unknown.
+        min_length = body.length or (0 if body.media_type in MAGIC_BY_MEDIA_TYPE else max_body_size)
+        self._budget.charge_start(request)
+        self._budget.check_attempt(request.site_name, min_length, None)
         session = UploadSession(secrets.token_hex(16), request, body, max_body_size)
         self.sessions[session.attempt_id] = session
         holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
         body_digest = self._compute_body_digest(request, body)
         attempt = Attempt(session.attempt_id, self._peers.node_index, holders, body_digest)
-        async with session.continue_at(0):
+        async with self._continue_at(session, 0):
             admission = await self._decide_unless_saved(
                 request,
                 self._store.run_optimistic_transaction(attempts.register_attempt, request, attempt),
@@ -113,6 +121,7 @@ class Gateway:
                 session.change_state(VerifyingRetry(admission.round_number))
             else:
                 await self._start_storing(session, attempt, previous_id, *admission)
+                self._budget.check_attempt(request.site_name, min_length, attempt.id)
         return session
 
     async def admit_body(self, attempt_id: str) -> None:
@@ -133,7 +142,7 @@ class Gateway:
 
         With `may_advance`, adopted stripes may move the offset past the chunk.
         """
-        async with session.continue_at(offset):
+        async with self._continue_at(session, offset):
             await self._abort_if_round_closed(session)
             await session.add_chunk(chunk)
             if not is_last:
@@ -182,6 +191,15 @@ class Gateway:
             await self._store.run_transaction(
                 attempts.abort_attempt, round_.number, site_by_attempt[attempt_id], attempt_id
             )
+
+    @asynccontextmanager
+    async def _continue_at(self, session: UploadSession, offset: int) -> AsyncIterator[None]:
+        async with session.continue_at(offset):
+            try:
+                yield
+            except ApiError as error:
+                self._budget.record_failure(session.request, session.attempt_id, error.code)
+                raise
 
     async def _decide_unless_saved(
         self, request: UploadRequest, decision: Awaitable[Outcome]

@@ -1,0 +1,77 @@
+"""An attempt that the cluster failed counts against no limit of its site, at any node."""
+
+import itertools
+import shutil
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE
+from petrel.simulation.local_cluster import LocalCluster
+from tests.server.raw_http import RawConnection, format_digest
+
+# One attempt costs more than the shared budget gains in ten seconds.
+IMAGE_COUNT, FINDING_COUNT = 1_200_000, 20
+BODY = CODES_MAGIC + b"\1".ljust(FINDING_COUNT, b"\0") + bytes(IMAGE_COUNT)
+SETTINGS = {"round.window_seconds": 3600, "limits.attempts_per_minute": 3}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    path = tmp_path_factory.mktemp("budget") / "cluster"
+    with LocalCluster(path, 3, IMAGE_COUNT, FINDING_COUNT, SETTINGS) as cluster:
+        cluster.add_sites(["idle"])
+        yield cluster
+
+
+def get_headers(cluster):
+    proxy_set = {"Petrel-Proxy-Set": cluster.operator.get_proxy_set().id}
+    return {"Idempotency-Key": "key", "Content-Type": CODES_MEDIA_TYPE, **proxy_set}
+
+
+def upload_body(cluster, site, node_index, headers=None):
+    with RawConnection(site, node_index) as connection:
+        headers = get_headers(cluster) | (headers or {})
+        return connection.send_request("PUT /v1/rounds/1/upload", headers, BODY)[0]
+
+
+def exhaust_shared_budget(cluster, site_name, node_index):
+    [site] = cluster.add_sites([site_name])
+    headers = {"Content-Digest": format_digest(b"")}
+    assert 429 in [upload_body(cluster, site, node_index, headers) for _ in range(3)]
+
+
+@contextmanager
+def fail_fragment_writes(cluster):
+    paths = [cluster.get_data_directory(index) / "fragments" for index in range(3)]
+    for path in paths:
+        shutil.rmtree(path)
+        path.touch()
+    yield
+    for path in paths:
+        path.unlink()
+
+
+def test_site_is_not_limited_after_the_holders_failed_its_attempts(cluster):
+    [site] = cluster.add_sites(["refused"])
+    with fail_fragment_writes(cluster):
+        statuses = [upload_body(cluster, site, index) for index in [0] * 6 + [1] * 3]
+    assert statuses == [503] * 9
+    exhaust_shared_budget(cluster, "repeating-0", 0)
+    assert upload_body(cluster, site, 0) == 201
+
+
+def test_site_is_not_limited_after_its_gateway_stopped(cluster):
+    [site] = cluster.add_sites(["interrupted"])
+    with RawConnection(site, 2) as connection:
+        headers = get_headers(cluster) | {"Upload-Length": len(BODY)}
+        assert connection.send_request("POST /v1/rounds/1/uploads", headers)[0] == 201
+    cluster.kill_node(2)
+    for poll_index in itertools.count():
+        if '"peer unreachable"' in cluster.get_log_path(1).read_text():
+            break
+        assert poll_index < 600
+        time.sleep(0.1)
+    exhaust_shared_budget(cluster, "repeating-1", 1)
+    assert upload_body(cluster, site, 1) == 201
