@@ -135,10 +135,12 @@ def test_source_gives_the_codes_of_the_clean_array(load, name):
 
 
 REFUSED_SOURCES = {
-    "logit in an array": (replace_value(-2), r"row 4, column 2 \('Nodule'\).*--input-scale logits"),
+    "logit in an array": (replace_value(-2), r"row 4, column 2 \('Nodule'\).*outside \[0, 1\]"),
+    "array of logits": (VALUES - 2, "row 0, column 0.*--input-scale logits"),
+    "table of logits": ((FRAME - 2).to_csv(), "line 2, column 'Edema'.*--input-scale logits"),
     "logit in a float16 array": (replace_value(1.5).astype(np.float16), r"row 4.*outside \[0, 1\]"),
     "infinity": (replace_value(np.inf), "row 4, column 2.*infinite"),
-    "logit in a table": (replace_cell("-2"), "line 6, column 'Nodule'.*--input-scale logits"),
+    "logit in a table": (replace_cell("-2"), r"line 6, column 'Nodule'.*outside \[0, 1\]"),
     "line after empty rows": (
         "Title\n" + replace_cell("7").replace(HEADER, HEADER + "\n \n"),
         "line 9,",

@@ -58,7 +58,7 @@ def test_column_options_map_ignore_and_select(tmp_path):
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("clinic\na\n", "no column is named 'name'.*--id-column with one of 'clinic'"),
+        ("clinic\na\n", "no column is named 'name'.*give that name to the column"),
         ("name,findings\n", "empty below its header"),
         ("name,findings\na,\n", "line 2: findings is empty"),
         ("name,findings\na,Edema,Mass\n", "line 2 has 3 columns.*quote each cell"),

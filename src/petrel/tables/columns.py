@@ -9,13 +9,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from petrel.protocol.names import find_name, is_unnamed, normalize_name
+from petrel.tables.id_columns import check_id_header, check_other_id_columns
 from petrel.tables.options import ColumnOptions, TableError, TableSchema
 from petrel.tables.source import SourceTable
 
-PROBABILITY_PREFIX = re.compile(r"^(prob|proba|probability)_")
+PROBABILITY_PREFIX = re.compile(r"(?i)^(prob|proba|probability)_")
 MAX_LISTED_NAME_COUNT = 30
-REMARK = re.compile(r"(?i)# .*|\W+|((grand |sub)?totals?|sum|mean|average|count):?")
-"""The ID cell of a comment, a separator line or a summary row."""
 
 IdColumnFinder = Callable[[SourceTable, list[int]], int]
 """Selects one of the candidates if none has a customary name, or raises TableError."""
@@ -30,6 +29,7 @@ class Selection:
     names: dict[int, str]
     """The name to read each other column as, without the ignored and the filler columns."""
     renamed_columns: set[int]
+    ignored_columns: list[int]
 
     def format_labels(self, column_indices: Sequence[int]) -> str:
         return format_names([self.table.get_label(index) for index in column_indices])
@@ -50,6 +50,7 @@ def select_columns(
         for index in _find_columns(table, name, "--ignore-column")
     }
     names = {i: name for i, name in enumerate(table.names) if i not in ignored} | renamed
+    skipped = [index for index in sorted(ignored - set(renamed)) if table.is_scalar(index)]
     if options.id_column is not None:
         id_column = _find_columns(table, options.id_column, "--id-column")[0]
     else:
@@ -61,11 +62,14 @@ def select_columns(
         keys = {normalize_name(names[index]): index for index in reversed(candidates)}
         customary = [keys[name] for name in schema.id_names if name in keys]
         id_column = customary[0] if customary else find_id_column(table, candidates)
+        others = [index for index in candidates if index != id_column]
+        check_other_id_columns(table, id_column, others, skipped, schema)
+    check_id_header(table, id_column, schema)
     names.pop(id_column, None)
     named_columns = [index for index, name in names.items() if not is_unnamed(name)]
-    table = _drop_filler_rows(table, id_column, named_columns)
+    table = _drop_filler_rows(table, id_column, named_columns, schema)
     names = {i: name for i, name in names.items() if i in named_columns or not _is_filler(table, i)}
-    return Selection(table, id_column, names, set(renamed))
+    return Selection(table, id_column, names, set(renamed), [i for i in skipped if i != id_column])
 
 
 def strip_probability_prefix(name: str) -> str:
@@ -92,7 +96,8 @@ def map_findings(selection: Selection, findings: Sequence[str]) -> tuple[dict[in
             first, second = (selection.format_labels([i]) for i in (first_index, column_index))
             raise TableError(
                 f"columns {first} and {second} both hold the finding {findings[finding_index]!r}; "
-                f"remove one, or pass --ignore-column column-{column_index + 1}"
+                f"they are column-{first_index + 1} and column-{column_index + 1}. Check which one "
+                "is meant, and remove the other or skip it with --ignore-column"
             )
     return {column: finding for finding, column in sources.items()}, other_columns
 
@@ -138,21 +143,42 @@ def _is_filler(table: SourceTable, column_index: int) -> bool:
     return not is_inner_column or set(pc.unique(cells).to_pylist()) - {""} != {"0", "1"}
 
 
-def _drop_filler_rows(table: SourceTable, id_column: int, value_columns: list[int]) -> SourceTable:
+def _drop_filler_rows(
+    table: SourceTable, id_column: int, value_columns: list[int], schema: TableSchema
+) -> SourceTable:
     """Drop empty rows, and the headers that concatenating several files repeats."""
-    ids = pc.utf8_ltrim(table.get_text(id_column), "\ufeff")
-    is_filler = np.array(pc.is_in(ids, pa.array(["", table.names[id_column]])))
+    header_names = [name for name in _fold_cells(pa.array(table.names)).to_pylist() if name]
+    text_names = [name for name in [*header_names, *schema.id_names] if not name.isdecimal()]
+    ids = _fold_cells(table.get_text(id_column))
+    is_filler = np.array(pc.is_in(ids, pa.array(["", *text_names])))
     if not is_filler.any():
         return table
     candidates = table.select_rows(is_filler)
-    for index in value_columns:
-        cells = pc.utf8_ltrim(candidates.get_text(index), "\ufeff")
-        is_header = np.asarray(pc.equal(cells, table.names[index]))
+    has_id = np.asarray(pc.not_equal(ids.filter(is_filler), ""))
+    for index in [id_column, *value_columns]:
+        if not table.is_scalar(index):
+            continue
+        cells = _fold_cells(candidates.get_text(index))
+        is_header = np.asarray(pc.equal(cells, _fold_cells(pa.array([table.names[index]]))[0]))
         if not (is_empty := is_header | candidates.find_empty_cells(index)).all():
+            row_index = int(is_empty.argmin())
+            if has_id[row_index] or cells[row_index].as_py() in text_names:
+                raise TableError(describe_other_header(candidates.describe_row(row_index)))
             raise TableError(
-                f"{candidates.describe_cell(int(is_empty.argmin()), id_column)}: the row has "
-                "values but no ID; add the ID or delete the row"
+                f"{candidates.describe_cell(row_index, id_column)}: the row has values but no ID; "
+                "add the ID, or delete the row if it is a total or a note"
             )
     if is_filler.all():
         raise TableError("the table is empty; expected one row per ID")
     return table.select_rows(~is_filler)
+
+
+def describe_other_header(location: str) -> str:
+    return (
+        f"{location} is a header with other columns, or another order, than the first one, so the "
+        "rows below it would be misread; write all parts of the file with the same columns"
+    )
+
+
+def _fold_cells(cells: pa.Array) -> pa.Array:
+    return pc.utf8_lower(pc.utf8_ltrim(cells, "\ufeff"))

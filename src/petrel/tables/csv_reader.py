@@ -21,9 +21,10 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from petrel.protocol.names import normalize_name
-from petrel.tables.columns import find_value_name, strip_probability_prefix
+from petrel.tables.columns import describe_other_header, find_value_name, strip_probability_prefix
+from petrel.tables.id_columns import describe_missing_header, resembles_ids
 from petrel.tables.options import ColumnOptions, TableError, TableSchema
-from petrel.tables.source import SourceTable
+from petrel.tables.source import LABEL_WORDS, SourceTable
 
 DELIMITERS = ",;\t|"
 MAX_TITLE_LINE_COUNT = 30
@@ -31,6 +32,7 @@ MAX_HEADER_BYTES = 2**18
 MAX_COLUMN_COUNT = 1024
 LINE = re.compile(rb"([^\r\n]*)(?:\r*\n|\r|$)")
 NUMBER = re.compile(r"[\d.,_e+]*")
+FRACTION = re.compile(r"-?\d*[.,]\d+(e[+-]?\d+)?")
 ENCODING_REMEDY = "the text is not UTF-8; save the file as CSV UTF-8, or convert it with iconv"
 
 
@@ -54,6 +56,7 @@ def read_csv(content: bytes, schema: TableSchema, options: ColumnOptions) -> Sou
         )
     if header.next_offset == len(content):
         raise TableError("the file is empty below its header; expected one row per ID")
+    _check_first_lines(content, header, schema)
     names = [" ".join(cell.strip().splitlines()) for cell in header.cells]
     body = pa.py_buffer(content)[header.next_offset :]
     table = _parse_plain_body(body, header, names, schema)
@@ -168,18 +171,76 @@ def _even_out_rows(content: bytes, header: Record, schema: TableSchema) -> bytes
     for record in _read_records(content, header.delimiter, header, is_strict=True):
         used_count = _count_used_cells(record.cells)
         if used_count > column_count or (used_count and len(record.cells) < min_count):
-            remedy = (
-                f"quote each cell that contains {header.delimiter!r}, and with decimal commas, "
-                "separate the columns with semicolons"
-                if used_count > column_count
-                else "the file may be truncated, so write it again; delete a row that is a note"
-            )
-            raise TableError(
-                f"line {record.line_number} has {len(record.cells)} columns, but the header on "
-                f"line {header.line_number} has {column_count}; {remedy}"
-            )
+            raise TableError(_describe_irregular_row(content, header, record, schema))
         writer.writerow(record.cells[:used_count] + [""] * (column_count - used_count))
     return output.getvalue().encode()
+
+
+def _describe_irregular_row(
+    content: bytes, header: Record, record: Record, schema: TableSchema
+) -> str:
+    column_count = len(header.cells)
+    header_keys = set(map(normalize_name, header.cells))
+    if any(key in header_keys for key in map(normalize_name, record.cells) if not _is_number(key)):
+        return describe_other_header(f"line {record.line_number}")
+    is_first_row_longer = (
+        record.line_number == header.next_line_number and len(record.cells) == column_count + 1
+    )
+    is_quoted = (
+        content.startswith(b'"', header.next_offset) and header.delimiter not in (record.cells[0])
+    )
+    if is_first_row_longer and (is_quoted or header_keys.isdisjoint(schema.id_names)):
+        remedy = (
+            "the first column has no name, as R's write.table saves row names. Put the IDs in a "
+            f"column {schema.id_names[0]!r}, and write the table with row.names = FALSE"
+        )
+    elif _count_used_cells(record.cells) > column_count:
+        remedy = (
+            f"quote each cell that contains {header.delimiter!r}, and with decimal commas, "
+            "separate the columns with semicolons"
+        )
+    else:
+        remedy = "the file may be truncated, so write it again; delete a row that is a note"
+    return (
+        f"line {record.line_number} has {len(record.cells)} columns, but the header on "
+        f"line {header.line_number} has {column_count}; {remedy}"
+    )
+
+
+def _is_number(key: str) -> bool:
+    return NUMBER.fullmatch(key) is not None
+
+
+def _check_first_lines(content: bytes, header: Record, schema: TableSchema) -> None:
+    """Raise TableError if the delimiter is a space, or a row would be skipped as a title."""
+    first_line = LINE.match(content, header.next_offset)
+    words = first_line[1].decode(errors="replace").split() if first_line else []
+    names = header.cells[0].replace('"', " ").split()
+    if len(header.cells) == 1 and 1 < len(names) <= len(words):
+        has_value = _is_number(words[-1].lstrip("-")) or words[-1].lower() in LABEL_WORDS
+        has_id_name = normalize_name(names[0]) in schema.id_names
+        has_value_name = find_value_name(names[-1], schema.value_names) is not None
+        is_one_name = normalize_name(header.cells[0]) in schema.id_names
+        if (has_value_name or (has_id_name and has_value)) and not is_one_name:
+            raise TableError(
+                f"line {header.line_number}: the columns are separated by spaces; separate them "
+                "with commas, semicolons or tabs"
+            )
+    # A header with fractions is a row of a transposed table, which the caller reports.
+    if header.line_number == 1 or any(map(FRACTION.fullmatch, header.cells)):
+        return
+    rows = islice(_read_records(content, header.delimiter, header), MAX_TITLE_LINE_COUNT)
+    ids = [row.cells[0].strip() for row in rows if row.cells]
+    for record in _read_records(content, header.delimiter):
+        if record.line_number >= header.line_number:
+            return
+        used_count = _count_used_cells(record.cells)
+        is_full = used_count >= _count_used_cells(header.cells)
+        if used_count and (is_full or resembles_ids(record.cells[0].strip(), ids)):
+            raise TableError(
+                f"line {record.line_number} looks like a row, but the header is on line "
+                f"{header.line_number}; move the header to line 1, and delete any title"
+            )
 
 
 def _count_used_cells(cells: list[str]) -> int:
@@ -200,7 +261,7 @@ def _find_header(content: bytes, schema: TableSchema, options: ColumnOptions) ->
             not known_names.isdisjoint([key, strip_probability_prefix(key)]) for key in keys if key
         )
         # The first cell tells nothing: a header may leave it empty, and a row starts with its ID.
-        text_count = sum(NUMBER.fullmatch(key) is None for key in keys[1:])
+        text_count = sum(not _is_number(key) for key in keys[1:])
         return known_count, text_count, -record.line_number
 
     candidates = [
@@ -209,17 +270,18 @@ def _find_header(content: bytes, schema: TableSchema, options: ColumnOptions) ->
         for record in islice(_read_records(content, delimiter), MAX_TITLE_LINE_COUNT + 1)
         if record.cells
     ]
-    if not any(score_header(record)[0] for record in candidates) and any(
-        _is_data_row(record) for record in candidates if record.line_number == 1
-    ):
-        example = ",".join([schema.id_names[0], *(schema.value_names or ["FINDING", "..."])])
-        raise TableError(
-            f"line 1 holds values, so the file has no header; name the columns in a first line "
-            f"such as {example}"
-        )
     if not candidates:
         raise TableError("the file has no header line")
-    return max(candidates, key=score_header)
+    header = max(candidates, key=score_header)
+    # The user's names do not count here: they may be values that an earlier error has listed.
+    schema_names = set(map(normalize_name, [*schema.id_names, *schema.value_names]))
+    text_names = {name for name in schema_names if not _is_number(name)}
+    if text_names.isdisjoint(map(strip_probability_prefix, header.cells)):
+        other_names = [cell for cell in header.cells if normalize_name(cell) not in schema_names]
+        first_lines = [record for record in candidates if record.line_number == 1]
+        if any(map(FRACTION.fullmatch, other_names)) or any(map(_is_data_row, first_lines)):
+            raise TableError(describe_missing_header(schema))
+    return header
 
 
 def _is_data_row(record: Record) -> bool:

@@ -10,9 +10,11 @@ import pyarrow.compute as pc
 
 from petrel.protocol.names import has_formula, is_unnamed, normalize_name
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
-from petrel.tables.columns import REMARK, Selection, format_names, select_columns
+from petrel.tables.columns import PROBABILITY_PREFIX, Selection, select_columns
 from petrel.tables.files import prefix_errors, read_table
+from petrel.tables.id_columns import FILE_NAME, ID_NAME, check_id_header
 from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError, TableSchema
+from petrel.tables.remarks import find_irregular_id_row, find_remark_row, find_summary_row
 from petrel.tables.source import CellError, SourceTable
 
 SCHEMA = TableSchema(IMAGE_ID_NAMES, allows_short_rows=True)
@@ -22,14 +24,11 @@ NAME_RULE = (
     f"expected 1 to {MAX_NAME_LENGTH} printable characters, with no =, +, - or @ at the start or "
     "after a semicolon, where a spreadsheet would read a formula"
 )
-ID_NAME = re.compile(r"^id_|id$|name$|path$|image|img|file")
 METADATA_NAME = re.compile(
     r"(patient_?)?(sex|gender|age(_approx)?|id)|.+_u?id|fold|split|view(_position)?|index|comments?"
     r"|notes?"
 )
 """Such a column can be empty or hold only 0 and 1, as a finding does."""
-NOTE = re.compile(r".*\s(?!.*\.[A-Za-z]{2,5}$).*")
-"""Several words that do not end in a file extension."""
 
 
 def read_proxy_table(
@@ -39,10 +38,13 @@ def read_proxy_table(
     with prefix_errors(path):
         table = read_table(path, SCHEMA, options, MAX_FILE_SIZE)
         selection = select_columns(table, SCHEMA, options, _find_id_column)
-        image_ids = _read_image_ids(selection.table, selection.id_column)
+        image_ids = _read_image_ids(selection)
         if not findings:
             _check_finding_columns(selection)
-            findings = list(selection.names.values())
+            findings = [
+                name if index in selection.renamed_columns else PROBABILITY_PREFIX.sub("", name)
+                for index, name in selection.names.items()
+            ]
         check_finding_names(findings)
         return image_ids, list(findings)
 
@@ -51,6 +53,7 @@ def _find_id_column(table: SourceTable, candidates: list[int]) -> int:
     """Accept only the first column after any row counter, if its name suggests IDs."""
     for index in candidates:
         if not is_unnamed(table.names[index]):
+            check_id_header(table, index, SCHEMA)
             # With a digit, it is more probably the first ID of a file without a header.
             name = normalize_name(table.names[index])
             if ID_NAME.search(name) and not re.search(r"[\d.]", name):
@@ -59,8 +62,8 @@ def _find_id_column(table: SourceTable, candidates: list[int]) -> int:
         if not pc.all(pc.match_substring_regex(table.get_text(index), r"^\d*$")).as_py():
             return index
     raise TableError(
-        "no column is named 'image_id'; add a header line with that name, or pass --id-column "
-        f"with one of {format_names([table.get_label(index) for index in candidates])}"
+        "no column is named 'image_id'; if the file has a header, give that name to the column of "
+        "image IDs, and otherwise add a header line"
     )
 
 
@@ -108,7 +111,8 @@ def check_finding_names(findings: Sequence[str]) -> None:
             raise TableError(f"the column name {finding!r} occurs more than once")
 
 
-def _read_image_ids(table: SourceTable, id_column: int) -> list[str]:
+def _read_image_ids(selection: Selection) -> list[str]:
+    table, id_column = selection.table, selection.id_column
     if table.row_count > MAX_IMAGE_COUNT:
         raise TableError(f"the table has more than the limit of {MAX_IMAGE_COUNT:,} images")
     image_ids: list[str] = table.get_text(id_column).to_pylist()
@@ -126,23 +130,24 @@ def _read_image_ids(table: SourceTable, id_column: int) -> list[str]:
                 f"{describe_id(row_index)} repeats {table.describe_row(first_row)}; keep one row "
                 "per image, or select another column with --id-column"
             )
-    if (remark_row := _find_remark_row(image_ids)) is not None:
+    if (row := find_remark_row(image_ids)) is not None:
         raise TableError(
-            f"{describe_id(remark_row)} looks like a total or a note, not an image; delete the row"
+            f"{describe_id(row)} looks like a total or a note, not an image; delete the row"
+        )
+    row = find_irregular_id_row(image_ids)
+    if row is None:
+        finding_columns = [
+            index
+            for index, name in selection.names.items()
+            if table.is_scalar(index) and not METADATA_NAME.fullmatch(normalize_name(name))
+        ]
+        row = find_summary_row(table, finding_columns)
+    if row is not None and not FILE_NAME.fullmatch(image_ids[row]):
+        raise TableError(
+            f"{describe_id(row)} differs from the other rows, so it is probably a total or a note, "
+            "not an image; delete the row. An image with such a row must stand between others"
         )
     return image_ids
-
-
-def _find_remark_row(image_ids: list[str]) -> int | None:
-    """Return a row with a total or a comment, or the first of the notes that end the table."""
-    for row_index, image_id in enumerate(image_ids):
-        if REMARK.fullmatch(image_id):
-            return row_index
-    if not NOTE.fullmatch(image_ids[-1]):
-        return None
-    note_rows = [index for index, image_id in enumerate(image_ids) if NOTE.fullmatch(image_id)]
-    is_footer = len(note_rows) == len(image_ids) - note_rows[0] < note_rows[0]
-    return note_rows[0] if is_footer else None
 
 
 def _is_valid_name(name: str) -> bool:

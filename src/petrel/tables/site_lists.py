@@ -9,17 +9,17 @@ from pathlib import Path
 
 from petrel.protocol.admin_messages import Rosters, check_name
 from petrel.protocol.errors import ApiError
-from petrel.protocol.names import find_name, match_findings, normalize_name
+from petrel.protocol.names import match_findings, normalize_name
 from petrel.tables.columns import (
-    REMARK,
     Selection,
-    describe_unmapped_columns,
+    find_value_name,
     format_names,
     map_findings,
     select_columns,
 )
 from petrel.tables.files import prefix_errors, read_table
 from petrel.tables.options import ColumnOptions, TableError, TableSchema
+from petrel.tables.remarks import find_detached_row, find_remark_row, find_summary_row
 from petrel.tables.source import LABEL_WORDS, SourceTable
 
 LIST_COLUMN_NAME = "findings"
@@ -30,6 +30,12 @@ SCHEMA = TableSchema(
 )
 MAX_FILE_SIZE = 2**26
 APPROVALS = {"": False} | {word: value == "1" for word, value in LABEL_WORDS.items()}
+APPROVAL_NAME = re.compile("(?i)finding|approv|allow|permit|exclu|except|deni|deny|restrict")
+CONTACT_NAME = re.compile(
+    r"((site|hospital|contact)_)?(city|town|region|state|country|address|location|zip|postcode"
+    r"|contact|person|e_?mail|phone|time_?zone|id|code|number)"
+)
+"""The only columns that are ignored unasked in a table that approves every finding."""
 
 logger = logging.getLogger(__name__)
 
@@ -42,25 +48,40 @@ def read_site_list(path: Path, findings: Sequence[str], options: ColumnOptions) 
         table = selection.table
         cells = table.get_text(selection.id_column).to_pylist()
         site_names = [re.sub("[\xa0\t\r\n]+", " ", cell) for cell in cells]
+        _check_last_rows(selection, site_names, findings)
         _check_site_names(table, site_names)
         return dict(zip(site_names, _read_rosters(selection, findings), strict=True))
 
 
 def _refuse_missing_names(table: SourceTable, candidates: list[int]) -> int:
     raise TableError(
-        "no column is named 'name'; add a header line with that name, or pass --id-column with "
-        f"one of {format_names([table.get_label(index) for index in candidates])}"
+        "no column is named 'name'; if the file has a header, give that name to the column of site "
+        "names, and otherwise add a header line"
     )
+
+
+def _check_last_rows(selection: Selection, site_names: list[str], findings: Sequence[str]) -> None:
+    table = selection.table
+    columns = [index for index in selection.names if table.is_scalar(index)]
+    flag_columns = [i for i in columns if find_value_name(selection.names[i], findings) is not None]
+    is_last_row_empty = all(table.find_empty_cells(index)[-1] for index in columns)
+    for row_index in (
+        find_remark_row(site_names),
+        find_summary_row(table, flag_columns),
+        find_detached_row(table, columns) if columns == list(selection.names) else None,
+        table.row_count - 1 if flag_columns and is_last_row_empty else None,
+    ):
+        if row_index is not None:
+            raise TableError(
+                f"{table.describe_row(row_index)}: {site_names[row_index][:40]!r} looks like a "
+                "total or a note, not a site; delete the row. A site's row must follow the others "
+                "directly, and be filled in as they are"
+            )
 
 
 def _check_site_names(table: SourceTable, site_names: list[str]) -> None:
     first_rows: dict[str, int] = {}
     for row_index, name in enumerate(site_names):
-        if REMARK.fullmatch(name):
-            raise TableError(
-                f"{table.describe_row(row_index)}: {name[:40]!r} looks like a total or a note, not "
-                "a site; delete the row"
-            )
         try:
             check_name(name)
         except ApiError as error:
@@ -75,34 +96,99 @@ def _check_site_names(table: SourceTable, site_names: list[str]) -> None:
 def _read_rosters(selection: Selection, findings: Sequence[str]) -> list[list[str] | None]:
     table, row_indices = selection.table, range(selection.table.row_count)
     lists = {i: n for i, n in selection.names.items() if normalize_name(n) == LIST_COLUMN_NAME}
-    if list_columns := map_findings(replace(selection, names=lists), [LIST_COLUMN_NAME])[0]:
-        [column_index] = list_columns
-        return [_parse_list(table, index, column_index, findings) for index in row_indices]
-    finding_indices, other_columns = map_findings(selection, findings)
-    if unmapped := [i for i in other_columns if _may_hold_approvals(table, i, findings)]:
-        raise TableError(
-            f"{describe_unmapped_columns(selection, unmapped, findings)}; for a column that lists "
-            f"them, pass --column SOURCE={LIST_COLUMN_NAME}"
-        )
-    if other_columns:
-        logger.warning("Ignored the columns %s.", selection.format_labels(other_columns))
-    if not finding_indices:
-        return [None] * table.row_count
+    list_columns = map_findings(replace(selection, names=lists), [LIST_COLUMN_NAME])[0]
+    others = {index: name for index, name in selection.names.items() if index not in lists}
+    finding_indices, other_columns = map_findings(replace(selection, names=others), findings)
+    _check_unread_columns(selection, other_columns, findings, bool(lists or finding_indices))
     approvals = {
         findings[finding_indices[index]]: _parse_approvals(table, index)
         for index in sorted(finding_indices, key=finding_indices.__getitem__)
     }
-    return [[name for name, flags in approvals.items() if flags[index]] for index in row_indices]
+    rosters: list[list[str] | None] = [None] * table.row_count
+    if list_columns:
+        [column_index] = list_columns
+        rosters = [_parse_list(table, index, column_index, findings) for index in row_indices]
+    elif approvals:
+        rosters = [[name for name, flags in approvals.items() if flags[i]] for i in row_indices]
+    for index, finding_index in finding_indices.items():
+        finding = findings[finding_index]
+        _check_agreement(table, rosters, index, finding, dict(enumerate(approvals[finding])))
+    for index in selection.ignored_columns:
+        if (similar := _find_similar_name(table.names[index], findings)) is not None:
+            cells = table.get_text(index).to_pylist()
+            denials = [i for i in row_indices if cells[i] and APPROVALS.get(cells[i].lower()) == 0]
+            _check_agreement(table, rosters, index, similar, dict.fromkeys(denials, False))
+    if other_columns:
+        logger.warning("Ignored the columns %s.", selection.format_labels(other_columns))
+    return rosters
+
+
+def _check_agreement(
+    table: SourceTable,
+    rosters: list[list[str] | None],
+    column_index: int,
+    finding: str,
+    approvals_by_row: dict[int, bool],
+) -> None:
+    for row_index, is_approved in approvals_by_row.items():
+        roster = rosters[row_index]
+        if (roster is None or finding in roster) != is_approved:
+            raise TableError(
+                f"{table.describe_cell(row_index, column_index)}: the cell "
+                f"{'approves' if is_approved else 'denies'} {finding!r}, and another column of the "
+                "row says the opposite; correct the row so that they agree"
+            )
+
+
+def _check_unread_columns(
+    selection: Selection, other_columns: list[int], findings: Sequence[str], has_approvals: bool
+) -> None:
+    """Raise TableError if leaving a column unread could approve a site for too much."""
+    table = selection.table
+    mapping_remedy = (
+        f"--column SOURCE={LIST_COLUMN_NAME} reads a column that lists the approved findings, and "
+        f"--column SOURCE=FINDING one with yes or no. The findings are {format_names(findings)}"
+    )
+    suspect_columns = other_columns if has_approvals else other_columns + selection.ignored_columns
+    if unmapped := [i for i in suspect_columns if _may_hold_approvals(table, i, findings)]:
+        remedy = (
+            "skip a column that restricts no site with --ignore-column"
+            if has_approvals
+            else f"if they restrict no site, add a column {LIST_COLUMN_NAME!r} with * in each row"
+        )
+        raise TableError(
+            f"the unmapped columns {selection.format_labels(unmapped)} could hold approvals; "
+            f"{remedy}. {mapping_remedy}"
+        )
+    unknown = [
+        i for i in other_columns if not CONTACT_NAME.fullmatch(normalize_name(table.names[i]))
+    ]
+    if unknown and not has_approvals:
+        raise TableError(
+            f"the columns {selection.format_labels(unknown)} are unmapped, so every site would be "
+            f"approved for every finding; if that is right, add a column {LIST_COLUMN_NAME!r} "
+            f"with * in each row. {mapping_remedy}"
+        )
+
+
+def _find_similar_name(name: str, candidates: Sequence[str]) -> str | None:
+    keys = {normalize_name(candidate): candidate for candidate in candidates}
+    matches = difflib.get_close_matches(normalize_name(name), keys, 1, 0.8)
+    return keys[matches[0]] if matches else None
 
 
 def _may_hold_approvals(table: SourceTable, column_index: int, findings: Sequence[str]) -> bool:
-    """Ignoring such a column could approve a site for more or fewer findings than intended."""
-    name = normalize_name(table.names[column_index])
-    if difflib.get_close_matches(name, map(normalize_name, [*findings, LIST_COLUMN_NAME]), 1, 0.8):
+    """Whether the column has only yes and no, or its name or a cell mentions a finding."""
+    name = table.names[column_index]
+    if CONTACT_NAME.fullmatch(normalize_name(name)):
+        return False
+    if _find_similar_name(name, [*findings, LIST_COLUMN_NAME]) or APPROVAL_NAME.search(name):
         return True
-    cells = {cell.casefold() for cell in table.get_text(column_index).to_pylist()} - {""}
-    items = {item for cell in cells for item in _split_list(cell, findings)}
-    has_finding = any(find_name(item, findings) is not None for item in items)
+    cells = {str(cell).strip().casefold() for cell in table.columns[column_index].to_pylist()}
+    cells -= {"", "none"}
+    words = "_".join(re.findall(r"[^\W_]+", normalize_name(" ".join([name, *cells]))))
+    keys = ("_".join(re.findall(r"[^\W_]+", normalize_name(finding))) for finding in findings)
+    has_finding = any(f"_{key}_" in f"_{words}_" for key in keys if not key.isdecimal())
     return has_finding or (bool(cells) and cells <= APPROVALS.keys())
 
 
@@ -119,7 +205,7 @@ def _parse_list(
     if not names:
         raise TableError(
             f"{table.describe_row(row_index)}: findings is empty; expected names separated by ; "
-            "or * for all"
+            "or * for all. Delete the row if it is a note"
         )
     try:
         return None if names == ["*"] else match_findings(names, findings)

@@ -58,9 +58,9 @@ class SourceTable:
         columns = [column.filter(is_selected) for column in self.columns]
         return replace(self, columns=columns, row_indices=self.row_indices[is_selected])
 
-    def get_text(self, column_index: int) -> Any:
+    def get_text(self, column_index: int, max_row_count: int | None = None) -> Any:
         """Return the cells as trimmed text; a null is empty."""
-        column = self.columns[column_index]
+        column = self.columns[column_index][:max_row_count]
         try:
             return pc.utf8_trim_whitespace(column.cast(pa.string())).fill_null("")
         except pa.ArrowException:
@@ -68,6 +68,11 @@ class SourceTable:
                 f"column {self.get_label(column_index)!r} has type {column.type}; expected one "
                 "number or one ID per cell, or skip it with --ignore-column"
             ) from None
+
+    def is_scalar(self, column_index: int) -> bool:
+        """Whether the cells are text or numbers, as opposed to lists or an image's bytes."""
+        column_type = self.columns[column_index].type
+        return not pa.types.is_nested(column_type) and "binary" not in str(column_type)
 
     def find_empty_cells(self, column_index: int) -> NDArray[np.bool_]:
         text = pc.ascii_lower(self.get_text(column_index))

@@ -9,10 +9,10 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from petrel.client.proxy_set import ProxySet
+from petrel.tables.id_columns import IMAGE_EXTENSION
 
 UNKNOWN_ROW = -1
 AMBIGUOUS_ROW = -2
-IMAGE_EXTENSION = r"\.(png|jpe?g|dcm|dicom|tiff?|bmp|gif|webp|npy|nii(\.gz)?)$"
 
 
 class ImageIndex:

@@ -16,12 +16,19 @@ from petrel.client.predictions.image_index import AMBIGUOUS_ROW, ImageIndex
 from petrel.client.predictions.options import ReadOptions
 from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
 from petrel.client.proxy_set import ProxySet
-from petrel.protocol.names import find_name, is_unnamed
-from petrel.tables.columns import describe_unmapped_columns, map_findings, select_columns
-from petrel.tables.options import ColumnOptions, TableError
+from petrel.protocol.names import find_name, is_unnamed, normalize_name
+from petrel.tables.columns import (
+    Selection,
+    describe_unmapped_columns,
+    map_findings,
+    select_columns,
+)
+from petrel.tables.id_columns import describe_two_id_columns, is_row_counter, sample_cells
+from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError
 from petrel.tables.source import SourceTable, convert_table
 
 MAX_THREAD_COUNT = 4
+MAX_CANDIDATE_COUNT = 8
 REPEAT_TOLERANCE = 2e-3
 """Relative. Scoring one image on two GPUs can differ by a float16 rounding step."""
 
@@ -58,6 +65,8 @@ def match_table(
     find_id_column = partial(_find_id_column, proxy_set, image_index)
     selection = select_columns(table, build_schema(proxy_set), options, find_id_column)
     finding_indices, other_columns = map_findings(selection, proxy_set.findings)
+    if options.id_column is None:
+        _check_id_column(selection, other_columns, image_index)
     if other_columns or not finding_indices:
         raise TableError(describe_unmapped_columns(selection, other_columns, proxy_set.findings))
     table = selection.table
@@ -106,24 +115,49 @@ def _check_orientation(table: SourceTable, proxy_set: ProxySet) -> None:
 def _find_id_column(
     proxy_set: ProxySet, image_index: ImageIndex, table: SourceTable, candidates: list[int]
 ) -> int:
-    """Prefer a named column with known IDs to an unnamed one."""
-    for index in sorted(candidates, key=lambda index: is_unnamed(table.names[index]))[:8]:
-        cells = table.get_text(index)[:1000]
-        cells = cells.filter(pc.not_equal(cells, ""))
-        # A row counter must not match IDs such as 0000, 0001: that would match by position.
-        # pandas counts from 0, and R writes an unnamed column that counts from 1.
-        start = int(is_unnamed(table.names[index]) and cells[:1].to_pylist() == ["1"])
-        row_counter = pa.array(np.arange(start, start + len(cells))).cast(pa.string())
-        is_row_counter = pc.all(pc.equal(cells, row_counter)).as_py()
-        find_rows = image_index.find_exact_rows if is_row_counter else image_index.find_rows
-        row_indices = find_rows(cells)
-        match_count = len(set(row_indices[row_indices >= 0])) + sum(row_indices == AMBIGUOUS_ROW)
-        if 2 * match_count >= max(1, len(cells)):
+    """Prefer a named column with known IDs to an unnamed one, and either to a row counter."""
+
+    def rank_column(index: int) -> tuple[bool, bool]:
+        return is_row_counter(table, index), is_unnamed(table.names[index])
+
+    for index in sorted(filter(table.is_scalar, candidates[:MAX_CANDIDATE_COUNT]), key=rank_column):
+        if _match_sample(table, index, image_index) is not None:
             return index
     raise TableError(
         "no column holds the image IDs, and rows are never matched by position; add a column "
-        f"'image_id' with IDs such as {proxy_set.image_ids[0]!r}, or pass --id-column"
+        f"'image_id' with IDs such as {proxy_set.image_ids[0]!r}"
     )
+
+
+def _match_sample(
+    table: SourceTable, column_index: int, image_index: ImageIndex
+) -> NDArray[np.int32] | None:
+    """Return the proxy set's rows for the first cells, if at least half are distinct images."""
+    row_indices = image_index.find_rows(sample_cells(table, column_index))
+    match_count = len(set(row_indices[row_indices >= 0])) + sum(row_indices == AMBIGUOUS_ROW)
+    return row_indices if 2 * match_count >= max(1, len(row_indices)) else None
+
+
+def _check_id_column(
+    selection: Selection, other_columns: list[int], image_index: ImageIndex
+) -> None:
+    """Raise TableError if the selected column could be a number that matches IDs by chance."""
+    table, id_column = selection.table, selection.id_column
+    ids = sample_cells(table, id_column)
+    is_numeric = pc.all(pc.utf8_is_digit(ids)).as_py()
+    ignored = [i for i in selection.ignored_columns if is_numeric and not is_row_counter(table, i)]
+    for index in [*filter(table.is_scalar, other_columns), *ignored][:MAX_CANDIDATE_COUNT]:
+        rows = _match_sample(table, index, image_index)
+        if rows is not None and not np.array_equal(rows, image_index.find_rows(ids)):
+            raise TableError(describe_two_id_columns(table, id_column, index))
+    name = normalize_name(table.names[id_column])
+    if (name == "id" or name not in IMAGE_ID_NAMES) and is_row_counter(table, id_column):
+        is_position = np.array_equal(image_index.find_exact_rows(ids), np.arange(len(ids)))
+        if not is_position:
+            raise TableError(
+                f"column {table.get_label(id_column)!r} counts the rows, and rows are never "
+                "matched by position; write each image's ID in a column 'image_id'"
+            )
 
 
 def _find_rows(
@@ -138,7 +172,7 @@ def _find_rows(
     elif is_unknown.all():
         cause = (
             "unknown image ID, as in every row; the column has another spelling or other images. "
-            f"Select another with --id-column, or write IDs such as {proxy_set.image_ids[0]!r}"
+            f"Write IDs such as {proxy_set.image_ids[0]!r}"
         )
     else:
         cause = (

@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 from petrel.client.errors import PredictionError
 from petrel.client.predictions.options import InputScale
 
+MIN_RESCALED_SHARE = 0.1
+
 
 def convert_to_probabilities(
     values: NDArray[Any], input_scale: InputScale, describe_cell: Callable[..., str]
@@ -40,9 +42,20 @@ def convert_to_probabilities(
             "uncertain); upload the scores that the model gives the proxy images"
         )
     raise PredictionError(
-        f"{describe_cell(*index)}: the value is outside [0, 1]; if the values are logits, pass "
-        "--input-scale logits, and if they are percentages, divide them by 100"
+        f"{describe_cell(*index)}: the value is outside [0, 1]; {_suggest_remedy(values)}"
     )
+
+
+def _suggest_remedy(values: NDArray[Any]) -> str:
+    """Suggest another scale only if many values need it, since it changes every value."""
+    min_count = max(2, MIN_RESCALED_SHARE * np.isfinite(values).sum())
+    negative_values = values[values < 0]
+    # One repeated negative value is a marker for no value, such as -1 or -999.
+    if len(negative_values) >= min_count and np.ptp(negative_values) > 0:
+        return "if the values are logits, pass --input-scale logits"
+    if not len(negative_values) and (values > 1).sum() >= min_count:
+        return "if the values are percentages, divide them by 100"
+    return "write a probability, or NaN to abstain"
 
 
 def _are_uncertain_labels(values: NDArray[Any]) -> bool:
