@@ -258,6 +258,25 @@ def test_update_and_converted_uploads_survive_the_loss_of_a_node(tmp_path):
         assert network.list_actions().count("proxy-set.update") == 1
 
 
+def test_scores_on_added_cells_count_if_the_round_closes_during_the_upload(tmp_path):
+    with start_small_network(tmp_path, 1) as network, network.create_client(7) as client:
+        operator = network.operator
+        network.upload_round(range(7))
+        update = operator.prepare_proxy_set_update(join_image_ids(NEW_IDS), NEW_FINDINGS)
+        operator.update_proxy_set(update)
+        values = create_predictions(client.accept_proxy_set().shape, 0)
+
+        def close_first_round(*_):
+            if operator.get_round(1).state == "open":
+                network.close_round(1)
+
+        receipt = client.upload_predictions(values, on_progress=close_first_round)
+
+        assert (receipt.round, receipt.round_proxy_set) == (2, None)
+        network.publish_round(range(7))
+        assert operator.get_site_categories().sites["site-7"][1] != "abstained"
+
+
 def test_exclusion_follows_its_finding():
     keyring, transaction = Keyring("id", lambda: {1: bytes(32)}), Transaction(Snapshot())
     round_ = records.Round(3, NOW, Settings(), 2, 3, NOW, proxy_set_number=1)

@@ -29,6 +29,8 @@ class ProxySet:
     image_count: int
     findings: list[str]
     image_id_file: bytes = field(repr=False)
+    number: int = 0
+    """Counts the cluster's sets from 0."""
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -96,7 +98,7 @@ def load_proxy_set(info: ProxySetInfo, transport: Transport, state: StateDirecto
     path = state.get_proxy_set_path(info.id)
     content = state.read_cache(path)
     if content is not None and compute_proxy_set_id(content, info.findings) == info.id:
-        return ProxySet(info.id, info.image_count, info.findings, content)
+        return ProxySet(info.id, info.image_count, info.findings, content, info.number)
     proxy_set = download_proxy_set(info, transport)
     state.write_cache(path, proxy_set.image_id_file)
     return proxy_set
@@ -108,4 +110,4 @@ def download_proxy_set(info: ProxySetInfo, transport: Transport) -> ProxySet:
     content = download_file(transport, f"/v1/proxy-sets/{info.id}/image-ids", max_size)
     if compute_proxy_set_id(content, info.findings) != info.id:
         raise VerificationError(f"the downloaded image IDs do not match proxy set {info.id}")
-    return ProxySet(info.id, info.image_count, info.findings, content)
+    return ProxySet(info.id, info.image_count, info.findings, content, info.number)

@@ -209,9 +209,9 @@ class Client:
         except HistoryForkError as error:
             logger.warning("%s", error)
         with self.transport.override_retry_seconds(retry_seconds):
-            current_id = enrolment.current_id or enrolment.proxy_set.id
+            target_id = self._select_upload_set(predictions.proxy_set, enrolment).id
             convert = partial(self._convert_predictions, predictions)
-            proxy_set_id, body = select_body(self.state, enrolment.site, current_id, convert)
+            proxy_set_id, body = select_body(self.state, enrolment.site, target_id, convert)
             return upload_body(
                 self.transport,
                 self.state,
@@ -223,14 +223,25 @@ class Client:
                 on_progress=on_progress,
             )
 
+    def _select_upload_set(self, scored_set: ProxySet, enrolment: Enrolment) -> ProxySet:
+        """Return the open round's set, unless the site has scored a later one.
+
+        The upload may be saved in the next round, where the scores on added cells must count.
+        """
+        current = self._load_upload_set(enrolment.current_id or enrolment.proxy_set.id)
+        return scored_set if scored_set.number > current.number else current
+
+    def _load_upload_set(self, proxy_set_id: str) -> ProxySet:
+        try:
+            return self._enrolments.load_set(proxy_set_id)
+        except PetrelError as error:
+            raise NotSavedError(str(error)) from error
+
     def _convert_predictions(self, predictions: Predictions, proxy_set_id: str) -> Predictions:
         """The cluster could do this too, at three times the cost of an upload."""
         if proxy_set_id == predictions.proxy_set.id:
             return predictions
-        try:
-            target = self._enrolments.load_set(proxy_set_id)
-        except PetrelError as error:
-            raise NotSavedError(str(error)) from error
+        target = self._load_upload_set(proxy_set_id)
         mapping = predictions.proxy_set.build_mapping(target)
         converted = mapping.convert_cells(predictions.probabilities.T.copy(), math.nan)
         return Predictions(target, converted.T.copy())
