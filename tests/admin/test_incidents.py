@@ -108,6 +108,36 @@ def test_suspended_sites_fill_no_quorum_and_move_no_label(network):
     assert np.isnan(labels).any(axis=1).nonzero()[0].tolist() == [0]
 
 
+def pause_before_publication(network):
+    """Return the number of a closed round, or None if its publication preceded the pause."""
+    network.operator.resume_rounds()
+    number = network.upload_round()[0].round
+    network.operator.close_round(number)
+    network.operator.pause_rounds("")
+    return number if network.operator.get_round(number).state == "closed" else None
+
+
+@pytest.mark.parametrize("expected_state", ["abandoned", "published"])
+def test_resume_refuses_to_publish_the_votes_of_suspended_sites(network, expected_state):
+    admin_path = network.cluster.admin_credentials_path
+    number = wait_until(lambda: pause_before_publication(network))
+    network.operator.suspend_sites(NAMES[:1])
+
+    output = run_command(admin_path, "round", "resume", exit_code=1)
+
+    assert f"Round {number} closed before the suspension of site-0" in output
+    [problem] = [p for p in network.operator.get_status().problems if p.key == "pause"]
+    assert problem.commands == [f"petrel round abandon {number}", "petrel round resume"]
+    if expected_state == "abandoned":
+        for command in problem.commands:
+            run_command(admin_path, *command.split()[1:])
+    else:
+        run_command(admin_path, "round", "resume", "--publish-suspended")
+    wait_until(lambda: network.operator.get_round(number).state == expected_state)
+    assert network.operator.get_status().pause is None
+    network.operator.resume_sites(NAMES[:1])
+
+
 def test_version_whose_state_is_deleted_is_restored_from_its_labels(network):
     first = network.publish_round()
     with network.create_client() as client:

@@ -70,10 +70,15 @@ def pause_rounds(client: OperatorClient, reason: str) -> Output:
 
 
 @round_group.command("resume")
+@click.option(
+    "--publish-suspended",
+    is_flag=True,
+    help="Resume even if a closed round has the votes of sites that were suspended since.",
+)
 @pass_operator_client
-def resume_rounds(client: OperatorClient) -> Output:
+def resume_rounds(client: OperatorClient, publish_suspended: bool) -> Output:
     """End a pause. If the open round's deadline has passed, it closes now."""
-    client.resume_rounds()
+    client.resume_rounds(publish_suspended=publish_suspended)
     return {"is_paused": False}, "Rounds close and are published again."
 
 

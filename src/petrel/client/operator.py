@@ -252,8 +252,10 @@ class OperatorClient:
         """Close and publish no round until `resume_rounds`. Uploads are still saved."""
         return self._post("pause", messages.PauseRequest(reason), messages.Pause)
 
-    def resume_rounds(self) -> None:
-        self._post("resume", None, object)
+    def resume_rounds(self, *, publish_suspended: bool = False) -> None:
+        """Raises ProblemError while a closed round has suspended sites' votes, unless allowed."""
+        query = "?publish_suspended=true" if publish_suspended else ""
+        self.transport.send_request("POST", f"/v1/admin/resume{query}")
 
     def retract_teachers(self, first_version: int, reason: str) -> Manifest:
         """Retract `first_version` and all later versions; return the latest manifest."""

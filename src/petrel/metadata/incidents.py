@@ -2,14 +2,15 @@
 
 from datetime import datetime
 
-from petrel.etcd.transaction import Transaction
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.publication import append_version, require_current_copies
 from petrel.metadata.records import Version
-from petrel.metadata.rounds import list_backlog
+from petrel.metadata.rounds import get_suspended_sites, list_backlog
 from petrel.protocol.admin_messages import Pause
+from petrel.protocol.errors import ConflictError
 
 
 def pause_rounds(transaction: Transaction, reason: str, actor: str, now: datetime) -> None:
@@ -18,10 +19,40 @@ def pause_rounds(transaction: Transaction, reason: str, actor: str, now: datetim
         record_action(transaction, now, actor, "round.pause", reason=reason)
 
 
-def resume_rounds(transaction: Transaction, actor: str, now: datetime) -> None:
-    if transaction.get(records.PAUSE) is not None:
-        transaction.delete(records.PAUSE, "")
-        record_action(transaction, now, actor, "round.resume")
+def resume_rounds(
+    transaction: Transaction, publish_suspended: bool, actor: str, now: datetime
+) -> None:
+    """Raises ConflictError if suspended sites' votes would be published, unless that is allowed."""
+    if transaction.get(records.PAUSE) is None:
+        return
+    transaction.require_no_puts(records.SITES)
+    if not publish_suspended and (votes := find_suspended_votes(transaction.snapshot)):
+        raise ConflictError(describe_suspended_votes(votes))
+    transaction.delete(records.PAUSE, "")
+    record_action(transaction, now, actor, "round.resume")
+
+
+def find_suspended_votes(snapshot: Snapshot) -> dict[int, list[str]]:
+    """Return, by unpublished round, its voters that were suspended after it closed."""
+    votes: dict[int, list[str]] = {}
+    for round_ in list_backlog(snapshot):
+        closure = snapshot.get(records.CLOSURES, round_.number)
+        uploads = records.UPLOADS.select_round(round_.number)
+        for name, site in sorted(get_suspended_sites(snapshot).items()):
+            is_ignored = closure is not None and site.index in closure.suspended_indices
+            if snapshot.get_revision(uploads, name) > 0 and not is_ignored:
+                votes.setdefault(round_.number, []).append(name)
+    return votes
+
+
+def describe_suspended_votes(votes: dict[int, list[str]]) -> str:
+    number, names = min(votes.items())
+    others = f" and {len(names) - 3} more" if len(names) > 3 else ""
+    return (
+        f"Round {number} closed before the suspension of {', '.join(names[:3])}{others}, so its "
+        f"teacher would include their votes. Discard it with `petrel round abandon {number}` "
+        "before you resume, or accept the votes with `petrel round resume --publish-suspended`."
+    )
 
 
 def publish_replacement(

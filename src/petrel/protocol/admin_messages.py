@@ -310,6 +310,7 @@ class ClusterStatus(Struct, frozen=True):
     """`round` is the newest round; `next_round_opens_at` is set until its window begins.
 
     `problems` has the most severe first. `sites_checksum` changes with the list of sites.
+    `suspended_votes` has, by unpublished round, its voters that were suspended after it closed.
     """
 
     cluster_id: str
@@ -328,6 +329,7 @@ class ClusterStatus(Struct, frozen=True):
     pending_node_steps: list[str] = []
     problems: list[ClusterProblem] = []
     sites_checksum: int = 0
+    suspended_votes: dict[int, list[str]] = {}
 
 
 class SiteCategories(Struct, frozen=True):

@@ -4,7 +4,7 @@ from datetime import datetime
 
 from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_settings
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import records, rounds
+from petrel.metadata import incidents, records, rounds
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import RoundRule
 
@@ -14,6 +14,8 @@ def find_remedy(snapshot: Snapshot, round_: Round, rule: RoundRule, now: datetim
     if round_.is_finished:
         return None
     if snapshot.get(records.PAUSE):
+        if votes := incidents.find_suspended_votes(snapshot):
+            return f"Rounds are paused. {incidents.describe_suspended_votes(votes)}"
         return "Rounds are paused; `petrel round resume` ends the pause."
     if not round_.is_open:
         return None

@@ -26,9 +26,12 @@ class IncidentHandlers:
         return (await self.store.read_snapshot()).get(records.PAUSE)
 
     @operator_route("POST", "resume")
-    async def resume_rounds(self, caller: Caller) -> Pause | None:
-        """End a pause. A round whose deadline has passed then closes."""
-        await self.actions.run_action(caller, incidents.resume_rounds)
+    async def resume_rounds(self, caller: Caller, publish_suspended: bool = False) -> Pause | None:
+        """End a pause. A round whose deadline has passed then closes.
+
+        Answers 409 while a closed round has votes of suspended sites, unless `publish_suspended`.
+        """
+        await self.actions.run_action(caller, incidents.resume_rounds, publish_suspended)
         return (await self.store.read_snapshot()).get(records.PAUSE)
 
     @operator_route("POST", "teachers/retract")

@@ -10,6 +10,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records, rounds
 from petrel.metadata.history import list_alerts
+from petrel.metadata.incidents import find_suspended_votes
 from petrel.metadata.nodes import get_fault_tolerance
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol import admin_messages as messages
@@ -69,6 +70,7 @@ class StatusHandlers:
             alerts=list_alerts(snapshot),
             findings=publication.findings if publication else enrolment.findings,
             sites_checksum=enrolment.checksum,
+            suspended_votes=find_suspended_votes(snapshot),
         )
         oldest_close_time = backlog[0].closed_at if backlog else None
         categories = publication.sites if publication else {}

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 
+from petrel.metadata.incidents import describe_suspended_votes
 from petrel.protocol.admin_messages import ClusterStatus, Fork, Pause, RoundReport
 from petrel.protocol.cluster_problems import ClusterProblem
 from petrel.server.http.operator.problems.wording import format_count, format_duration
@@ -18,7 +19,7 @@ def find_round_problems(
     if status.fork:
         yield _describe_fork(status.fork)
     if status.pause:
-        yield _describe_pause(status.pause, now)
+        yield _describe_pause(status.pause, status.suspended_votes, now)
         return
     if not status.fork and oldest_close_time and now - oldest_close_time > MAX_PUBLICATION_DELAY:
         yield _describe_late_publication(status.unpublished_rounds[0], now - oldest_close_time)
@@ -40,7 +41,7 @@ def _describe_fork(fork: Fork) -> ClusterProblem:
     )
 
 
-def _describe_pause(pause: Pause, now: datetime) -> ClusterProblem:
+def _describe_pause(pause: Pause, votes: dict[int, list[str]], now: datetime) -> ClusterProblem:
     reason = f": {pause.reason}" if pause.reason else "."
     return ClusterProblem(
         "pause",
@@ -50,8 +51,8 @@ def _describe_pause(pause: Pause, now: datetime) -> ClusterProblem:
             f"Paused by {pause.actor} {format_duration(now - pause.paused_at)} ago{reason}",
             "Uploads are saved, but no round closes or is published.",
         ],
-        "End the pause once its cause is resolved.",
-        ["petrel round resume"],
+        describe_suspended_votes(votes) if votes else "End the pause once its cause is resolved.",
+        [*(f"petrel round abandon {number}" for number in votes), "petrel round resume"],
     )
 
 

@@ -46,7 +46,7 @@ def find_site_problems(
             "suspended_sites",
             "notice",
             f"{format_count(len(names), 'site')} {'is' if len(names) == 1 else 'are'} suspended",
-            [format_names(names), "Their uploads are saved, and their votes are ignored."],
+            [format_names(names), "Their votes are ignored in rounds that close from now on."],
             "Resume each site once its uploads are correct.",
             [_format_command("petrel site resume", names)],
         )
