@@ -2,8 +2,10 @@
 
 import io
 import json
+import signal
 import subprocess
 import sys
+import threading
 from collections import Counter
 from pathlib import Path
 
@@ -57,7 +59,7 @@ def test_validate_compares_with_the_teacher_also_offline(
     assert [finding["verdict"] for finding in report["findings"]] == ["agrees"] * 3
     assert {method for method, _, _ in interceptor.requests} == {"GET"}
     interceptor.hook = lambda exchange: None
-    result = shell.run_petrel("validate", "swapped.npy", "--retry-seconds", 0)
+    result = shell.run_petrel("validate", "swapped.npy", "--strict", "--retry-seconds", 0)
     assert result.returncode == 1
     assert "probably swapped" in result.stdout
 
@@ -112,6 +114,31 @@ def test_unknown_outcome_exits_with_75(credentials, interceptor, tmp_path):
     shell = SiteShell(tmp_path, interceptor.route(credentials))
     result = shell.run_petrel("upload", "predictions.npy", "--retry-seconds", 5)
     assert (result.returncode, result.stderr.count("Outcome unknown")) == (75, 1)
+
+
+def test_upload_behind_a_stopped_one_names_the_holder(credentials, interceptor, tmp_path):
+    has_lock, is_finished = threading.Event(), threading.Event()
+
+    def hold_upload(exchange):
+        if exchange.path.endswith("/uploads"):
+            has_lock.set()
+            is_finished.wait(120)
+        exchange.relay()
+
+    interceptor.hook = hold_upload
+    np.save(tmp_path / "predictions.npy", PREDICTIONS)
+    shell = SiteShell(tmp_path, interceptor.route(credentials))
+    holder = shell.start_petrel("upload", "predictions.npy")
+    try:
+        assert has_lock.wait(120)
+        holder.send_signal(signal.SIGSTOP)
+        result = shell.run_petrel("upload", "predictions.npy", "--retry-seconds", 1)
+    finally:
+        holder.kill()
+        holder.communicate()
+        is_finished.set()
+    assert result.returncode == 1
+    assert f"Not saved: process {holder.pid} on" in result.stderr
 
 
 @pytest.mark.parametrize("redirection", [">/dev/full", "2>/dev/full", ">/dev/full 2>&1"])

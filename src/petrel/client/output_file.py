@@ -10,7 +10,8 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from petrel.files.locks import lock_file
+from petrel.client.state import LOCK_TIMEOUT_SECONDS
+from petrel.files.locks import LockTimeoutError, lock_file
 from petrel.protocol.errors import PetrelError
 
 
@@ -44,7 +45,12 @@ def _lock_unchanged_file(path: Path, inode: int | None) -> Iterator[None]:
     # The name is shortened to stay within the limit of a file name in any encoding.
     lock_path = path.with_name(f".{path.name[:50]}.petrel-lock")
     while True:
-        with lock_file(lock_path) as descriptor:
+        with ExitStack() as stack:
+            try:
+                lock = lock_file(lock_path, timeout_seconds=LOCK_TIMEOUT_SECONDS)
+                descriptor = stack.enter_context(lock)
+            except LockTimeoutError as error:
+                raise PetrelError(f"cannot replace {path}: {error}") from error
             # The previous holder deletes the lock file, so that none remains beside the output.
             if os.fstat(descriptor).st_ino != _get_inode(lock_path):
                 continue

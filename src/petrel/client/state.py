@@ -17,7 +17,7 @@ import hashlib
 import logging
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
@@ -28,7 +28,7 @@ import platformdirs
 from petrel.client.errors import StateError
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
 from petrel.files.directories import create_directory
-from petrel.files.locks import lock_file
+from petrel.files.locks import LockTimeoutError, lock_file
 from petrel.protocol.messages import Manifest, SiteInfo
 
 T = TypeVar("T")
@@ -36,6 +36,7 @@ T = TypeVar("T")
 STATE_DIRECTORY_VARIABLE = "PETREL_STATE_DIRECTORY"
 FORMAT_VERSION = "v1"
 MAX_TEMPORARY_AGE_SECONDS = 3600
+LOCK_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -104,18 +105,37 @@ class StateDirectory:
             logger.warning("Cannot cache %s: %s", path, error)
 
     @contextmanager
-    def lock_directory(self, directory: Path, waiting_message: str = "") -> Iterator[None]:
-        """Exclude other threads and processes. The kernel releases a dead process's lock."""
+    def lock_directory(
+        self,
+        directory: Path,
+        waiting_message: str = "",
+        timeout_seconds: float = LOCK_TIMEOUT_SECONDS,
+    ) -> Iterator[Callable[[], None]]:
+        """Exclude other threads and processes; yield a function that tells them of progress.
+
+        Raises StateError once the holder has reported none for `timeout_seconds`.
+        """
+        path = directory / ".lock"
 
         def report_contention() -> None:
             if waiting_message:
                 logger.warning("%s", waiting_message)
 
+        def report_progress() -> None:
+            with suppress(OSError):
+                path.touch()
+
         with ExitStack() as stack:
-            with self._translate_errors():
-                create_directory(directory)
-                stack.enter_context(lock_file(directory / ".lock", report_contention))
-            yield
+            try:
+                with self._translate_errors():
+                    create_directory(directory)
+                    stack.enter_context(lock_file(path, report_contention, timeout_seconds))
+            except LockTimeoutError as error:
+                raise StateError(
+                    f"{error} after {timeout_seconds:g} s without progress; wait for that process, "
+                    "or end it"
+                ) from error
+            yield report_progress
 
     def record_manifest(self, manifest: Manifest, document: bytes) -> Manifest:
         """Durably record the signed `document` unless a newer one was seen; return the newest."""

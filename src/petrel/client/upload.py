@@ -4,8 +4,8 @@ import hashlib
 import logging
 import secrets
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -85,14 +85,19 @@ def upload_body(
     directory = state.get_upload_directory(site)
     path = directory / sha256
     earlier_record = _read_record(state, path)
-    with state.lock_directory(directory, "Waiting for another upload of this site to end."):
+    with _lock_uploads(state, path, transport.retry_seconds) as report_progress:
+
+        def report_transfer(byte_count: int, total_count: int) -> None:
+            report_progress()
+            on_progress(byte_count, total_count)
+
         record = _read_record(state, path)
         if record is not None and record.receipt is not None and record != earlier_record:
             return record.receipt
         if record is None or record.receipt is not None or record.proxy_set != proxy_set_id:
             record = UploadRecord(_create_idempotency_key(), proxy_set_id, sha256)
         save_record = partial(state.write_record, path)
-        transfer = UploadTransfer(transport, body, record, save_record, on_progress)
+        transfer = UploadTransfer(transport, body, record, save_record, report_transfer)
         try:
             receipt = Uploader(transport, transfer, site).obtain_receipt(round_number, wait_seconds)
         except PetrelError as error:
@@ -108,6 +113,26 @@ def upload_body(
             transfer.update_record(receipt=receipt, unresolved_round=None)
             _delete_old_records(directory)
         return receipt
+
+
+@contextmanager
+def _lock_uploads(
+    state: StateDirectory, record_path: Path, timeout_seconds: float
+) -> Iterator[Callable[[], None]]:
+    """Lock the site's uploads. Raises NotSavedError or OutcomeUnknownError."""
+    message = "Waiting for another upload of this site to end."
+    with ExitStack() as stack:
+        try:
+            lock = state.lock_directory(record_path.parent, message, timeout_seconds)
+            report_progress = stack.enter_context(lock)
+        except StateError as error:
+            record = _read_record(state, record_path)
+            if record is None or record.unresolved_round is None:
+                raise NotSavedError(str(error)) from error
+            raise OutcomeUnknownError(
+                f"{error}. It may have saved these predictions in round {record.unresolved_round}"
+            ) from error
+        yield report_progress
 
 
 def _create_idempotency_key() -> str:

@@ -1,13 +1,15 @@
 """Exclusive locks between threads and processes. The kernel releases a dead process's lock."""
 
+import math
 import os
+import platform
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-WINDOWS_POLL_SECONDS = 0.05
+POLL_SECONDS = 0.02
 
 if sys.platform == "win32":
     import msvcrt
@@ -20,11 +22,6 @@ if sys.platform == "win32":
             return False
         return True
 
-    def _wait_for_lock(descriptor: int) -> None:
-        # The blocking mode, LK_LOCK, gives up after 10 s.
-        while not try_lock(descriptor):
-            time.sleep(WINDOWS_POLL_SECONDS)
-
 else:
     import fcntl
 
@@ -36,15 +33,41 @@ else:
             return False
         return True
 
-    def _wait_for_lock(descriptor: int) -> None:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+
+class LockTimeoutError(Exception):
+    """Another process has held a lock for the whole timeout. The message names it."""
 
 
 @contextmanager
-def lock_file(path: Path, report_contention: Callable[[], None] = lambda: None) -> Iterator[int]:
-    """Create `path` if it is missing, wait for its lock, and yield its descriptor."""
-    with path.open("ab") as file:
+def lock_file(
+    path: Path,
+    report_contention: Callable[[], None] = lambda: None,
+    timeout_seconds: float = math.inf,
+) -> Iterator[int]:
+    """Create `path` if it is missing, wait for its lock, and yield its descriptor.
+
+    The timeout restarts whenever the file is touched, which is how a holder reports progress.
+    Raises LockTimeoutError.
+    """
+    with path.open("ab", buffering=0) as file:
         if not try_lock(file.fileno()):
             report_contention()
-            _wait_for_lock(file.fileno())
+            _wait_for_lock(path, file.fileno(), timeout_seconds)
+        # The name is only for error messages, so a full disk must not prevent the lock.
+        with suppress(OSError):
+            file.truncate(0)
+            file.write(f"process {os.getpid()} on {platform.node()}".encode())
         yield file.fileno()
+
+
+def _wait_for_lock(path: Path, descriptor: int, timeout_seconds: float) -> None:
+    modified_at, deadline = None, math.inf
+    while not try_lock(descriptor):
+        if modified_at != (modified_at := os.fstat(descriptor).st_mtime_ns):
+            deadline = time.monotonic() + timeout_seconds
+        if time.monotonic() >= deadline:
+            holder = ""
+            with suppress(OSError):
+                holder = path.read_text(errors="replace")
+            raise LockTimeoutError(f"{holder or 'another process'} holds the lock {path}")
+        time.sleep(POLL_SECONDS)
