@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from petrel import Client
+from petrel import Client, NotSavedError
 from petrel.client.errors import TransportError
 from petrel.provisioning.certificates import Authority
 from petrel.simulation.local_cluster import LocalCluster, reserve_ports
@@ -127,6 +127,14 @@ def test_round_through_nginx_that_refuses_large_bodies_and_idle_requests(
         client = Client(credentials, ca_file=tmp_path / "ca.pem")
         run_round(network, client, lambda: " 504 " in access_log.read_text())
     assert " 413 " in access_log.read_text()
+
+
+def test_size_limit_below_the_smallest_chunk_is_named(credentials, tmp_path, port):
+    with run_nginx(tmp_path, port, credentials.endpoints[0], "client_max_body_size 10k;") as url:
+        credentials = msgspec.structs.replace(credentials, endpoints=[url])
+        client = Client(credentials, ca_file=tmp_path / "ca.pem")
+        with pytest.raises(NotSavedError, match=r"413.*at least 64 KiB"):
+            client.upload_predictions(create_predictions(1000, IMAGE_COUNT))
 
 
 def test_endpoint_that_answers_502_is_skipped(credentials, tmp_path, port):

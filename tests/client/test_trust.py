@@ -5,9 +5,15 @@ import socket
 import ssl
 import threading
 from contextlib import ExitStack, suppress
+from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from ipaddress import ip_address
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from urllib3.util import parse_url
 
 from petrel.client.endpoint import Endpoint, create_tls_context
@@ -46,9 +52,11 @@ def start_server(tmp_path, monkeypatch):
     (tmp_path / "system.pem").write_bytes(SYSTEM_CA.certified_key.certificate)
     monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "system.pem"))
 
-    def start(authority, host="127.0.0.1", validity_days=1):
-        issued = authority.issue_certificate("server", [host], validity_days, is_client=False)
-        (tmp_path / "server.pem").write_bytes(issued.certificate + issued.private_key)
+    def start(authority, host="127.0.0.1", validity_days=1, pem=None):
+        if pem is None:
+            issued = authority.issue_certificate("server", [host], validity_days, is_client=False)
+            pem = issued.certificate + issued.private_key
+        (tmp_path / "server.pem").write_bytes(pem)
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(tmp_path / "server.pem")
         server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
@@ -61,8 +69,8 @@ def start_server(tmp_path, monkeypatch):
         yield start
 
 
-def request_status(url):
-    context = create_tls_context(CLUSTER_CA.certified_key.certificate.decode(), None)
+def request_status(url, ca_file=None):
+    context = create_tls_context(CLUSTER_CA.certified_key.certificate.decode(), ca_file)
     timeouts = dict.fromkeys(["connect_timeout_seconds", "read_timeout_seconds"], TIMEOUT_SECONDS)
     return Endpoint(url, "token", context).fetch_response("GET", "/healthz", **timeouts).status
 
@@ -104,9 +112,47 @@ def test_refused_certificate_is_explained(start_server, monkeypatch, route, opti
         ("*.hospital.test", "otherhospital.test", False),
         (".hospital.test", "node.hospital.test", True),
         ("localhost,*", "node.test", True),
+        ("a.test b.test", "b.test", True),
+        ("b.test", "ab.test", False),
     ],
 )
 def test_no_proxy_has_ranges_and_wildcards(monkeypatch, exceptions, host, is_direct):
     monkeypatch.setenv("HTTPS_PROXY", "http://proxy.test:3128")
     monkeypatch.setenv("NO_PROXY", exceptions)
     assert (get_proxy_url(parse_url(f"https://{host}:8400")) is None) == is_direct
+
+
+@pytest.mark.parametrize(("url", "is_direct"), [("b.test", True), ("b.test:8400", False)])
+def test_no_proxy_matches_the_default_port(monkeypatch, url, is_direct):
+    monkeypatch.setenv("HTTPS_PROXY", "http://proxy.test:3128")
+    monkeypatch.setenv("NO_PROXY", "b.test:443")
+    assert (get_proxy_url(parse_url(f"https://{url}")) is None) == is_direct
+
+
+def issue_plain_certificate(name, issuer=None, is_authority=True):
+    """Omit the key identifiers and the key usage, as many appliances do."""
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
+    subject = x509.Name.from_rfc4514_string(f"CN={name}")
+    issuer_name, issuer_key = issuer[:2] if issuer else (subject, key)
+    day, address = timedelta(1), x509.IPAddress(ip_address("127.0.0.1"))
+    builder = x509.CertificateBuilder(
+        issuer_name, subject, key.public_key(), 1, now - day, now + day
+    )
+    builder = builder.add_extension(x509.BasicConstraints(is_authority, None), True)
+    builder = builder.add_extension(x509.SubjectAlternativeName([address]), False)
+    return subject, key, builder.sign(issuer_key, SHA256()).public_bytes(Encoding.PEM)
+
+
+@pytest.mark.parametrize("is_forward_proxy", [False, True])
+def test_ca_file_may_be_a_subordinate_authority_with_plain_certificates(
+    start_server, monkeypatch, tmp_path, is_forward_proxy
+):
+    subordinate = issue_plain_certificate("subordinate", issue_plain_certificate("root"))
+    _, key, certificate = issue_plain_certificate("proxy", subordinate, is_authority=False)
+    private_key = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    (tmp_path / "ca.pem").write_bytes(subordinate[2])
+    url = start_server(None, pem=certificate + private_key)
+    if is_forward_proxy:
+        monkeypatch.setenv("HTTPS_PROXY", url)
+        url = start_server(CLUSTER_CA)
+    assert request_status(url, tmp_path / "ca.pem") == 204

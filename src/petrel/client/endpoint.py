@@ -57,6 +57,8 @@ class Response:
 def create_tls_context(ca_certificate: str, ca_file: Path | None) -> ssl.SSLContext:
     """Trust `ca_certificate` (the system's roots if it is empty) and `ca_file`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # An inspecting proxy's authority is often a subordinate one, whose root the user lacks.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     try:
         if ca_certificate:
             context.load_verify_locations(cadata=ca_certificate)

@@ -29,11 +29,15 @@ def get_proxy_url(url: Url) -> Url | None:
 
 
 def _matches(url: Url, exception: str) -> bool:
-    """Match the forms of NO_PROXY that `proxy_bypass` lacks: `*.domain` and address ranges."""
+    """Match the forms of NO_PROXY that `proxy_bypass` lacks.
+
+    They are `*.domain`, address ranges, a port that the URL omits, and lists with spaces.
+    """
     host = (url.host or "").strip("[]")
-    if exception.startswith("*"):
-        suffix = exception[1:].lower()
-        return host.endswith(suffix) or f"{host}:{url.port or 443}".endswith(suffix)
+    pattern = exception.lower().lstrip(".")
+    for name in (host, f"{host}:{url.port or 443}"):
+        if name == pattern or name.endswith(pattern[1:] if pattern[:1] == "*" else f".{pattern}"):
+            return True
     with suppress(ValueError):
         return ipaddress.ip_address(host) in ipaddress.ip_network(exception, strict=False)
     return False
@@ -47,7 +51,10 @@ def build_proxy_headers(proxy_url: Url) -> dict[str, str]:
 
 def create_proxy_context(tls_context: ssl.SSLContext) -> ssl.SSLContext:
     """Trust the system's roots too. They never apply to a node, whose CA the credentials pin."""
-    context = ssl.create_default_context()
+    # From Python 3.13 on, create_default_context refuses many inspecting proxies' certificates.
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_flags = tls_context.verify_flags
+    context.load_default_certs()
     if certificates := tls_context.get_ca_certs(binary_form=True):
         context.load_verify_locations(cadata=b"".join(certificates))
     return context

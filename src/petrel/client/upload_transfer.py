@@ -178,7 +178,13 @@ class UploadTransfer:
                 self._max_chunk_size = max(MIN_CHUNK_BYTES, len(chunk) // 4)
             if error.status == 413:
                 self.update_record(unresolved_round=unresolved_round)
-                error.is_permanent = len(chunk) <= MIN_CHUNK_BYTES
+                if len(chunk) <= MIN_CHUNK_BYTES:
+                    raise TransportError(
+                        f"{error}; the proxy must accept request bodies of at least "
+                        f"{MIN_CHUNK_BYTES // 1024} KiB, and refused {len(chunk)} bytes",
+                        is_permanent=True,
+                    ) from error
+                error.is_permanent = False
             raise
         finally:
             sender.stop_sending()
