@@ -30,7 +30,9 @@ def compare(change, seed=0, noise=1.5):
     teacher[::7, 1] = np.nan
     probabilities = expit(change(site)).astype(np.float16).T
     results = compare_with_teacher(probabilities, encode_logits(teacher).T, FINDINGS)
-    return [result.verdict for result in results], describe_results(results)[0]
+    return [result.verdict for result in results], [
+        m for messages in describe_results(results) for m in messages if "below about" not in m
+    ]
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -58,12 +60,24 @@ def test_swapped_columns_are_found():
 def test_inverted_scores_are_found():
     verdicts, [problem] = compare(lambda logits: logits * [1, 1, 1, -1])
     assert verdicts == ["agrees", "agrees", "agrees", "inverted"]
-    assert "'d' is inverted" in problem
+    assert "'d' seems inverted" in problem
 
 
 def test_abstention_and_constant_finding_are_not_problems():
     verdicts, problems = compare(lambda logits: logits * [1, 1, np.nan, 0])
-    assert (verdicts, problems) == (["agrees", "agrees", "not_compared", "uncorrelated"], [])
+    assert verdicts == ["agrees", "agrees", "not_compared", "uncorrelated"]
+    assert [message[:22] for message in problems] == ["'d' does not correlate"]
+
+
+def test_rotated_columns_are_swapped():
+    assert compare(lambda logits: logits[:, [1, 2, 0, 3]])[0] == ["swapped"] * 3 + ["agrees"]
+
+
+def test_heads_that_lean_on_another_finding_are_not_swapped():
+    def add_next_finding(logits):
+        return np.column_stack([0.3 * logits[:, :3] + 0.6 * logits[:, 1:], logits[:, 3]])
+
+    assert compare(add_next_finding, noise=0.5) == (["agrees"] * 4, [])
 
 
 def report_on(change, has_teacher):
@@ -98,6 +112,11 @@ def test_bug_in_the_values_is_named_as_the_only_cause(change, cause, has_teacher
 def test_honest_values_cause_no_message(has_teacher):
     report = report_on(expit, has_teacher)
     assert (report.is_valid, report.warnings) == (True, [])
+
+
+def test_guess_about_a_column_leaves_the_file_valid():
+    report = report_on(lambda logits: expit(logits * [1, 1, 1, -1]), has_teacher=True)
+    assert report.is_valid and "'d' seems inverted" in report.warnings[0]
 
 
 def test_correlation_that_screening_would_drop_is_a_warning():

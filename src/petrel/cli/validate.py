@@ -12,12 +12,15 @@ from petrel.client.site import Client
 
 @click.command()
 @click.argument("file", type=click.Path(path_type=Path))
+@click.option("--strict", "is_strict", is_flag=True, help="Exit with 1 after a warning too.")
 @pass_read_options
 @pass_client(retry_seconds=5)
-def validate(client: Client, file: Path, read_options: dict[str, Any], as_json: bool) -> None:
+def validate(
+    client: Client, file: Path, is_strict: bool, read_options: dict[str, Any], as_json: bool
+) -> None:
     """Check FILE as `upload` would, and compare it with the latest teacher. Nothing is sent.
 
-    Exit status: 0 valid, 1 refused or at odds with the teacher.
+    Exit status: 0 valid, 1 refused or unrelated to the teacher.
     """
     report = client.validate_predictions(file, **read_options)
     if as_json:
@@ -35,5 +38,5 @@ def validate(client: Client, file: Path, read_options: dict[str, Any], as_json: 
         for problem in report.problems:
             click.echo(f"Problem: {problem}")
         click.echo(f"{file} is {'valid' if report.is_valid else 'not valid'}.")
-    if not report.is_valid:
+    if not report.is_valid or (is_strict and report.warnings):
         raise SystemExit(1)

@@ -16,6 +16,10 @@ from petrel.protocol.votes import Probabilities
 SAMPLE_IMAGE_COUNT = 50_000
 WEAK_CORRELATION = 0.2
 """The screening step of the combining rule drops a site's votes below about this value."""
+UNCORRELATED_MESSAGE = (
+    "No finding correlates with the teacher: the rows are probably shuffled. Score the images in "
+    "the order of `petrel proxy-set export`, or save each row's image ID."
+)
 
 
 class ValidationReport(msgspec.Struct, frozen=True):
@@ -60,23 +64,18 @@ def _sample_images(probabilities: Probabilities) -> NDArray[np.intp]:
 
 
 def describe_results(results: list[FindingComparison]) -> tuple[list[str], list[str]]:
-    """Return the problems and the warnings."""
-    problems: list[str] = []
+    """Return the problems and the warnings. A verdict on one finding is a guess, so a warning."""
     warnings: list[str] = []
     if {result.verdict for result in results} - {"not_compared"} == {"uncorrelated"}:
-        problems.append(
-            "No finding correlates with the teacher: the rows are probably shuffled. Score the "
-            "images in the order of `petrel proxy-set export`, or save each row's image ID."
-        )
-        return problems, warnings
+        return [UNCORRELATED_MESSAGE], []
     for result in results:
         if result.verdict == "inverted":
-            problems.append(
-                f"{result.finding!r} is inverted (correlation {result.correlation}): send the "
+            warnings.append(
+                f"{result.finding!r} seems inverted (correlation {result.correlation}): send the "
                 "probability that the finding is present."
             )
         elif result.verdict == "swapped":
-            problems.append(
+            warnings.append(
                 f"{result.finding!r} matches the teacher's {result.best_match!r}: the columns are "
                 "probably swapped. Check their order, or map them with --column."
             )
@@ -95,4 +94,4 @@ def describe_results(results: list[FindingComparison]) -> tuple[list[str], list[
                 f"{result.finding!r} has correlation {result.correlation}; below about "
                 f"{WEAK_CORRELATION}, the cluster may not count its votes."
             )
-    return problems, warnings
+    return [], warnings

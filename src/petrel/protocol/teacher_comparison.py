@@ -13,6 +13,8 @@ MIN_IMAGE_COUNT = 50
 MIN_CORRELATION = 0.05
 STANDARD_ERROR_COUNT = 4
 """A correlation, or a difference of two, counts only beyond this many standard errors."""
+RESEMBLANCE_RATIO = 2
+"""A column resembles another finding once it correlates this many times as much with it."""
 
 Verdict = Literal[
     "agrees", "inverted", "swapped", "resembles_other", "uncorrelated", "not_compared"
@@ -34,13 +36,13 @@ def compare_with_teacher(
     """Compare `probabilities` [finding, image] with `teacher_codes` [image, finding]."""
     correlations, counts = _correlate(convert_to_positions(probabilities), teacher_codes.T)
     thresholds = np.maximum(MIN_CORRELATION, STANDARD_ERROR_COUNT / np.sqrt(np.maximum(counts, 1)))
-    strengths = np.maximum(0, np.abs(correlations) - thresholds)
     is_compared = counts.diagonal() >= MIN_IMAGE_COUNT
-    strengths[counts < MIN_IMAGE_COUNT] = 0
-
+    # [site's column, teacher's finding]: the positive correlation that chance does not explain.
+    strengths = np.where(counts < MIN_IMAGE_COUNT, 0, np.maximum(0, correlations - thresholds))
+    own_sizes = np.abs(correlations.diagonal())
     best_matches = strengths.argmax(axis=1)
-    matches_other = strengths.max(axis=1) > np.abs(correlations.diagonal())
-    matches_itself = is_compared & ~matches_other & (strengths.diagonal() > 0)
+    is_mutual = strengths.argmax(axis=0)[best_matches] == np.arange(len(findings))
+    has_moved = is_compared & is_mutual & (strengths.max(axis=1) > own_sizes)
     results = []
     for index, finding in enumerate(findings):
         correlation, other = float(correlations[index, index]), best_matches[index]
@@ -48,15 +50,27 @@ def compare_with_teacher(
         if not is_compared[index]:
             results.append(FindingComparison(finding, "not_compared"))
             continue
-        if matches_other[index]:
-            verdict = (
-                "swapped" if matches_other[other] and is_compared[other] else "resembles_other"
-            )
-        elif matches_itself[index]:
+        if _is_in_cycle(index, best_matches, has_moved):
+            verdict = "swapped"
+        elif strengths[index, other] > RESEMBLANCE_RATIO * own_sizes[index]:
+            verdict = "resembles_other"
+        elif own_sizes[index] > thresholds[index, index]:
             verdict = "agrees" if correlation > 0 else "inverted"
-        best_match = findings[other] if matches_other[index] else None
+        best_match = findings[other] if verdict in ("swapped", "resembles_other") else None
         results.append(FindingComparison(finding, verdict, round(correlation, 3), best_match))
     return results
+
+
+def _is_in_cycle(start: int, best_matches: NDArray[np.intp], has_moved: NDArray[np.bool_]) -> bool:
+    """Whether following the best matches returns to `start`, as it does after any permutation.
+
+    A weak head also follows other findings, but those do not follow it in turn.
+    """
+    index = start
+    while has_moved[index]:
+        if (index := best_matches[index]) == start:
+            return True
+    return False
 
 
 def _correlate(
