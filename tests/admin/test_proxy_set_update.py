@@ -144,6 +144,10 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
                 assert np.array_equal(kept, teacher.labels[IS_KEPT][:, [0, 2]])
                 view.save(tmp_path / "view.npy")
             assert np.array_equal(fresh.get_cached_teacher().codes, view.codes)
+        arguments = ["--state-directory", tmp_path / "empty", "--output", tmp_path / "view.npy"]
+        output = run_command(tmp_path / "site-1.toml", "download", *arguments)
+        assert f"{np.isfinite(view.labels).mean():.1%} of the labels" in output
+        assert "No trusted labels" not in output
         with pytest.raises(PredictionError, match="shape"):
             clients[1].upload_predictions(uploads[0])
         with pytest.raises(ProblemError) as refusal:

@@ -14,6 +14,7 @@ from petrel.client.output_file import OutputChangedError, observe_file
 from petrel.client.site import Client
 from petrel.client.teacher import TABLE_SUFFIXES, Teacher
 from petrel.files.atomic_writes import replace_atomically
+from petrel.protocol.codes import NAN_CODE
 from petrel.tables.files import require_table_support
 
 
@@ -95,8 +96,8 @@ def download(
     if as_json:
         print_json(teacher.manifest)
         return
-    coverage = sum(teacher.manifest.coverage) / len(teacher.manifest.findings)
-    provisional_share = sum(teacher.manifest.provisional_coverage) / len(teacher.manifest.findings)
+    shares, provisional_share = _measure_coverage(teacher)
+    coverage = sum(shares) / len(shares)
     click.echo(
         f"Wrote version {teacher.version} (round {teacher.round}) to {output_path}: "
         f"{teacher.proxy_set.image_count} images x {len(teacher.findings)} findings, "
@@ -104,8 +105,9 @@ def download(
     )
     if version is not None:
         click.echo(f"`petrel proxy-set export --id {teacher.proxy_set.id}` lists its rows.")
-    shares = zip(teacher.manifest.findings, teacher.manifest.coverage, strict=True)
-    if withheld := [finding for finding, share in shares if not share]:
+    if withheld := [
+        name for name, share in zip(teacher.findings, shares, strict=True) if not share
+    ]:
         click.echo(
             f"No trusted labels for {', '.join(withheld)}: too few sites' votes count. They appear "
             "in the first round with enough; the operator's `petrel status` has the remedy."
@@ -113,6 +115,15 @@ def download(
     if provisional_share:
         action = "the file has them" if include_provisional else "--include-provisional adds them"
         click.echo(f"Another {provisional_share:.1%} are provisional; {action}.")
+
+
+def _measure_coverage(teacher: Teacher) -> tuple[list[float], float]:
+    """Return each finding's trusted share of the file's cells, and the provisional share of all."""
+    manifest = teacher.manifest
+    if teacher.proxy_set.id == manifest.proxy_set:
+        return manifest.coverage, sum(manifest.provisional_coverage) / len(manifest.findings)
+    trusted_codes = teacher.codes if teacher.trusted_codes is None else teacher.trusted_codes
+    return (trusted_codes != NAN_CODE).mean(axis=0).tolist(), float(teacher.is_provisional.mean())
 
 
 @contextmanager

@@ -234,7 +234,7 @@ def _check_first_lines(content: bytes, header: Record, schema: TableSchema) -> N
     for record in _read_records(content, header.delimiter):
         if record.line_number >= header.line_number:
             return
-        used_count = _count_used_cells(record.cells)
+        used_count = 0 if record.cells[:1] == ["sep="] else _count_used_cells(record.cells)
         is_full = used_count >= _count_used_cells(header.cells)
         if used_count and (is_full or resembles_ids(record.cells[0].strip(), ids)):
             raise TableError(
