@@ -177,8 +177,8 @@ class Session:
             receipt = self.time_call(label, client.upload_predictions, source)
             self.time_command("round close")
             self.create_client("site-1").wait_for_teacher(receipt.round, 600)
-            self.time_command("download, by delta", "--output t.npy", new_site)
-            label = "`wait_for_teacher`, published, by delta"
+            self.time_command("download, by patch", "--output t.npy", new_site)
+            label = "`wait_for_teacher`, published, by patch"
             teacher = self.time_call(label, client.wait_for_teacher, receipt.round)
         self.time_call("`get_receipt`", client.get_receipt, receipt.round)
         self.time_call(

@@ -18,7 +18,7 @@ from petrel.placement.membership import get_fault_tolerance
 
 CHUNK = os.urandom(4 * 2**20)
 CONNECT_TIMEOUT_SECONDS = 60
-DELTA_BITS_PER_CELL = 2
+PATCH_BITS_PER_CELL = 1.2
 
 
 def connect_with_retries(host: str, port: int) -> socket.socket:
@@ -78,7 +78,7 @@ def compute_limits(
     vote_bytes = site_count * cell_count / node_count
     limits = {
         "plain_download": 2 * vote_bytes / network_rate,
-        "delta_download": DELTA_BITS_PER_CELL / 8 * vote_bytes / network_rate,
+        "patch_download": PATCH_BITS_PER_CELL / 8 * vote_bytes / network_rate,
     }
     fault_tolerance = get_fault_tolerance(node_count)
     data_fragment_counts = {"replicated": 1, "coded": max(1, node_count - fault_tolerance - 1)}

@@ -27,7 +27,7 @@ from petrel.simulation.local_cluster import LocalCluster
 POSITIVE = click.IntRange(1)
 FRACTION = click.FloatRange(0, 0.5)
 SECONDS = click.FloatRange(0)
-TEACHER_FILES = {"delta": "delta", "codes": "codes", "plain": "labels.npy"}
+TEACHER_FILES = {"patch": "patch", "codes": "codes", "plain": "labels.npy"}
 
 WORKLOAD_OPTIONS = [
     click.option("--sites", default=600, type=POSITIVE),
@@ -44,9 +44,9 @@ WORKLOAD_OPTIONS = [
         "--download",
         "downloads",
         multiple=True,
-        default=["delta", "delta", "plain"],
+        default=["patch", "patch", "plain"],
         type=click.Choice(list(TEACHER_FILES)),
-        help="The teacher file, repeatable likewise. Version 1 has no delta and uses codes.",
+        help="The teacher file, repeatable likewise. Version 1 has no patch and uses codes.",
     ),
     click.option("--sdk", is_flag=True, help="Sites run the SDK; replaces --body and --download."),
     click.option("--distilling", is_flag=True, help="Predictions change as distilling sites' do."),

@@ -88,3 +88,13 @@ def test_server_modules_have_no_import_cycle():
         if path in modules:
             sorter.add(modules[path], *names & {name, name.rpartition(".")[0]})
     assert set(sorter.static_order()) <= names  # Raises CycleError.
+
+
+def test_server_packages_have_no_import_cycle():
+    packages = {path.parent.name for path in SOURCE.glob("server/*/__init__.py")}
+    sorter = TopologicalSorter()
+    for package in packages:
+        names = (name.split(".") for _, name in list_imports(SOURCE / "server" / package))
+        imported = {parts[2] for parts in names if parts[:2] == ["petrel", "server"]}
+        sorter.add(package, *imported & packages - {package})
+    assert set(sorter.static_order()) == packages  # Raises CycleError.

@@ -20,7 +20,7 @@ from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Manifest, ProxySetInfo, Receipt
 
-TeacherFile = Literal["delta", "codes", "labels.npy", "sdk"]
+TeacherFile = Literal["patch", "codes", "labels.npy", "sdk"]
 
 PACING_SECONDS = 0.05
 HASHED_BODY_COUNT = 2

@@ -9,7 +9,7 @@ from petrel.client.teacher import verify_codes
 from petrel.protocol.codes import Codes
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest
-from petrel.protocol.teacher_files import apply_delta
+from petrel.protocol.teacher_files import apply_patch
 
 
 class TeacherVerifier:
@@ -25,8 +25,8 @@ class TeacherVerifier:
         return self._manifest.version if self._manifest else 0
 
     def prepare_parent(self, teacher_file: TeacherFile) -> None:
-        """Download the latest codes if the next file is a delta and they are not held."""
-        if teacher_file == "delta" and self._manifest and self._codes is None:
+        """Download the latest codes if the next file is a patch and they are not held."""
+        if teacher_file == "patch" and self._manifest and self._codes is None:
             response = self._transport.send_request("GET", f"/v1/teachers/{self.version}/codes")
             self._codes = verify_codes(self._manifest, response.body)
 
@@ -36,9 +36,11 @@ class TeacherVerifier:
     def verify_file(self, manifest: Manifest, teacher_file: TeacherFile, content: bytes) -> float:
         """Return the seconds that decoding and verification took; raise VerificationError."""
         started_at = time.perf_counter()
-        if teacher_file == "delta":
-            assert self._codes is not None, "prepare_parent precedes a delta"
-            self._codes = verify_codes(manifest, apply_delta(self._codes, content))
+        if teacher_file == "patch":
+            assert self._codes is not None, "prepare_parent precedes a patch"
+            codes = self._codes.copy()
+            apply_patch(codes, content)
+            self._codes = verify_codes(manifest, codes)
         elif teacher_file == "codes":
             self._codes = verify_codes(manifest, content)
         elif hashlib.sha256(content).hexdigest() == manifest.sha256:

@@ -132,7 +132,7 @@ class Worker:
     def _plan_round(self, first_round: int, round_index: int, start_time: float) -> RoundPlan:
         workload = self._workload
         teacher_file = workload.teacher_files[round_index % len(workload.teacher_files)]
-        if teacher_file == "delta" and self._verifier.version == 0:
+        if teacher_file == "patch" and self._verifier.version == 0:
             teacher_file = "codes"
         return RoundPlan(
             self._proxy_set,

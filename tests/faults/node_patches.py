@@ -155,9 +155,9 @@ def stall_first_coordinator():
 
 def encode_slice_unequally():
     """Not a defect: each node's first copy of shard 3 ends in its own skippable Zstandard frame."""
-    from petrel.server.publishing.teacher_build import TeacherBuild
+    from petrel.server.publishing.teacher_assembly import TeacherAssembly
 
-    original, counter = TeacherBuild.add_slice, itertools.count()
+    original, counter = TeacherAssembly.add_slice, itertools.count()
 
     def add_slice(build, shard_index, teacher_slice):
         if shard_index == 3 and next(counter) == 0:
@@ -167,22 +167,23 @@ def encode_slice_unequally():
             teacher_slice.parts["residuals"] = bytes(teacher_slice.parts["residuals"]) + frame
         original(build, shard_index, teacher_slice)
 
-    replace_attribute(TeacherBuild, "add_slice", add_slice)
+    replace_attribute(TeacherAssembly, "add_slice", add_slice)
 
 
 def lose_accepted_slice():
     """Not a defect: each node accepts shard 3 once without keeping it, as if it had restarted."""
-    from petrel.server.publishing import teacher_assembly
+    from petrel.rpc.methods import Empty
+    from petrel.server.publishing.round_tasks import RoundTasks
 
-    original, counter = teacher_assembly.TeacherAssembly.store_slice, itertools.count()
+    original, counter = RoundTasks.store_slice, itertools.count()
 
-    async def store_slice(assembly, header, payload):
+    async def store_slice(tasks, header, payload):
         if header.shard_index == 3 and next(counter) == 0:
             print("fault injected", flush=True)
-            return teacher_assembly.Empty(), ()
-        return await original(assembly, header, payload)
+            return Empty(), ()
+        return await original(tasks, header, payload)
 
-    replace_attribute(teacher_assembly.TeacherAssembly, "store_slice", store_slice)
+    replace_attribute(RoundTasks, "store_slice", store_slice)
 
 
 def fail_first_teacher_syncs():

@@ -7,10 +7,8 @@ from scipy import stats
 from petrel.protocol.codes import NAN_CODE, decode_codes
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.teacher_files import (
-    apply_delta,
     apply_patch,
     build_labels_header,
-    encode_delta,
     encode_patch,
     encode_section,
 )
@@ -24,14 +22,6 @@ def generate_versions(noise_codes):
     return parent_codes, np.rint(generator.normal(parent_codes, noise_codes)).astype(np.uint8)
 
 
-def test_frames_of_consecutive_image_ranges_restore_the_codes():
-    parent_codes, codes = generate_versions(1)
-    parent_codes[:100], codes[50:200], codes[300, 3] = NAN_CODE, NAN_CODE, 0
-    ranges = [slice(0, 1), slice(1, 4000), slice(4000, None)]
-    delta = b"".join(encode_delta(codes[images], parent_codes[images]) for images in ranges)
-    assert np.array_equal(apply_delta(parent_codes, delta), codes)
-
-
 def compute_entropy_ratio(encode, parent_codes, codes):
     entropy_bits = stats.entropy(np.bincount((codes - parent_codes).ravel()), base=2)
     return 8 * len(encode(codes, parent_codes)) / codes.size / entropy_bits
@@ -40,22 +30,6 @@ def compute_entropy_ratio(encode, parent_codes, codes):
 @pytest.mark.parametrize("noise_codes", [0.8, 1.5, 4])
 def test_dense_patch_is_within_a_tenth_of_the_entropy(noise_codes):
     assert compute_entropy_ratio(encode_patch, *generate_versions(noise_codes)) < 1.1
-
-
-@pytest.mark.parametrize(("noise_codes", "max_ratio"), [(0.8, 1.16), (1.5, 1.1), (4, 1.1)])
-def test_dense_delta_is_close_to_the_entropy(noise_codes, max_ratio):
-    assert compute_entropy_ratio(encode_delta, *generate_versions(noise_codes)) < max_ratio
-
-
-@pytest.mark.parametrize(
-    "damage",
-    [lambda delta: b"", lambda delta: delta[:-9], lambda delta: delta[1:], lambda delta: 2 * delta],
-    ids=["empty", "truncated", "no-magic-number", "too-long"],
-)
-def test_malformed_delta_is_refused(damage):
-    parent_codes, codes = generate_versions(1)
-    with pytest.raises(VerificationError, match="delta"):
-        apply_delta(parent_codes, damage(encode_delta(codes, parent_codes)))
 
 
 def generate_sparse_versions(changed_share):

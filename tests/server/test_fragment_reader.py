@@ -1,4 +1,4 @@
-"""Reading a shard from the slice cache while no other node is reachable."""
+"""Reading a shard from the slice cache and the disk while no other node is reachable."""
 
 import numpy as np
 import pytest
@@ -8,7 +8,7 @@ from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import UnavailableError
 from petrel.server.fragments.local import LocalFragments
-from petrel.server.fragments.reader import FragmentReader
+from petrel.server.fragments.reader import FragmentReader, SliceKey
 from petrel.server.fragments.slice_cache import SliceCache
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import StoredUpload
@@ -17,7 +17,7 @@ from petrel.storage.fragment_store import AttemptKey, FragmentStore
 from petrel.storage.layout import get_layout
 from tests.server.isolated_node import create_isolated_peers
 
-SHARD_INDEX = 1
+SHARD_INDEX = 0
 LAYOUT = get_layout(
     Geometry(400, 2, 100, 16), Placement(create_first_membership(5)), (0, 1, 2, 3, 4), 2
 )
@@ -33,14 +33,13 @@ UPLOADS = [
 ]
 
 
-def encrypt_slice(index):
-    return UPLOADS[index].cipher.encrypt_slice(SHARD_INDEX, SLICES[index].data)
-
-
-def cache_slice(cache, index, is_confirmed=True):
-    cache.reserve_slice(UPLOADS[index], SHARD_INDEX, 4)[:] = SLICES[index].data
-    if is_confirmed:
-        cache.confirm_slice(UPLOADS[index], SHARD_INDEX)
+def store_slice(directory, index):
+    stripe, _ = LAYOUT.locate_slice(SHARD_INDEX)
+    ciphertext = UPLOADS[index].cipher.encrypt_slice(SHARD_INDEX, SLICES[index].data)
+    fragment = (bytes(stripe.code.header_size) + ciphertext).ljust(stripe.extent.size, b"\0")
+    FragmentStore(directory).write_fragments(
+        [(UPLOADS[index].name, stripe.extent.offset, fragment)]
+    )
 
 
 @pytest.fixture
@@ -48,41 +47,43 @@ def peers(tmp_path_factory):
     return create_isolated_peers(tmp_path_factory.mktemp("certificates"), 5)
 
 
-async def read_tile(peers, directory, cache, uploads):
+def create_reader(peers, directory, cache):
     budget = ResourceBudget(2, 2**33, 0)
     local = LocalFragments(FragmentStore(directory), None, budget)
-    reader = FragmentReader(peers, local, cache, budget)
-    rows = np.zeros((len(uploads), SLICE_SIZE), np.uint8)
-    await reader.read_slices(uploads, SHARD_INDEX, rows)
-    return rows
+    return FragmentReader(peers, local, cache, budget)
 
 
-async def test_tile_combines_memory_and_spill_file_in_the_order_of_the_uploads(peers, tmp_path):
-    cache = SliceCache(3 * SLICE_SIZE, tmp_path)
-    for index in (3, 0, 2):
-        cache_slice(cache, index)
-    assert cache.reserve_slice(UPLOADS[1], SHARD_INDEX, 4) is None
-    cache.spill_slice(UPLOADS[1], SHARD_INDEX, encrypt_slice(1) + bytes(40))
-    assert np.array_equal(await read_tile(peers, tmp_path, cache, UPLOADS), SLICES)
+async def read_tile(reader, uploads):
+    return (await reader.read_tile(uploads, SHARD_INDEX)).reshape(len(uploads), -1)
+
+
+async def cache_slices(reader, directory, indices):
+    """Return whether all fit. Their files are deleted afterwards."""
+    for index in indices:
+        store_slice(directory, index)
+    has_fit = await reader.cache_slices([SliceKey(UPLOADS[i], SHARD_INDEX) for i in indices], False)
+    FragmentStore(directory).delete_files([UPLOADS[index].name for index in indices], 0)
+    return has_fit
+
+
+async def test_tile_combines_memory_and_disk_in_the_order_of_the_uploads(peers, tmp_path):
+    cache = SliceCache(3 * SLICE_SIZE)
+    reader = create_reader(peers, tmp_path, cache)
+    assert not await cache_slices(reader, tmp_path, [3, 0, 2, 1])
+    store_slice(tmp_path, 1)
+    assert np.array_equal(await read_tile(reader, UPLOADS), SLICES)
     assert cache.memory_bytes == 3 * SLICE_SIZE
-    assert not list(tmp_path.iterdir())
 
 
-async def test_unconfirmed_and_evicted_slices_are_not_served(peers, tmp_path):
-    cache = SliceCache(2**20, tmp_path)
-    cache_slice(cache, 0)
-    cache_slice(cache, 1, is_confirmed=False)
+async def test_unreadable_and_evicted_slices_are_not_served(peers, tmp_path):
+    cache = SliceCache(2**20)
+    reader = create_reader(peers, tmp_path, cache)
+    assert await cache_slices(reader, tmp_path, [0])
     with pytest.raises(UnavailableError, match="too few fragments"):
-        await read_tile(peers, tmp_path, cache, UPLOADS[:2])
-    assert cache.evict_rounds(lambda number: number != 7, is_disk_full=False)
+        await reader.cache_slices([SliceKey(UPLOADS[1], SHARD_INDEX)], False)
+    with pytest.raises(UnavailableError, match="too few fragments"):
+        await read_tile(reader, UPLOADS[:2])
+    cache.evict_rounds(lambda number: number != 7)
     assert cache.memory_bytes == 0
     with pytest.raises(UnavailableError, match="too few fragments"):
-        await read_tile(peers, tmp_path, cache, UPLOADS[:1])
-
-
-@pytest.mark.parametrize("damaged", [bytes(len(encrypt_slice(0))), encrypt_slice(0)[:5]])
-async def test_damaged_spilled_slice_is_read_from_peers_instead(peers, tmp_path, damaged):
-    cache = SliceCache(0, tmp_path)
-    cache.spill_slice(UPLOADS[0], SHARD_INDEX, damaged)
-    with pytest.raises(UnavailableError, match="too few fragments"):
-        await read_tile(peers, tmp_path, cache, UPLOADS[:1])
+        await read_tile(reader, UPLOADS[:1])

@@ -79,3 +79,17 @@ def test_failed_step_is_retried_and_only_an_incompatible_one_is_logged_repeatedl
         run_in_virtual_time(run_node())
     assert [event["log_level"] for event in events] == expected_levels
     assert {event["reason"] for event in events} == {error.detail}
+
+
+def test_defect_in_an_optional_step_is_logged_and_the_step_repeated(tmp_path):
+    async def raise_defect():
+        raise MemoryError
+
+    async def run_node():
+        async with run_metadata_store() as store, asyncio.timeout(100):
+            loop = Loop(raise_defect, needs_cluster=False, is_optional=True)
+            await run_loop(loop, store, create_isolated_peers(tmp_path, 1))
+
+    with capture_logs() as events, pytest.raises(TimeoutError):
+        run_in_virtual_time(run_node())
+    assert [event["event"] for event in events] == ["optional step failed"] * 2

@@ -10,9 +10,9 @@ from petrel.metadata import migrations
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
+from petrel.server.fragments.preparer import list_standby_shards, rank_slices
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.fragments.standby import list_standby_shards
 from petrel.server.health import NodeHealth
 from petrel.server.round_plans import RoundPlan
 from tests.server.test_simulated_cluster import (
@@ -56,10 +56,14 @@ def test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal(
 ):
     original, cached_counts = FragmentReader.cache_slices, Counter()
 
-    async def cache_slices(reader, uploads, slice_index, is_urgent, avoided_node=None):
-        await original(reader, uploads, slice_index, is_urgent, avoided_node)
-        if not is_urgent:
-            cached_counts[slice_index, reader.node_index] += len(uploads)
+    async def cache_slices(reader, keys, is_urgent):
+        other_nodes = set(reader._peers.statuses) - {reader.node_index}
+        has_fit = await original(reader, keys, is_urgent)
+        for upload, index in keys:
+            is_shard = index != upload.layout.geometry.sample_slice_index
+            if is_shard and upload.layout.placement.get_owner(index) in other_nodes:
+                cached_counts[index, reader.node_index] += 1
+        return has_fit
 
     monkeypatch.setattr(FragmentReader, "cache_slices", cache_slices)
     # A node that loses etcd for a moment would have its shards cached by its successors instead.
@@ -85,3 +89,12 @@ def test_each_shard_has_one_standby_which_is_its_owners_successor(node_count):
         (shard, placement.get_assignee(shard, nodes - {shard % node_count}))
         for shard in range(123 if node_count > 1 else 0)
     ]
+
+
+def test_absent_owners_shards_rank_first_and_standby_shards_need_memory_for_all():
+    geometry = Geometry(600, 1, 100, 16)
+    plan = RoundPlan(geometry, Placement(create_first_membership(3)), None, None)
+    size = geometry.sample_size + 4 * geometry.max_slice_size
+    assert rank_slices(plan, 0, [0, 1, 2], size) == [6, 0, 3, 1, 2]
+    assert rank_slices(plan, 0, [0, 1, 2], size - 1) == [6, 0, 3]
+    assert rank_slices(plan, 0, [0, 2], size) == [6, 1, 0, 3, 2]

@@ -11,7 +11,7 @@ from petrel import Client
 from petrel.aggregation import Aggregator
 from petrel.client.errors import ProblemError
 from petrel.protocol.errors import VerificationError
-from petrel.protocol.teacher_files import apply_delta, apply_patch
+from petrel.protocol.teacher_files import apply_patch
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import wait_until
@@ -138,9 +138,6 @@ def test_only_the_last_states_are_kept_and_archived_manifests_are_unchanged(hist
 )
 def test_patch_leads_from_its_base_to_its_version(history, base, version, query):
     codes = history.get_codes(base)
-    if not query:
-        delta = history.get_body(f"{version}/delta")
-        assert np.array_equal(apply_delta(codes, delta), history.get_codes(version))
     apply_patch(codes, history.get_body(f"{version}/patch{query}"))
     assert np.array_equal(codes, history.get_codes(version))
 

@@ -123,7 +123,7 @@ def test_summary_merges_machines_and_refuses_a_missing_one():
         worker_index=0,
         worker_count=2,
         body_format="float16",
-        teacher_file="delta",
+        teacher_file="patch",
         teacher_file_bytes=1,
         started_at=100,
         last_receipt_at=104,

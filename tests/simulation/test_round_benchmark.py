@@ -69,7 +69,7 @@ def test_two_workers_share_remote_rounds_and_the_check_can_fail(tmp_path):
         output = "".join(worker.communicate()[0] for worker in workers)
         assert [worker.returncode for worker in workers] == [0, 0]
         summaries = summarize_output(output)
-        assert [summary["teacher_file"] for summary in summaries] == ["codes", "delta"]
+        assert [summary["teacher_file"] for summary in summaries] == ["codes", "patch"]
         for summary in summaries:
             assert summary["receipt_count"] == 50
             assert summary["checked_cell_count"] >= 4000

@@ -15,7 +15,7 @@ SETTINGS = {
 }
 
 
-def test_released_client_keeps_its_order_until_it_accepts(tmp_path):
+def test_released_client_is_refused_until_it_accepts_the_new_order(tmp_path):
     release_python = install_release(tmp_path)
     with ReleasedCluster(tmp_path / "cluster", release_python, SETTINGS) as cluster:
         cluster.enrol_sites()
@@ -24,9 +24,9 @@ def test_released_client_keeps_its_order_until_it_accepts(tmp_path):
             path = cluster.get_site_path(index)
             return cluster.run_command(release_python, path, *arguments, check=check)
 
-        def publish_round(number):
+        def publish_round(number, step=1):
             for index in range(6):
-                np.save(tmp_path / "upload.npy", create_predictions(1, index + 20))
+                np.save(tmp_path / "upload.npy", create_predictions(1, index + 20)[::step, ::step])
                 run_released_client(index, "upload", tmp_path / "upload.npy")
             cluster.end_round(number, "close")
             with Client(cluster.sites[9], state_directory=tmp_path / "state") as client:
@@ -46,13 +46,15 @@ def test_released_client_keeps_its_order_until_it_accepts(tmp_path):
         )
         cluster.end_round(2, "abandon")
 
-        second = publish_round(3)
+        refused = run_released_client(6, "upload", tmp_path / "upload.npy", check=False)
+        assert refused.returncode == 1 and "Upgrade the SDK" in refused.stderr
+        for index in range(6):
+            cluster.send_request(cluster.sites[index], "POST", f"/v1/proxy-sets/{change.id}/accept")
+        second = publish_round(3, step=-1)
 
         assert second.manifest.proxy_set == change.id and second.labels.shape == SHAPE
         assert np.abs(second.labels - first.labels)[100:].mean() < 0.02
         download = ["download", "--output", tmp_path / "teacher.npy"]
-        assert "another proxy set" in run_released_client(0, *download, check=False).stderr
-        cluster.send_request(cluster.sites[0], "POST", f"/v1/proxy-sets/{change.id}/accept")
         run_released_client(0, *download)
         labels = np.load(tmp_path / "teacher.npy")
         assert np.array_equal(labels[::-1, ::-1], second.labels, equal_nan=True)

@@ -74,7 +74,7 @@ def test_rounds_in_every_state_survive_an_upgrade(tmp_path, release_python, redu
         paths = [
             f"/v1/teachers/{v}{file}" for v in (1, 2) for file in ("", "/labels.npy", "/codes")
         ]
-        files = {path: cluster.get_body(0, path) for path in [*paths, "/v1/teachers/2/delta"]}
+        files = {path: cluster.get_body(0, path) for path in paths}
         assert json.loads(cluster.get_body(0, "/v1/teachers/latest"))["version"] == 2
 
         for node_index in range(NODE_COUNT):

@@ -124,9 +124,9 @@ class Retraction(msgspec.Struct, frozen=True):
 class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     """One immutable teacher version.
 
-    `sha256` covers `labels.npy`, `codes_sha256` covers `codes`, and `delta_sha256` covers `delta`,
-    the difference from `parent_version`. `patch_sha256` and `provisional_sha256` cover the files
-    of those names. `coverage` and `provisional_coverage` are each finding's share in each tier.
+    `sha256` covers `labels.npy`. `codes_sha256`, `patch_sha256` and `provisional_sha256` cover the
+    files of those names; `patch` is the difference from `parent_version`.
+    `coverage` and `provisional_coverage` are each finding's share in each tier.
     `privacy_settings` are those of the round, by dotted name. Version numbers can have gaps;
     `parent_signature` identifies the parent even if a lost history used its number too.
     """
@@ -141,6 +141,7 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     sha256: str
     codes_sha256: str
     delta_sha256: str | None
+    """Null, except in the manifests of releases before 0.3.0. No such file is served."""
     coverage: list[float]
     privacy: PrivacyParameters
     published_at: datetime

@@ -2,8 +2,7 @@
 
 - `codes`: one code per cell, [image, finding], without a header. Only trusted labels are in it.
 - `labels.npy`: the same cells as float16 probabilities.
-- `delta`: Zstandard frames of (codes - parent codes) modulo 256.
-- `patch`: the same differences, in little more than their entropy.
+- `patch`: (codes - parent codes) modulo 256, in little more than their entropy.
 - `provisional`: the patch that adds the provisional labels to `codes`.
 
 A patch is a Zstandard stream of *sections*, which cover consecutive cells. A section is
@@ -49,23 +48,6 @@ def build_labels_header(image_count: int, finding_count: int) -> bytes:
     shape = (image_count, finding_count)
     fields = f"{{'descr': '<f2', 'fortran_order': False, 'shape': {shape}, }}".ljust(117) + "\n"
     return npy_format.magic(1, 0) + len(fields).to_bytes(2, "little") + fields.encode()
-
-
-def encode_delta(codes: Codes, parent_codes: Codes) -> bytes:
-    """Return one frame. Frames of consecutive image ranges concatenate to a `delta`."""
-    return zstd.compress((codes - parent_codes).tobytes(), options=_FAST_PARSER)
-
-
-def apply_delta(parent_codes: Codes, delta: bytes) -> Codes:
-    """Return the child version's codes; raise VerificationError if `delta` is malformed."""
-    reader = zstd.ZstdFile(io.BytesIO(delta))
-    try:
-        differences = reader.read(parent_codes.size + 1)
-    except (zstd.ZstdError, EOFError) as error:
-        raise VerificationError(f"the teacher delta is corrupt: {error}") from error
-    if len(differences) != parent_codes.size:
-        raise VerificationError(f"the teacher delta does not have {parent_codes.size} cells")
-    return parent_codes + np.frombuffer(differences, np.uint8).reshape(parent_codes.shape)
 
 
 def encode_patch(codes: Codes, base_codes: Codes) -> bytes:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 from typing import Any
 
 import structlog
@@ -16,6 +16,7 @@ from petrel.protocol.errors import ApiError, IncompatibleError
 from petrel.rpc.peers import Peers
 
 RETRY_DELAY_SECONDS = 0.2
+DEFECT_RETRY_DELAY_SECONDS = 60
 INCOMPATIBILITY_LOG_INTERVAL_SECONDS = 60
 
 logger = structlog.get_logger()
@@ -31,16 +32,22 @@ class Loop:
 
     step: Callable[[], Awaitable[None]]
     tables: Collection[Table[Any]] = ()
+    _: KW_ONLY
     pause_seconds: float = 0
     is_pending: Callable[[], object] = lambda: False
     poll_seconds: float = 0
     idle_seconds: float = 15
     needs_cluster: bool = True
     """Whether the first run waits until the cluster exists in the current format."""
+    is_optional: bool = False
+    """Whether rounds succeed without the step, so that a defect in it must not end the node."""
 
 
 async def run_loop(loop: Loop, store: MetadataStore, peers: Peers) -> None:
-    """Run until cancelled. A step that raises ApiError is repeated; any other error ends it."""
+    """Run until cancelled. A step that raises ApiError is repeated.
+
+    Any other error ends the loop, unless it is optional.
+    """
     if loop.needs_cluster:
         await store.wait_until([records.CLUSTER], migrations.is_current)
     has_changed, failures = asyncio.Event(), _FailureLog(loop.step.__qualname__)
@@ -54,6 +61,11 @@ async def run_loop(loop: Loop, store: MetadataStore, peers: Peers) -> None:
                 failures.record_failure(error)
                 has_changed.set()
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
+            except Exception:
+                if not loop.is_optional:
+                    raise
+                logger.exception("optional step failed", step=loop.step.__qualname__)
+                await asyncio.sleep(DEFECT_RETRY_DELAY_SECONDS)
             await asyncio.sleep(loop.pause_seconds)
             timeout_seconds = loop.poll_seconds if loop.is_pending() else loop.idle_seconds
             if timeout_seconds:

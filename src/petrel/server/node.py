@@ -52,8 +52,6 @@ from petrel.server.loops import Loop, run_loop
 from petrel.server.services import Services
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
-# A collection blocks the event loop for 60 ms, so it waits for the downloads of a new teacher.
-DOWNLOAD_SECONDS = 5
 
 logger = structlog.get_logger()
 
@@ -135,12 +133,12 @@ def register_peer_methods(services: Services) -> None:
     peers.register_call(methods.SYNC_FRAGMENTS, services.fragments.handle_sync)
     peers.register_call(methods.SELECT_IMAGES, services.scan_worker.select_images)
     peers.register_exchange(methods.READ_SELECTIONS, services.scan_worker.read_selections)
-    peers.register_exchange(methods.STORE_TEACHER_SLICE, services.assembly.store_slice)
-    peers.register_call(methods.SYNC_TEACHER, services.assembly.sync_teacher)
-    peers.register_call(methods.DISCARD_TEACHER, services.assembly.discard_teacher)
-    peers.register_call(methods.ANALYZE_FINDING, services.worker.analyze_finding)
-    peers.register_call(methods.COMBINE_SHARD, services.worker.combine_shard)
-    peers.register_call(methods.LIST_CACHED_SHARDS, services.worker.list_cached_shards)
+    peers.register_exchange(methods.STORE_TEACHER_SLICE, services.round_tasks.store_slice)
+    peers.register_call(methods.SYNC_TEACHER, services.round_tasks.sync_teacher)
+    peers.register_call(methods.DISCARD_TEACHER, services.round_tasks.discard_teacher)
+    peers.register_call(methods.ANALYZE_FINDING, services.round_tasks.analyze_finding)
+    peers.register_call(methods.COMBINE_SHARD, services.round_tasks.combine_shard)
+    peers.register_call(methods.LIST_CACHED_SHARDS, services.round_tasks.list_cached_shards)
     peers.register_call(methods.GET_SCHEDULE_REPORT, services.schedule_monitor.create_report)
     peers.register_call(methods.EXEMPT_ATTEMPT, services.attempt_budget.exempt_attempt)
     peers.register_exchange(methods.RESUME_UPLOAD, services.resume_router.handle_resume)
@@ -166,7 +164,6 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
 def list_steps(services: Services) -> list[Loop]:
     store, health, coordinator = services.store, services.health, services.coordinator
     fragments, blobs, quota = services.fragment_reconciler, services.blob_reconciler, services.quota
-    standby = services.standby_preparer
 
     def has_fragments() -> bool:
         snapshot = store.snapshot
@@ -179,14 +176,13 @@ def list_steps(services: Services) -> list[Loop]:
         return bool(services.gateway.sessions)
 
     async def trim_heap_if_idle() -> None:
-        if not has_sessions() and not list_backlog(store.snapshot):
+        if not has_sessions() and not services.load.is_publishing:
             await run_on_cpu(trim_heap)
 
     async def collect_garbage() -> None:
         """A node with a stalled upload is never idle, and a quiet one rarely collects cycles."""
-        if list_backlog(store.snapshot):
-            await store.wait_until([ROUNDS], lambda snapshot: not list_backlog(snapshot))
-            await asyncio.sleep(DOWNLOAD_SECONDS)
+        await store.wait_until([ROUNDS], lambda snapshot: not list_backlog(snapshot))
+        await services.load.wait_for_downloads()  # A collection blocks the event loop for 60 ms.
         gc.collect()
         await run_on_cpu(trim_heap)
 
@@ -208,50 +204,82 @@ def list_steps(services: Services) -> list[Loop]:
         Loop(migrate_if_coordinating, [CLUSTER], needs_cluster=False),
         Loop(services.proxy_sets.supply_first_image_ids, [PROXY_SETS], idle_seconds=3600),
         Loop(services.keys.check_generations, [KEYS], idle_seconds=3600),
-        Loop(quota.check_quota, uploading, 2, lambda: quota.alarm_reason, needs_cluster=False),
         Loop(
-            health.measure_disk, uploading, 0.5, has_fragments, idle_seconds=2, needs_cluster=False
+            quota.check_quota,
+            uploading,
+            pause_seconds=2,
+            is_pending=lambda: quota.alarm_reason,
+            needs_cluster=False,
+        ),
+        Loop(
+            health.measure_disk,
+            uploading,
+            pause_seconds=0.5,
+            is_pending=has_fragments,
+            idle_seconds=2,
+            needs_cluster=False,
         ),
         Loop(
             coordinator.advance_schedule,
             scheduling,
-            0,
-            coordinator.is_step_near,
-            0.1,
+            pause_seconds=0,
+            is_pending=coordinator.is_step_near,
+            poll_seconds=0.1,
             idle_seconds=1,
         ),
-        Loop(coordinator.screen_uploads, scheduling, 0.25),
+        Loop(coordinator.screen_uploads, scheduling, pause_seconds=0.25),
         Loop(coordinator.publish_backlog, publishing),
-        Loop(services.worker.start_own_tasks, publishing),
-        Loop(coordinator.scan_published_rounds, [ROUNDS], 0.5, has_fragments),
-        Loop(coordinator.record_version_history, [LATEST_VERSION], 0.5),
-        Loop(coordinator.record_site_history, [LATEST_VERSION]),
-        Loop(coordinator.archive_finished_rounds, [ROUNDS, HISTORY_FILES], 0.5),
+        Loop(services.round_tasks.start_own_tasks, publishing),
+        Loop(
+            coordinator.scan_published_rounds, [ROUNDS], pause_seconds=0.5, is_pending=has_fragments
+        ),
+        Loop(
+            coordinator.record_version_history,
+            [LATEST_VERSION],
+            pause_seconds=0.5,
+            is_optional=True,
+        ),
+        Loop(coordinator.record_site_history, [LATEST_VERSION], is_optional=True),
+        Loop(coordinator.archive_finished_rounds, [ROUNDS, HISTORY_FILES], pause_seconds=0.5),
         Loop(changes.store_node_list, [NODE_LIST]),
-        Loop(changes.advance_change, changing, 0.1, changes.is_pending, 1),
-        Loop(changes.confirm_blobs, changing, 0.1),
-        Loop(compact_if_coordinating, uploading, 5),
-        Loop(services.attempt_budget.record_attempts, [ATTEMPTS], 0.1),
-        Loop(services.gateway.expire_attempts, uploading, 1, has_sessions),
-        Loop(fragments.repair_files, [*uploading, EPOCHS], 1, has_fragments),
-        Loop(fragments.delete_unneeded_files, uploading, 1, has_fragments, 4),
+        Loop(
+            changes.advance_change,
+            changing,
+            pause_seconds=0.1,
+            is_pending=changes.is_pending,
+            poll_seconds=1,
+        ),
+        Loop(changes.confirm_blobs, changing, pause_seconds=0.1),
+        Loop(compact_if_coordinating, uploading, pause_seconds=5),
+        Loop(services.attempt_budget.record_attempts, [ATTEMPTS], pause_seconds=0.1),
+        Loop(services.gateway.expire_attempts, uploading, pause_seconds=1, is_pending=has_sessions),
+        Loop(
+            fragments.repair_files, [*uploading, EPOCHS], pause_seconds=1, is_pending=has_fragments
+        ),
+        Loop(
+            fragments.delete_unneeded_files,
+            uploading,
+            pause_seconds=1,
+            is_pending=has_fragments,
+            poll_seconds=4,
+        ),
         Loop(
             services.preparer.prepare_slices,
             [ROUNDS, UPLOADS],
-            0.5,
-            lambda: services.preparer.is_paused,
+            pause_seconds=1,
+            is_pending=lambda: services.preparer.is_paused,
+            is_optional=True,
         ),
-        Loop(standby.prepare_standby_slices, [ROUNDS, UPLOADS], 2, lambda: standby.is_pending),
         Loop(blobs.fetch_latest_teacher, [LATEST_VERSION, EPOCHS]),
         Loop(
             blobs.reconcile_blobs,
             [ARCHIVE, PROXY_SETS, HISTORY_FILES, FIRST_KEPT_VERSION, EPOCHS],
-            1,
-            lambda: blobs.has_repairs,
+            pause_seconds=1,
+            is_pending=lambda: blobs.has_repairs,
         ),
-        Loop(blobs.scrub_blobs, pause_seconds=10, idle_seconds=0),
-        Loop(services.parents.preload_latest, [LATEST_VERSION], 1),
-        Loop(services.workspaces.evict_finished_rounds, [ROUNDS], 0.5),
-        Loop(trim_heap_if_idle, uploading, 5),
-        Loop(collect_garbage, pause_seconds=30, idle_seconds=0),
+        Loop(blobs.scrub_blobs, pause_seconds=10, idle_seconds=0, is_optional=True),
+        Loop(services.parents.preload_latest, [LATEST_VERSION], pause_seconds=1, is_optional=True),
+        Loop(services.workspaces.evict_finished_rounds, [ROUNDS], pause_seconds=0.5),
+        Loop(trim_heap_if_idle, uploading, pause_seconds=5, is_optional=True),
+        Loop(collect_garbage, pause_seconds=30, idle_seconds=0, is_optional=True),
     ]

@@ -9,7 +9,6 @@ from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import records
-from petrel.metadata.rounds import list_backlog
 from petrel.placement.membership import Membership
 from petrel.rpc.node_list import NodeRegistry
 from petrel.rpc.peers import Peers
@@ -20,13 +19,13 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import set_cpu_thread_count
 from petrel.server.config import BOOTSTRAP_TOKEN_FILE, NodeDirectory
+from petrel.server.coordinator import Coordinator
 from petrel.server.epoch import StorageEpoch
 from petrel.server.fragments.local import LocalFragments
-from petrel.server.fragments.preparer import ShardPreparer
+from petrel.server.fragments.preparer import SlicePreparer
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.fragments.standby import StandbyPreparer
 from petrel.server.health import NodeHealth, join_cluster
 from petrel.server.history.files import HistoryFiles
 from petrel.server.history.sites import SiteRecorder
@@ -34,23 +33,21 @@ from petrel.server.history.upload_checks import UploadChecker
 from petrel.server.history.versions import VersionRecorder
 from petrel.server.membership_changes import MembershipChanges
 from petrel.server.migration import Migration
+from petrel.server.node_load import NodeLoad
 from petrel.server.node_reports import NodeReporter
 from petrel.server.proxy_sets import ProxySets
-from petrel.server.publishing.coordinator import Coordinator
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.retractor import Retractor
+from petrel.server.publishing.round_tasks import RoundTasks
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.publishing.scan_worker import ScanWorker
-from petrel.server.publishing.teacher_assembly import TeacherAssembly
-from petrel.server.publishing.worker import Worker
 from petrel.server.publishing.workspace import Workspaces
 from petrel.server.resources import detect_budget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
 from petrel.server.upload.attempt_budget import AttemptBudget
-from petrel.server.upload.balancing import has_upload_backlog
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.pipeline import PipelineResources
 from petrel.server.upload.resumption import ResumeRouter
@@ -102,6 +99,7 @@ class Services:
         peers = self.peers
         self.quota = QuotaMonitor(self.etcd)
         self.store = store = MetadataStore(self.etcd, self.supervisor, self._should_pace_reads)
+        self.load = load = NodeLoad(peers, store)
         self.keys = keys = ClusterKeys(directory.path, store, peers)
         self.keyring = keyring = Keyring(config.cluster_id, keys.list_secrets)
         self.epoch = epoch = StorageEpoch(index, store)
@@ -117,7 +115,7 @@ class Services:
         self.migration = Migration(store, blobs, archive, keyring, config.first_membership)
         self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
         self.fragments = fragments = LocalFragments(data.fragments, epoch, budget)
-        self.slice_cache = cache = SliceCache(budget.cache_bytes, data.temporary_path)
+        self.slice_cache = cache = SliceCache(budget.cache_bytes)
         reader = FragmentReader(peers, fragments, cache, budget)
         self.fragment_reconciler = FragmentReconciler(
             index, store, planner, epoch, fragments, reader
@@ -135,24 +133,22 @@ class Services:
             keys,
             self.attempt_budget,
         )
-        self.preparer = ShardPreparer(
-            peers, store, planner, reader, cache, lambda: bool(self.gateway.sessions)
-        )
-        self.standby_preparer = StandbyPreparer(peers, store, planner, reader, cache)
+        self.preparer = SlicePreparer(peers, store, planner, reader, cache, load)
         self.resume_router = ResumeRouter(peers, self.gateway, keyring)
         self.workspaces = workspaces = Workspaces(store, planner, reader, keyring)
-        self.parents = parents = ParentStateCache(store, blobs, proxy_sets)
-        self.assembly = assembly = TeacherAssembly(workspaces, parents, blobs, epoch)
-        self.worker = Worker(peers, store, workspaces, parents, assembly, blobs, keyring)
+        self.parents = parents = ParentStateCache(store, blobs, proxy_sets, load)
+        self.round_tasks = RoundTasks(peers, store, workspaces, parents, epoch, blobs, keyring)
         self.scan_worker = ScanWorker(
-            store, workspaces, blobs, keyring, lambda: has_upload_backlog(peers)
+            store, workspaces, blobs, keyring, lambda: load.has_upload_backlog
         )
         files = HistoryFiles(store, blobs, keyring)
-        self.version_recorder = versions = VersionRecorder(store, archive, blobs, files, keyring)
-        self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring)
+        self.version_recorder = versions = VersionRecorder(
+            store, archive, blobs, files, keyring, load
+        )
+        self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring, load)
         self.upload_checker = checker = UploadChecker(store, archive, blobs, files, workspaces)
         scanner = ScanCoordinator(
-            peers, store, planner, self.scan_worker, keyring, checker.check_round
+            peers, store, planner, self.scan_worker, keyring, checker.check_round, load
         )
         publisher = Publisher(config, peers, store, workspaces, blobs, keyring, keys, scanner)
         self.retractor = Retractor(archive, parents, blobs, keys)
@@ -185,7 +181,7 @@ class Services:
 
     def _should_pace_reads(self) -> bool:
         """In a burst etcd's leader is the slowest holder. A publication must not wait, though."""
-        return has_upload_backlog(self.peers) and not list_backlog(self.store.snapshot)
+        return self.load.has_upload_backlog and not self.load.is_publishing
 
     def get_membership(self) -> Membership:
         """Return the current membership; node.toml has it until etcd does."""

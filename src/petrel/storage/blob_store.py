@@ -21,10 +21,12 @@ from petrel.storage.disk import raise_if_exhausted, translate_disk_errors
 BLOCK_SIZE = 2**18
 WRITEBACK_BYTES = 2**20
 
-VersionKind = Literal["codes", "patch", "delta", "provisional", "residuals"]
+VersionKind = Literal["codes", "patch", "provisional", "residuals"]
 ProxySetKind = Literal["image-ids", "image-keys"]
+OldKind = Literal["state", "delta"]
+"""Earlier releases wrote these, so data directories and backups may have them."""
 BlobKind = Literal[
-    VersionKind, "state", "statistics", "receipts", "index", "keys", "history", ProxySetKind
+    VersionKind, OldKind, "statistics", "receipts", "index", "keys", "history", ProxySetKind
 ]
 VERSION_KINDS: tuple[BlobKind, ...] = get_args(VersionKind)
 FILE_NAME_PATTERN = re.compile(rf"({'|'.join(get_args(BlobKind))})-(\d+)-([0-9a-f]{{64}})")

@@ -9,7 +9,7 @@ import numpy as np
 
 from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import VerificationError
-from petrel.protocol.teacher_files import apply_delta, apply_patch, build_labels_header
+from petrel.protocol.teacher_files import apply_patch, build_labels_header
 from tests.faults.checker.evidence import Evidence, Violation
 
 
@@ -52,7 +52,7 @@ def _get_file_digest(manifest, operation) -> str | None:
 
 
 def _check_difference_chain(evidence: Evidence):
-    """A version's delta and patch both lead from its parent's codes to its codes and labels."""
+    """A version's patch leads from its parent's codes to its codes and labels."""
     files, shape = evidence.history.files, evidence.deployment.shape
     codes = None
     for version in itertools.takewhile(evidence.manifests.__contains__, itertools.count(1)):
@@ -61,8 +61,6 @@ def _check_difference_chain(evidence: Evidence):
         if manifest.codes_sha256 in files:
             results.append(np.frombuffer(files[manifest.codes_sha256], np.uint8).reshape(shape))
         try:
-            if codes is not None and manifest.delta_sha256 in files:
-                results.append(apply_delta(codes, files[manifest.delta_sha256]))
             if codes is not None and manifest.patch_sha256 in files:
                 results.append(codes.copy())
                 apply_patch(results[-1], files[manifest.patch_sha256])
@@ -111,11 +109,11 @@ def check_read_order(evidence: Evidence):
 
 
 def _is_file_optional(evidence: Evidence, operation) -> bool:
-    """Version 1 has no differences, and the rule's version 2 had no patch or provisional file."""
+    """Version 1 has no patch, and the rule's version 2 had no patch or provisional file."""
     file_name = operation.path.rpartition("/")[2]
     manifest = evidence.manifests.get(operation.version)
     is_old_rule = manifest is not None and manifest.algorithm_version == 2
-    return (operation.version == 1 and file_name in ("delta", "patch")) or (
+    return (operation.version == 1 and file_name == "patch") or (
         is_old_rule and file_name in ("patch", "provisional")
     )
 

@@ -32,8 +32,7 @@ async def read_final_state(sender: Sender, node_indices, timeout=PROGRESS_TIMEOU
         for version in range(1, progress.latest_version + 1):
             site = sender.choose_site()
             reads.append(partial(recorder.read_manifest, site, node_index, version))
-            file_names = ["delta", "patch"] if version > 1 else ["codes"]
-            for file_name in ("labels.npy", "provisional", *file_names):
+            for file_name in ("labels.npy", "provisional", "codes", "patch"):
                 reads.append(partial(recorder.download_file, site, node_index, version, file_name))
 
     reads.append(partial(recorder.read_audit_page, node_indices[-1], 0))

@@ -116,7 +116,7 @@ class Workload:
         return self._random.randint(self._random.choice([1, max(1, maximum - 2)]), maximum)
 
     async def _download_version(self, site, node_index, version):
-        file_name = self._random.choice(["labels.npy", "codes", "delta", "patch", "provisional"])
+        file_name = self._random.choice(["labels.npy", "codes", "patch", "provisional"])
         byte_range = None
         if file_name in ("labels.npy", "codes") and self._random.random() < 0.5:
             image_count, finding_count = self._sender.deployment.shape

@@ -7,7 +7,7 @@ from contextlib import suppress
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.history import HISTORY_FILES
+from petrel.metadata.history import HISTORY_FILES, HistoryFile
 from petrel.metadata.publication import (
     get_first_kept_version,
     get_latest_teacher,
@@ -22,13 +22,16 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
 from petrel.server.concurrency import run_on_disk
 from petrel.server.epoch import StorageEpoch
-from petrel.server.history.files import get_blob_name
 from petrel.server.proxy_sets import list_proxy_set_blobs
 from petrel.storage.blob_store import BlobName
 
 RECONCILE_INTERVAL_SECONDS = 60
 SCRUB_BYTES_PER_SECOND = 10 * 2**20
 MIN_SCRUB_PAUSE_SECONDS = 0.05
+
+
+def get_history_name(file: HistoryFile) -> BlobName:
+    return BlobName("history", file.round_number, file.sha256)
 
 
 def list_version_blobs(version: Version) -> list[BlobName]:
@@ -133,7 +136,7 @@ class BlobReconciler:
             for number, sha256 in snapshot.get_all(records.STATISTICS).items()
         ]
         names += map(get_run_name, snapshot.get(records.KEY_INDEX) or [])
-        names += map(get_blob_name, snapshot.get_all(HISTORY_FILES).values())
+        names += map(get_history_name, snapshot.get_all(HISTORY_FILES).values())
         for proxy_set in snapshot.get_all(records.PROXY_SETS).values():
             names += list_proxy_set_blobs(proxy_set)
         for version in list_versions(snapshot):

@@ -11,7 +11,6 @@ def get_teacher_blobs(manifest: Manifest) -> dict[BlobKind, BlobName]:
         "patch": manifest.patch_sha256,
         "codes": manifest.codes_sha256,
         "provisional": manifest.provisional_sha256,
-        "delta": manifest.delta_sha256,
     }
     return {kind: BlobName(kind, manifest.round, sha) for kind, sha in digests.items() if sha}
 

@@ -1,37 +1,63 @@
-"""Caching, as uploads are saved, the samples and the slices that this node will aggregate.
+"""Caching, as uploads are saved, the samples and the slices that this node may have to combine.
 
-Its own slices would leave the page cache long before the close. The others belong to shards that
-it takes over from absent owners, and to uploads that were saved without it. This only moves work
-out of teacher wait: a worker reads whatever is not cached from its disk or its peers.
+The cache only moves work out of teacher wait. A slice that it lacks is read from the disk or from
+the peers after the close.
 """
 
-import asyncio
-import time
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Iterator
 
 import structlog
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.records import Round
-from petrel.metadata.rounds import get_newest_round, list_backlog
+from petrel.metadata.rounds import get_newest_round
 from petrel.rpc.peers import Peers
-from petrel.server.concurrency import run_on_disk
-from petrel.server.fragments.reader import READ_BATCH_FRAGMENT_COUNT, FragmentReader, SliceRead
+from petrel.server.fragments.reader import FragmentReader, SliceKey
 from petrel.server.fragments.slice_cache import SliceCache
-from petrel.server.round_plans import RoundPlanner, StoredUpload
-from petrel.server.upload.balancing import has_upload_backlog
+from petrel.server.node_load import NodeLoad
+from petrel.server.round_plans import RoundPlan, RoundPlanner
 
-LOCAL_BATCH_UPLOAD_COUNT = 16
-# While this node receives uploads, it pauses for a multiple of each remote batch's duration.
-PAUSE_FACTOR = 9
-MAX_PAUSE_SECONDS = 2.0
+BATCH_SLICE_COUNT = 256
 
 logger = structlog.get_logger()
 
 
-class ShardPreparer:
+def list_standby_shards(plan: RoundPlan, node_index: int) -> list[int]:
+    """Return the shards that the node is assigned if their owner alone is absent."""
+    placement, members = plan.placement, set(plan.placement.membership.node_ids)
+    return [
+        shard_index
+        for shard_index in range(plan.geometry.shard_count)
+        if (others := members - {placement.get_owner(shard_index)})
+        and placement.get_assignee(shard_index, others) == node_index
+    ]
+
+
+def rank_slices(
+    plan: RoundPlan, node_index: int, live_nodes: list[int], bytes_per_upload: int
+) -> list[int]:
+    """Return the indices of the slices to cache, those that cost most after the close first.
+
+    The shards of absent owners must be decoded, and the node's own are on its disk. Its *standby*
+    shards let it replace a slow or dead owner without decoding. They must never displace the
+    others, so they are included only if all of them fit into `bytes_per_upload`.
+    """
+    placement, geometry = plan.placement, plan.geometry
+    shards = range(geometry.shard_count)
+    assigned = [i for i in shards if placement.get_assignee(i, live_nodes) == node_index]
+    assigned.sort(key=lambda index: placement.get_owner(index) == node_index)
+    standby = list_standby_shards(plan, node_index)
+    # In the order of the owners, one request to a peer carries many slices.
+    standby = sorted(
+        (i for i in standby if placement.get_owner(i) in live_nodes), key=placement.get_owner
+    )
+    required = [geometry.sample_slice_index, *assigned]
+    has_memory = sum(map(geometry.get_slice_size, required + standby)) <= bytes_per_upload
+    return required + standby if has_memory else required
+
+
+class SlicePreparer:
     def __init__(
         self,
         peers: Peers,
@@ -39,131 +65,57 @@ class ShardPreparer:
         planner: RoundPlanner,
         reader: FragmentReader,
         cache: SliceCache,
-        is_receiving_uploads: Callable[[], bool],
+        load: NodeLoad,
     ) -> None:
+        self.is_paused = False
+        """Whether the last pass stopped for other work."""
         self._peers = peers
         self._store = store
         self._planner = planner
         self._reader = reader
         self._cache = cache
-        self._is_receiving_uploads = is_receiving_uploads
-        self._assignment: tuple[int, list[int]] | None = None
-        """The round and the live nodes to which the next two fields apply."""
-        self._scanned_attempts: set[str] = set()
-        self._remote_slices: deque[tuple[StoredUpload, int]] = deque()
-
-    @property
-    def is_paused(self) -> bool:
-        """Filling the cache would take a seventh of an overloaded node's time."""
-        return has_upload_backlog(self._peers)
+        self._load = load
 
     async def prepare_slices(self) -> None:
-        """Cache what the open round lacks, local slices first. Raises ApiError."""
-        has_evicted = self._cache.evict_rounds(self._needs_round, self._get_usable_bytes() == 0)
+        """Cache what the open round lacks, as far as it fits. Raises ApiError."""
+        self._cache.evict_rounds(self._needs_round)
         round_ = get_newest_round(self._store.snapshot)
-        assignment = (round_.number, self._peers.list_operational_nodes())
-        if has_evicted or assignment != self._assignment:
-            self._assignment = assignment
-            self._scanned_attempts.clear()
-            self._remote_slices.clear()
-        fetched_count = 0
-        while self._may_prepare(round_):
-            if uploads := self._list_new_uploads(round_):
-                await self._load_local_slices(round_, uploads)
-            elif self._remote_slices:
-                fetched_count += await self._fetch_remote_slices()
-            else:
-                break
-        if fetched_count:
-            logger.info("slices prefetched", round=round_.number, count=fetched_count)
+        live_nodes = self._peers.list_operational_nodes()
+        self.is_paused = False
+        if self._peers.node_index not in live_nodes:
+            return
+        if len(live_nodes) < round_.membership.copy_count:
+            return
+        for batch in self._iterate_batches(round_, live_nodes):
+            self.is_paused = self._load.is_busy
+            if self.is_paused or self._peers.list_operational_nodes() != live_nodes:
+                return
+            if not await self._reader.cache_slices(batch, is_urgent=False):
+                return
+            geometry, placement = batch[0].upload.layout.geometry, batch[0].upload.layout.placement
+            shards = [index for _, index in batch if index < geometry.shard_count]
+            if count := sum(placement.get_owner(index) not in live_nodes for index in shards):
+                logger.info("slices prefetched", round=round_.number, count=count)
 
     def _needs_round(self, number: int) -> bool:
         round_ = self._store.snapshot.get(records.ROUNDS, number)
         return round_ is not None and round_.needs_fragments
 
-    def _may_prepare(self, round_: Round) -> bool:
-        """A publication and waiting uploads take precedence."""
-        snapshot, live_nodes = self._store.snapshot, self._peers.list_operational_nodes()
-        return (
-            not list_backlog(snapshot)
-            and not self.is_paused
-            and (get_newest_round(snapshot).number, live_nodes) == self._assignment
-            and self._peers.node_index in live_nodes
-            and len(live_nodes) >= round_.membership.copy_count
-        )
-
-    def _get_usable_bytes(self) -> int:
-        status = self._peers.statuses.get(self._peers.node_index)
-        return status.usable_bytes if status else 0
-
-    def _list_new_uploads(self, round_: Round) -> list[StoredUpload]:
-        snapshot, table = self._store.snapshot, records.UPLOADS.select_round(round_.number)
-        if snapshot.count_records(table) == len(self._scanned_attempts):
-            return []
-        uploads = snapshot.get_all(table).values()
-        new = [upload for upload in uploads if upload.attempt_id not in self._scanned_attempts]
-        return [self._planner.describe_upload(round_, u) for u in new[:LOCAL_BATCH_UPLOAD_COUNT]]
-
-    def _list_slice_indices(self, round_: Round) -> list[int]:
-        plan, live_nodes = self._planner.get_plan(round_), self._peers.list_operational_nodes()
-        shard_indices = [
-            shard_index
-            for shard_index in range(plan.geometry.shard_count)
-            if plan.placement.get_assignee(shard_index, live_nodes) == self._peers.node_index
-        ]
-        return [plan.geometry.sample_slice_index, *shard_indices]
-
-    def _reserve_slice(self, upload: StoredUpload, slice_index: int) -> SliceRead | None:
-        # Sites may be enrolled while the round is open. Unused rows occupy no memory.
-        max_upload_count = 2 * self._store.snapshot.count_records(records.SITES)
-        row = self._cache.reserve_slice(upload, slice_index, max_upload_count)
-        return None if row is None else SliceRead(upload, slice_index, row)
-
-    async def _load_local_slices(self, round_: Round, uploads: list[StoredUpload]) -> None:
-        slice_indices, reads, remote_slices = self._list_slice_indices(round_), [], []
-        for upload in uploads:
-            for slice_index in slice_indices:
-                if self._cache.has_slice(upload, slice_index):
-                    continue
-                stripe, position = upload.layout.locate_slice(slice_index)
-                if not stripe.has_fragment(self._peers.node_index, position):
-                    remote_slices.append((upload, slice_index))
-                elif read := self._reserve_slice(upload, slice_index):
-                    reads.append(read)
-        missing = set(await run_on_disk(self._reader.read_local_slices, reads))
-        for read in reads:
-            # The reconciler rebuilds a missing one.
-            if read not in missing:
-                self._cache.confirm_slice(read.upload, read.slice_index)
-        self._remote_slices.extend(remote_slices)
-        self._scanned_attempts.update(upload.name.attempt_id for upload in uploads)
-
-    async def _fetch_remote_slices(self) -> int:
-        """Return the number of slices that one batch has cached."""
-        started_at, queue = time.monotonic(), self._remote_slices
-        batch = [queue.popleft() for _ in range(min(len(queue), READ_BATCH_FRAGMENT_COUNT))]
-        # A spill file leaves uploads as much space as it uses.
-        may_spill = self._get_usable_bytes() > self._cache.spilled_bytes
-        targets = [(entry, self._reserve_slice(*entry)) for entry in batch]
-        targets = [(entry, read) for entry, read in targets if read or may_spill]
-
-        def store_slices() -> None:
-            for (entry, read), fetch in zip(targets, fetches, strict=True):
-                if read is None:
-                    self._cache.spill_slice(*entry, fetch.get_ciphertext())
-                else:
-                    read.decrypt_slice(fetch.get_ciphertext())
-
-        try:
-            fetches = await self._reader.fetch_slices([e for e, _ in targets], is_urgent=False)
-            await run_on_disk(store_slices)
-        except BaseException:
-            queue.extend(batch)
-            raise
-        for entry, read in targets:
-            if read is not None:
-                self._cache.confirm_slice(*entry)
-        if self._is_receiving_uploads():
-            pause_seconds = PAUSE_FACTOR * (time.monotonic() - started_at)
-            await asyncio.sleep(min(pause_seconds, MAX_PAUSE_SECONDS))
-        return len(targets)
+    def _iterate_batches(self, round_: Round, live_nodes: list[int]) -> Iterator[list[SliceKey]]:
+        snapshot = self._store.snapshot
+        saved = snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
+        if not (uploads := {upload.attempt_id: upload for upload in saved}):
+            return
+        site_count = max(len(uploads), snapshot.count_records(records.SITES))
+        bytes_per_upload = self._cache.get_capacity(round_.number) // site_count
+        plan = self._planner.get_plan(round_)
+        batch: list[SliceKey] = []
+        for index in rank_slices(plan, self._peers.node_index, live_nodes, bytes_per_upload):
+            for attempt_id in sorted(uploads.keys() - self._cache.get_slices(round_.number, index)):
+                upload = self._planner.describe_upload(round_, uploads[attempt_id])
+                batch.append(SliceKey(upload, index))
+                if len(batch) == BATCH_SLICE_COUNT:
+                    yield batch
+                    batch = []
+        if batch:
+            yield batch

@@ -3,9 +3,9 @@
 import asyncio
 from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
-from cryptography.exceptions import InvalidTag
 from numpy.typing import NDArray
 
 from petrel.protocol.errors import ApiError, UnavailableError
@@ -19,13 +19,16 @@ from petrel.server.round_plans import StoredUpload
 from petrel.storage.fragment_store import AttemptKey
 from petrel.storage.layout import Stripe
 from petrel.storage.stripe_code import Buffer
-from petrel.storage.tile_cache import CachedMatrix
 
-MIN_CACHED_SHARE = 0.75
 READ_BATCH_FRAGMENT_COUNT = 16
 CONCURRENT_BATCH_COUNT = 6
 # After this time a node is suspended, and is only asked if the others do not suffice.
 SLOW_READ_SECONDS = 3.0
+
+
+class SliceKey(NamedTuple):
+    upload: StoredUpload
+    slice_index: int
 
 
 @dataclass
@@ -89,50 +92,44 @@ class FragmentReader:
     def node_index(self) -> int:
         return self._peers.node_index
 
-    async def read_cached_matrix(
-        self, uploads: list[StoredUpload], slice_index: int
-    ) -> CachedMatrix | None:
-        """Return one slice of every upload in arrival order, or None unless nearly all are cached.
+    def get_cached_fraction(self, uploads: list[StoredUpload], slice_index: int) -> float:
+        """Return the fraction of a round's `uploads` whose slice is in memory."""
+        return len(self._cache.get_slices(uploads[0].name.round_number, slice_index)) / len(uploads)
 
-        The last uploads before a close are not cached yet, and are added here. A standby decodes
-        them, because the owner that it relieves may have stalled. Raises ApiError.
-        """
-        if self.get_cached_share(uploads, slice_index) < MIN_CACHED_SHARE:
-            return None
-        if missing := self._cache.list_missing(uploads, slice_index):
-            owner = missing[0].layout.placement.get_owner(slice_index)
-            await self.cache_slices(missing, slice_index, is_urgent=True, avoided_node=owner)
-        return self._cache.get_matrix(uploads, slice_index)
-
-    def get_cached_share(self, uploads: list[StoredUpload], slice_index: int) -> float:
-        """Return the share of a round's `uploads` whose slice is in memory."""
-        return self._cache.count_slices(uploads[0].name.round_number, slice_index) / len(uploads)
-
-    async def cache_slices(
-        self,
-        uploads: list[StoredUpload],
-        slice_index: int,
-        is_urgent: bool,
-        avoided_node: int | None = None,
-    ) -> None:
-        """Add one slice of each upload to memory, as far as they fit. Raises ApiError."""
-        slice_size = uploads[0].layout.geometry.get_slice_size(slice_index)
-        reads = [
-            SliceRead(upload, slice_index, np.empty(slice_size, np.uint8).data, avoided_node)
-            for upload in uploads
-        ]
+    async def cache_slices(self, keys: list[SliceKey], is_urgent: bool) -> bool:
+        """Add as many slices to memory as fit, and return whether all did. Raises ApiError."""
+        reads, free_bytes = [], self._cache.free_bytes
+        for upload, slice_index in keys:
+            size = upload.layout.geometry.get_slice_size(slice_index)
+            if (free_bytes := free_bytes - size) >= 0:
+                reads.append(SliceRead(upload, slice_index, np.empty(size, np.uint8).data))
         await self._read_uncached_slices(reads, is_urgent)
         for read in reads:
-            self._cache.add_slice(read.upload, slice_index, read.plaintext)
+            self._cache.add_slice(read.upload.name, read.slice_index, read.plaintext)
+        return free_bytes >= 0
 
-    async def read_slices(
-        self, uploads: list[StoredUpload], slice_index: int, rows: NDArray[np.uint8]
-    ) -> None:
-        """Decrypt one slice of every upload into `rows` [upload, byte], or raise ApiError."""
-        uncached = await run_on_disk(self._cache.copy_slices, uploads, slice_index, rows)
-        await self._read_uncached_slices(
-            [SliceRead(uploads[index], slice_index, rows[index].data) for index in uncached]
-        )
+    async def read_tile(
+        self, uploads: list[StoredUpload], slice_index: int, is_urgent: bool = True
+    ) -> NDArray[np.uint8]:
+        """Return one slice of every upload, as [upload, finding, byte], or raise ApiError.
+
+        An urgent read of another node's shard avoids that node, which has failed to combine it.
+        """
+        layout, reads = uploads[0].layout, []
+        tile = np.empty((len(uploads), layout.geometry.get_slice_size(slice_index)), np.uint8)
+        cached = self._cache.get_slices(uploads[0].name.round_number, slice_index)
+        owner = layout.placement.get_owner(slice_index) if is_urgent else None
+
+        def copy_cached_slices() -> None:
+            for upload, row in zip(uploads, tile, strict=True):
+                if (content := cached.get(upload.name.attempt_id)) is not None:
+                    row.data[:] = content
+                else:
+                    reads.append(SliceRead(upload, slice_index, row.data, owner))
+
+        await run_on_cpu(copy_cached_slices)
+        await self._read_uncached_slices(reads, is_urgent)
+        return tile.reshape(len(tile), layout.geometry.finding_count, -1)
 
     async def _read_uncached_slices(self, reads: list[SliceRead], is_urgent: bool = True) -> None:
         if reads:
@@ -140,23 +137,7 @@ class FragmentReader:
                 reads = await run_on_disk(self.read_local_slices, reads)
         starts = range(0, len(reads), READ_BATCH_FRAGMENT_COUNT)
         batches = [reads[start : start + READ_BATCH_FRAGMENT_COUNT] for start in starts]
-        # Every batch must have stopped writing before an error lets the caller reuse its buffer.
-        outcomes = await asyncio.gather(
-            *(self.read_remote_slices(batch, is_urgent) for batch in batches),
-            return_exceptions=True,
-        )
-        for outcome in outcomes:
-            if outcome is not None:
-                raise outcome
-
-    async def read_samples(self, uploads: list[StoredUpload]) -> NDArray[np.uint8]:
-        """Return the samples [upload, finding, byte] of one round, or raise ApiError."""
-        geometry = uploads[0].layout.geometry
-        rows = np.empty(
-            (len(uploads), geometry.get_slice_size(geometry.sample_slice_index)), np.uint8
-        )
-        await self.read_slices(uploads, geometry.sample_slice_index, rows)
-        return rows.reshape(len(rows), geometry.finding_count, -1)
+        await asyncio.gather(*(self.read_remote_slices(batch, is_urgent) for batch in batches))
 
     async def complete_reads(self, reads: list[FragmentRead], is_urgent: bool = True) -> None:
         """Fetch until `get_fragment` works for each read; raise UnavailableError.
@@ -186,7 +167,7 @@ class FragmentReader:
         for read in reads:
             if read in stripes and (fragment := next(fragments)) is not None:
                 read.decrypt_slice(fragment[stripes[read].code.header_size :])
-            elif not self._read_spilled_slice(read):
+            else:
                 missing.append(read)
         return missing
 
@@ -208,25 +189,6 @@ class FragmentReader:
         async with self._batch_slots:
             await self.complete_reads(fetches, is_urgent)
             await run_on_cpu(decrypt_slices)
-
-    async def fetch_slices(
-        self, slices: list[tuple[StoredUpload, int]], is_urgent: bool
-    ) -> list[FragmentRead]:
-        """Return a complete read of each (upload, slice index); raise UnavailableError."""
-        reads = [FragmentRead(u.name, *u.layout.locate_slice(index)) for u, index in slices]
-        await self.complete_reads(reads, is_urgent)
-        return reads
-
-    def _read_spilled_slice(self, read: SliceRead) -> bool:
-        """Return whether `read` now has its slice."""
-        ciphertext = self._cache.read_spilled_slice(read.upload, read.slice_index)
-        if ciphertext is None:
-            return False
-        try:
-            read.decrypt_slice(ciphertext)
-        except InvalidTag:
-            return False
-        return True
 
     def _select_sources(self, read: FragmentRead) -> list[int]:
         peers = self._peers

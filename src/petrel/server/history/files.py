@@ -10,9 +10,9 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata.history import HISTORY_FILES, FileChange, HistoryFile
 from petrel.metadata.publication import get_latest_teacher
+from petrel.server.blobs.reconciler import get_history_name
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
-from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
 
 PURPOSE = "history/1"
@@ -20,10 +20,6 @@ PURPOSE = "history/1"
 CACHED_FILE_COUNT = 6
 
 Content = TypeVar("Content")
-
-
-def get_blob_name(file: HistoryFile) -> BlobName:
-    return BlobName("history", file.round_number, file.sha256)
 
 
 class HistoryFiles:
@@ -41,7 +37,7 @@ class HistoryFiles:
         if (file := snapshot.get(HISTORY_FILES, name)) is None:
             return None
         if (cached := self._contents.get(name)) is None or cached[0] != file:
-            sealed = await self._blobs.read_range(get_blob_name(file))
+            sealed = await self._blobs.read_range(get_history_name(file))
             decoded = await run_on_cpu(_decode, self._keyring.unseal(PURPOSE, sealed), content_type)
             cached = self._contents[name] = file, decoded
         content: Content = cached[1]

@@ -15,9 +15,14 @@ from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.history.files import HistoryFiles
-from petrel.server.http.operator import reports
-from petrel.server.http.operator.publications import read_site_categories
-from petrel.server.publishing.downloads import wait_for_downloads
+from petrel.server.node_load import NodeLoad
+from petrel.server.publishing.site_categories import (
+    ABSTAINED,
+    COUNTED_CATEGORIES,
+    ELIGIBLE,
+    NOT_APPROVED,
+    read_site_categories,
+)
 from petrel.storage.encryption import Keyring
 
 Effect = Literal["ignored", "down_weighted"]
@@ -32,6 +37,7 @@ class SiteRecorder:
     blobs: ReplicatedBlobs
     files: HistoryFiles
     keyring: Keyring
+    load: NodeLoad
 
     async def read_histories(self, snapshot: Snapshot) -> SiteHistories:
         histories = await self.files.read_file(snapshot, SITES_FILE, SiteHistories)
@@ -39,7 +45,7 @@ class SiteRecorder:
 
     async def record_rounds(self) -> None:
         while history.list_unrecorded_rounds(self.store.snapshot):
-            await wait_for_downloads(self.store)
+            await self.load.wait_for_downloads()
             for round_ in history.list_unrecorded_rounds(snapshot := self.store.snapshot)[:1]:
                 await self._record_round(snapshot, round_)
 
@@ -81,9 +87,9 @@ def add_round(
 
 
 def _get_effect(category: str) -> Effect | None:
-    if category in (reports.ELIGIBLE, reports.NOT_APPROVED, reports.ABSTAINED):
+    if category in (ELIGIBLE, NOT_APPROVED, ABSTAINED):
         return None
-    return "down_weighted" if category in reports.COUNTED_CATEGORIES else "ignored"
+    return "down_weighted" if category in COUNTED_CATEGORIES else "ignored"
 
 
 def _extend_spans(
@@ -100,7 +106,7 @@ def _extend_spans(
 
 def _summarize_row(row: list[str]) -> str:
     categories = set(row)
-    if categories.isdisjoint(reports.COUNTED_CATEGORIES):
+    if categories.isdisjoint(COUNTED_CATEGORIES):
         return messages.IGNORED
     effects = set(map(_get_effect, categories))
     if "ignored" in effects:

@@ -96,8 +96,8 @@ async def _read_votes(workspace: RoundWorkspace) -> tuple[list[Codes], NDArray[n
     """Return the checked votes [site, finding, byte] of each shard, and all their images."""
     geometry, parts, image_indices = workspace.plan.geometry, [], []
     for index, offsets in feedback.select_checked_shards(geometry, workspace.closed.round.number):
-        async with workspace.job.read_tile(index) as rows:
-            parts.append(await run_on_cpu(geometry.vote_format.extract_votes, rows, offsets))
+        extract_votes = geometry.vote_format.extract_votes
+        parts.append(await workspace.run_on_tile(index, extract_votes, offsets))
         image_indices.append(geometry.get_image_range(index).start + offsets)
     return parts, np.concatenate(image_indices)
 

@@ -25,7 +25,7 @@ from petrel.server.history import quality
 from petrel.server.history.files import HistoryFiles
 from petrel.server.history.quality import Assessment, Baseline, Reference
 from petrel.server.history.teacher_rows import read_teacher_rows
-from petrel.server.publishing.downloads import wait_for_downloads
+from petrel.server.node_load import NodeLoad
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
 from petrel.storage.encryption import Keyring
 
@@ -44,6 +44,7 @@ class VersionRecorder:
     blobs: ReplicatedBlobs
     files: HistoryFiles
     keyring: Keyring
+    load: NodeLoad
 
     async def read_history(self, snapshot: Snapshot, count: int, before: int) -> VersionHistory:
         """Return the last `count` recorded versions with a number below `before`."""
@@ -67,7 +68,7 @@ class VersionRecorder:
         last_version = history.get_last_number(snapshot, BASELINE_FILE)
         if latest is None or latest.manifest.version <= last_version:
             return
-        await wait_for_downloads(self.store)
+        await self.load.wait_for_downloads()
         manifests = await self.archive.list_manifests(self.store.snapshot, last_version + 1)
         for name, page in groupby(manifests, lambda manifest: _get_page_name(manifest.version)):
             await self._extend_page(await self.store.read_snapshot(), name, list(page))

@@ -11,7 +11,7 @@ from petrel.metadata import records
 from petrel.metadata.proxy_sets import accept_proxy_set
 from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_limits
-from petrel.protocol.errors import ConflictError, NotFoundError
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotFoundError
 from petrel.protocol.messages import ProxySetInfo, SiteInfo
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.access import ALL_ROLES, SITES, Caller
@@ -81,11 +81,22 @@ class ProxySetHandlers:
         return SiteInfo(caller.name, self.cluster_id, approved, accepted.id)
 
     def _select_current_set(self, request: web.Request, caller: Caller) -> ProxySet:
-        """An SDK without its own User-Agent labels any array with the set that it gets here."""
-        is_site = self.store.snapshot.get_all(records.TOKENS)[caller.token_sha256].role == "site"
-        if is_site and request.headers.get("User-Agent", "").startswith(ANONYMOUS_SDK_USER_AGENT):
-            return self.proxy_sets.get_accepted_set(caller.name)
-        return self.proxy_sets.get_current_set()
+        """Refuse the 0.1.0 SDK a set that its site has not accepted.
+
+        That SDK would label an array in the order of the accepted set with the ID that it gets.
+        """
+        current = self.proxy_sets.get_current_set()
+        if (
+            request.headers.get("User-Agent", "").startswith(ANONYMOUS_SDK_USER_AGENT)
+            and self.store.snapshot.get_all(records.TOKENS)[caller.token_sha256].role == "site"
+            and self.proxy_sets.get_accepted_set(caller.name).id != current.id
+        ):
+            raise ApiError(
+                ErrorCode.PROXY_SET_MISMATCH,
+                f"the proxy set has changed to {current.id}, which the SDK of release 0.1.0 cannot "
+                "follow. Upgrade the SDK; another urllib3 program must set its own User-Agent",
+            )
+        return current
 
     def _find_set(self, proxy_set_id: str) -> ProxySet:
         if (proxy_set := self.proxy_sets.find_set(proxy_set_id)) is None:

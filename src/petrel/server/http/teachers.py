@@ -93,11 +93,6 @@ class TeacherHandlers:
         """The trusted labels as 8-bit codes [image, finding]."""
         return await self._send_stored_file(request, version, "codes")
 
-    @file_route("/v1/teachers/{version}/delta")
-    async def get_teacher_delta(self, request: web.Request, version: Version) -> web.StreamResponse:
-        """The compressed difference from the parent version's codes."""
-        return await self._send_stored_file(request, version, "delta")
-
     @file_route("/v1/teachers/{version}/patch")
     async def get_teacher_patch(
         self,

@@ -1,8 +1,6 @@
 """The smoothing state that the next round builds on, decoded before that round closes."""
 
-import asyncio
 import hashlib
-import math
 from dataclasses import dataclass
 from functools import partial
 
@@ -20,11 +18,9 @@ from petrel.protocol.teacher_files import apply_patch
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
+from petrel.server.node_load import NodeLoad
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.teacher_slices import STATE_DTYPE, decode_state
-
-# A new version's state is decoded once the downloads of that version have had time to finish.
-PRELOAD_DELAY_SECONDS_PER_CELL = 2.5e-7
 
 
 @dataclass(frozen=True)
@@ -40,7 +36,10 @@ class ParentState:
 class ParentStateCache:
     """Keeps one state, 2 bytes per cell. Its key is a digest, which a retraction cannot outdate."""
 
-    def __init__(self, store: MetadataStore, blobs: ReplicatedBlobs, proxy_sets: ProxySets) -> None:
+    def __init__(
+        self, store: MetadataStore, blobs: ReplicatedBlobs, proxy_sets: ProxySets, load: NodeLoad
+    ) -> None:
+        self._load = load
         self._store = store
         self._blobs = blobs
         self._proxy_sets = proxy_sets
@@ -57,7 +56,7 @@ class ParentStateCache:
         latest, proxy_set = get_latest_teacher(self._store.snapshot), self.get_next_proxy_set()
         if latest is not None and _get_key(latest, proxy_set) not in self._states:
             self._states.clear()
-            await asyncio.sleep(PRELOAD_DELAY_SECONDS_PER_CELL * math.prod(proxy_set.shape))
+            await self._load.wait_for_downloads()
             if latest == get_latest_teacher(self._store.snapshot):
                 await self.load_state(latest.manifest.version, proxy_set.number)
 

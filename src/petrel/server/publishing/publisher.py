@@ -26,9 +26,9 @@ from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.config import NodeConfig
 from petrel.server.methods import BuildKey, SyncOutcome, TeacherDigests
 from petrel.server.publishing.closed_round import get_statistics_purpose
-from petrel.server.publishing.manifests import describe_files
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.publishing.task_scheduler import dispatch_tasks
+from petrel.server.publishing.teacher_assembly import describe_files
 from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.storage.encryption import Keyring
 

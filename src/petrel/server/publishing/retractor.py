@@ -21,9 +21,8 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu, run_with_fsync
 from petrel.server.methods import TeacherDigests
-from petrel.server.publishing.manifests import describe_files
 from petrel.server.publishing.parent_state import ParentState, ParentStateCache
-from petrel.server.publishing.teacher_builder import TeacherBuilder
+from petrel.server.publishing.teacher_assembly import TeacherBuilder, describe_files
 from petrel.server.publishing.teacher_slices import encode_slice
 from petrel.storage.blob_store import BlobName
 

@@ -20,8 +20,8 @@ from petrel.rpc.peers import Peers
 from petrel.server import methods
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.methods import ScanRequest
+from petrel.server.node_load import NodeLoad
 from petrel.server.publishing.closed_round import get_statistics_purpose
-from petrel.server.publishing.downloads import wait_for_downloads
 from petrel.server.publishing.exclusions import Exclusion, add_exclusions
 from petrel.server.publishing.scan_worker import ScanWorker
 from petrel.server.publishing.task_scheduler import dispatch_tasks
@@ -77,9 +77,11 @@ class ScanCoordinator:
         worker: ScanWorker,
         keyring: Keyring,
         check_uploads: Callable[[int], Awaitable[None]],
+        load: NodeLoad,
     ) -> None:
         """`check_uploads` is the last reader of a round whose scan was not skipped."""
         self._check_uploads = check_uploads
+        self._load = load
         self._peers = peers
         self._store = store
         self._planner = planner
@@ -120,7 +122,7 @@ class ScanCoordinator:
         request = ScanRequest(round_.number, 0)
         if self._progress is None or self._progress.request != request:
             self._progress = _Progress(request)
-            await wait_for_downloads(self._store)
+            await self._load.wait_for_downloads()
         if has_completed := await self._run_scan(self._progress):
             keys = get_finding_keys(self._store.snapshot, round_)
             last_round = round_.number + round_.settings.aggregation.exclusion_round_count

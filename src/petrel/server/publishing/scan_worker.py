@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
+import numpy as np
+
 from petrel.aggregation import SiteStatistics
 from petrel.aggregation.collusion_scan import ImageSelector, RoundScan
 from petrel.etcd.store import MetadataStore
@@ -59,7 +61,9 @@ class ScanWorker:
         workspace = await self._open_workspace(request)
         statistics = await self._read_statistics(request)
         expand_sample = workspace.plan.geometry.vote_format.expand_sample
-        rows, _ = await workspace.job.get_sample()
+        findings = range(workspace.plan.geometry.finding_count)
+        parts = [await workspace.run_on_sample(i, lambda sample, _: sample) for i in findings]
+        rows = np.stack(parts, axis=1)
         sample = await run_on_cpu(expand_sample, rows, statistics)
         secret = self._keyring.get_secret(workspace.closed.round.number)
         return RoundScan(secret, workspace.closed.inputs, statistics.is_eligible, sample), workspace
@@ -94,13 +98,16 @@ class ScanWorker:
         while progress.remaining_shards and not workspace.is_evicted:
             self.yield_to_round(request)
             image_count = len(geometry.get_image_range(progress.remaining_shards[0]))
-            async with workspace.job.read_tile(progress.remaining_shards[0]) as rows:
-                expand_tile = geometry.vote_format.expand_tile
-                tile = await run_on_cpu(expand_tile, rows, image_count, statistics)
-                await asyncio.gather(
-                    *[run_on_cpu(progress.selector.add_tile, tile, batch) for batch in batches]
-                )
-                del tile
+            tile = await workspace.run_on_tile(
+                progress.remaining_shards[0],
+                geometry.vote_format.expand_tile,
+                image_count,
+                statistics,
+            )
+            await asyncio.gather(
+                *[run_on_cpu(progress.selector.add_tile, tile, batch) for batch in batches]
+            )
+            del tile
             del progress.remaining_shards[0]
         return methods.Empty()
 

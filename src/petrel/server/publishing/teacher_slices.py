@@ -12,7 +12,7 @@ import numpy as np
 from petrel.aggregation import get_teacher_codes
 from petrel.aggregation.state import State
 from petrel.protocol.codes import NAN_CODE, Codes
-from petrel.protocol.teacher_files import encode_delta, encode_patch, encode_section, read_sections
+from petrel.protocol.teacher_files import encode_patch, encode_section, read_sections
 from petrel.storage.blob_store import BlobKind
 
 STATE_DTYPE = np.dtype("<u2")
@@ -36,7 +36,6 @@ def encode_slice(state: State, parent_state: State) -> TeacherSlice:
     return TeacherSlice(
         {
             "patch": encode_patch(codes, parent_codes),
-            "delta": encode_delta(codes, parent_codes),
             "provisional": encode_patch(all_codes, codes),
             "residuals": encode_section(state.size, high_bytes ^ all_codes, low_bytes),
         },

@@ -1,43 +1,34 @@
 """All that a node keeps in memory for a closed round, and the one place that evicts it."""
 
+import asyncio
+from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar, TypeVarTuple
 
-import numpy as np
 from msgspec.structs import replace
 
-from petrel.aggregation import SiteStatistics
 from petrel.aggregation.collusion_scan import ImageSelector
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import RoundState
-from petrel.server.concurrency import TaskCache
+from petrel.protocol.votes import Rows
+from petrel.server.concurrency import TaskCache, run_on_cpu
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.methods import AnalysisRequest, BuildKey
 from petrel.server.publishing.closed_round import ClosedRound, load_closed_round
-from petrel.server.publishing.parent_state import ParentState
-from petrel.server.publishing.round_job import RoundJob
-from petrel.server.publishing.teacher_build import TeacherBuild
-from petrel.server.round_plans import RoundPlan, RoundPlanner
+from petrel.server.publishing.computations import ShardInputs
+from petrel.server.publishing.teacher_assembly import TeacherAssembly
+from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
 
+Arguments = TypeVarTuple("Arguments")
+Result = TypeVar("Result")
 
-@dataclass(frozen=True)
-class ShardInputs:
-    """What all shards of a build share."""
-
-    statistics: SiteStatistics
-    noise_key: bytes
-    parent: ParentState
-    _reordered: dict[tuple[int, ...], SiteStatistics] = field(default_factory=dict)
-
-    def get_reordered_statistics(self, row_indices: list[int]) -> SiteStatistics:
-        """Move site i to row `row_indices[i]`. The sums are integers, so no result changes."""
-        if (key := tuple(row_indices)) not in self._reordered:
-            sites = self.statistics.sites[np.argsort(row_indices)]
-            self._reordered[key] = SiteStatistics(sites, self.statistics.findings)
-        return self._reordered[key]
+MIN_STANDBY_FRACTION = 0.95
 
 
 @dataclass
@@ -51,15 +42,26 @@ class RoundWorkspace:
     """A round has one workspace for its publication, and then another for its collusion scan."""
 
     closed: ClosedRound
-    plan: RoundPlan
-    job: RoundJob
+    planner: RoundPlanner
+    reader: FragmentReader
     analyses: TaskCache[AnalysisRequest, bytes] = field(default_factory=TaskCache)
     shard_inputs: TaskCache[BuildKey, ShardInputs] = field(default_factory=TaskCache)
     own_shard_runs: TaskCache[BuildKey, None] = field(default_factory=TaskCache)
-    builds: dict[BuildKey, TeacherBuild] = field(default_factory=dict)
+    assemblies: dict[BuildKey, TeacherAssembly] = field(default_factory=dict)
     scans: dict[int, ScanProgress] = field(default_factory=dict)
     """By the owner of the scanned shards."""
     is_evicted: bool = False
+
+    def __post_init__(self) -> None:
+        round_, budget = self.closed.round, self.reader.budget
+        self.plan = self.planner.get_plan(round_)
+        self._uploads = [self.planner.describe_upload(round_, u) for u in self.closed.uploads]
+        self._samples = TaskCache[None, Rows]()
+        tile_size = len(self._uploads) * self.plan.geometry.max_slice_size
+        self._tile_count = max(1, min(budget.core_count + 1, budget.tile_bytes // tile_size))
+        self._tile_slots = asyncio.Semaphore(self._tile_count)
+        # The shards of other owners wait for the network, and must leave a slot for local ones.
+        self._takeover_slots = asyncio.Semaphore(max(1, self._tile_count - 1))
 
     @property
     def finding_placement(self) -> Placement:
@@ -70,7 +72,38 @@ class RoundWorkspace:
     @property
     def concurrent_shard_count(self) -> int:
         """A node's number of tiles, plus one for a shard whose slice is being sent."""
-        return self.job.tile_count + 1
+        return self._tile_count + 1
+
+    def has_inputs(self, shard_index: int) -> bool:
+        """Return whether the shard costs this node about as little as it costs its owner."""
+        return self.reader.get_cached_fraction(self._uploads, shard_index) >= MIN_STANDBY_FRACTION
+
+    async def run_on_tile(
+        self, shard_index: int, function: Callable[[Rows, *Arguments], Result], *args: *Arguments
+    ) -> Result:
+        """Return `function` of the shard's *tile*, its votes [site, finding, byte].
+
+        Calls wait while the tiles of others fill the memory budget. Raises ApiError.
+        """
+        is_own = self.plan.placement.get_owner(shard_index) == self.reader.node_index
+        async with nullcontext() if is_own else self._takeover_slots, self._tile_slots:
+            return await run_on_cpu(function, await self._read_tile(shard_index), *args)
+
+    async def run_on_sample(
+        self,
+        finding_index: int,
+        function: Callable[[Rows, Rows, *Arguments], Result],
+        *args: *Arguments,
+    ) -> Result:
+        """Return `function` of a finding's sample and reference votes, both [site, byte]."""
+        geometry = self.plan.geometry
+        rows = await self._samples.run(None, partial(self._read_tile, geometry.sample_slice_index))
+        return await run_on_cpu(function, *geometry.split_sample(rows[:, finding_index]), *args)
+
+    async def _read_tile(self, slice_index: int) -> Rows:
+        """Sites wait only for a closed round, so no later reader may suspend a slow node."""
+        is_urgent = self.closed.round.state == "closed"
+        return await self.reader.read_tile(self._uploads, slice_index, is_urgent)
 
 
 class Workspaces:
@@ -95,21 +128,18 @@ class Workspaces:
             if not self._is_needed(*key):
                 raise ConflictError(f"round {number} is not {state}, or its uploads are deleted")
             closed = load_closed_round(self._store.snapshot, number, self._keyring)
-            job = RoundJob(closed, self._planner, self._reader)
-            self._workspaces[key] = RoundWorkspace(
-                closed, self._planner.get_plan(closed.round), job
-            )
+            self._workspaces[key] = RoundWorkspace(closed, self._planner, self._reader)
         return self._workspaces[key]
 
     async def evict_finished_rounds(self) -> None:
         """A commit may overtake the last slices; without them, this node would fetch every file."""
         for key in [key for key in self._workspaces if not self._is_needed(*key)]:
-            for build in list(self._workspaces[key].builds.values()):
-                await build.wait_for_slices()
+            for assembly in list(self._workspaces[key].assemblies.values()):
+                await assembly.wait_for_slices()
             workspace = self._workspaces.pop(key)
             workspace.is_evicted = True
-            for build in workspace.builds.values():
-                build.close()
+            for assembly in workspace.assemblies.values():
+                assembly.close()
 
     def _is_needed(self, number: int, state: RoundState) -> bool:
         round_ = self._store.snapshot.get(records.ROUNDS, number)

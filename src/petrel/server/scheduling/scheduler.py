@@ -109,8 +109,9 @@ class Scheduler:
         min_uploads: int,
     ) -> int:
         planner, rule = self._planner, self._planner.rule
-        samples = await self._reader.read_samples(
-            [planner.describe_upload(round_, upload) for upload in uploads]
+        samples = await self._reader.read_tile(
+            [planner.describe_upload(round_, upload) for upload in uploads],
+            planner.get_plan(round_).geometry.sample_slice_index,
         )
         site_indices, rosters = rounds.get_rosters(snapshot, round_)
         rows = {site_index: row for row, site_index in enumerate(site_indices)}

@@ -18,6 +18,7 @@ from petrel.server.http.operator import reports
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.closed_round import read_statistics
 from petrel.server.publishing.exclusions import unseal_exclusions
+from petrel.server.publishing.site_categories import list_uploader_indices, read_site_categories
 from petrel.storage.encryption import Keyring
 
 
@@ -28,18 +29,6 @@ class Publication:
     manifest: Manifest
     findings: list[FindingReport]
     sites: dict[str, list[str]]
-
-
-async def read_site_categories(
-    snapshot: Snapshot, number: int, blobs: ReplicatedBlobs, keyring: Keyring
-) -> dict[str, list[str]]:
-    """Return each enrolled site's categories in a published round, by name. Raises ApiError."""
-    names = {site.index: name for name, site in snapshot.get_all(records.SITES).items()}
-    uploader_indices = reports.list_uploader_indices(snapshot, number)
-    statistics = await read_statistics(snapshot, number, blobs, keyring)
-    rows = dict(zip(uploader_indices, statistics.get_categories(), strict=True))
-    categories = reports.categorize_sites(snapshot.get_all(records.CLOSURES)[str(number)], rows)
-    return {names[index]: row for index, row in categories.items()}
 
 
 class PublicationReader:
@@ -63,7 +52,7 @@ class PublicationReader:
         if first_version and first_version.manifest.round == number:
             # Only the statistics record the scan that precedes version 1.
             statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
-            site_indices = reports.list_uploader_indices(snapshot, number)
+            site_indices = list_uploader_indices(snapshot, number)
             cells = np.argwhere(statistics.sites["group"] == Group.CONCENTRATED).tolist()
             pairs |= {(site_indices[row], finding_index) for row, finding_index in cells}
         return sorted(pairs)

@@ -25,14 +25,15 @@ from petrel.metadata.rounds import (
 )
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 from petrel.protocol.messages import Manifest
+from petrel.server.publishing.site_categories import (
+    ABSTAINED,
+    COUNTED_CATEGORIES,
+    ELIGIBLE,
+    NO_UPLOAD,
+    NOT_APPROVED,
+    SUSPENDED,
+)
 
-ELIGIBLE = "eligible"
-COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group", "excluded")
-ABSTAINED = "abstained"
-NOT_APPROVED = "not_approved"
-NO_UPLOAD = "no_upload"
-EXCLUDED = "excluded"
-SUSPENDED = "suspended"
 ROSTER_REMEDY = (
     "Approve only the sites that know the finding, with `petrel site approve`; that lowers "
     "its quorum."
@@ -92,28 +93,6 @@ def describe_round(snapshot: Snapshot, round_: Round, rule: RoundRule) -> RoundR
         awaits_screening=len(uploads) >= min_uploads and not is_screened,
         missing_sites=sorted(missing),
     )
-
-
-def list_uploader_indices(snapshot: Snapshot, round_number: int) -> list[int]:
-    uploads = snapshot.get_all(records.UPLOADS.select_round(round_number))
-    return sorted(upload.site_index for upload in uploads.values())
-
-
-def categorize_sites(
-    closure: Closure, uploader_categories: dict[int, list[str]]
-) -> dict[int, list[str]]:
-    """Extend the combining rule's categories, by site index, to every enrolled site."""
-    categories = {}
-    for site_index, mask_text in sorted(closure.roster_masks.items()):
-        mask = int(mask_text, 16)
-        row = uploader_categories.get(site_index) or [NO_UPLOAD] * len(closure.fault_budgets)
-        row = [EXCLUDED if category == "not_permitted" else category for category in row]
-        if site_index in closure.suspended_indices:
-            row = [SUSPENDED] * len(row)
-        categories[site_index] = [
-            category if mask >> index & 1 else NOT_APPROVED for index, category in enumerate(row)
-        ]
-    return categories
 
 
 def describe_unpublished_findings(

@@ -28,6 +28,7 @@ from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.round_delays import find_remedy
 from petrel.server.node_reports import NodeReporter
 from petrel.server.proxy_sets import ProxySets
+from petrel.server.publishing.site_categories import list_uploader_indices
 
 
 @dataclass(frozen=True)
@@ -91,7 +92,7 @@ class StatusHandlers:
             return report
         inputs = messages.RoundInputsReport(
             round_.settings.aggregation,
-            reports.list_uploader_indices(snapshot, round),
+            list_uploader_indices(snapshot, round),
             closure.fault_budgets,
             await self.publications.list_exclusions(snapshot, round, closure),
             round_.parent_state_sha256,

@@ -6,9 +6,8 @@ them. The coordinator's requests collect the results, and assign the tasks of ab
 
 import asyncio
 import time
-from dataclasses import replace
 from functools import partial
-from itertools import filterfalse
+from itertools import accumulate, filterfalse, pairwise
 
 import structlog
 
@@ -17,31 +16,36 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_version
 from petrel.metadata.rounds import list_backlog
-from petrel.protocol.errors import NotDurableError
+from petrel.protocol.errors import ConflictError, NotDurableError
+from petrel.rpc.connection import Payload
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.concurrency import run_on_cpu
-from petrel.server.methods import AnalysisRequest, BuildKey, ShardRequest
+from petrel.server.epoch import StorageEpoch
+from petrel.server.methods import AnalysisRequest, BuildKey, ShardRequest, SliceHeader, SyncOutcome
+from petrel.server.publishing import computations
 from petrel.server.publishing.closed_round import get_statistics_purpose, read_statistics_blob
+from petrel.server.publishing.computations import ShardInputs
 from petrel.server.publishing.parent_state import ParentStateCache
-from petrel.server.publishing.teacher_assembly import TeacherAssembly, pack_slice
-from petrel.server.publishing.teacher_slices import TeacherSlice, encode_slice
-from petrel.server.publishing.workspace import RoundWorkspace, ShardInputs, Workspaces
+from petrel.server.publishing.teacher_assembly import TeacherAssembly
+from petrel.server.publishing.teacher_slices import TeacherSlice
+from petrel.server.publishing.workspace import RoundWorkspace, Workspaces
 from petrel.storage.encryption import Keyring
 
 logger = structlog.get_logger()
 
 
-class Worker:
+class RoundTasks:
+    """Its public methods are loop steps and peer methods, and raise ApiError."""
+
     def __init__(
         self,
         peers: Peers,
         store: MetadataStore,
         workspaces: Workspaces,
         parents: ParentStateCache,
-        assembly: TeacherAssembly,
+        epoch: StorageEpoch,
         blobs: ReplicatedBlobs,
         keyring: Keyring,
     ) -> None:
@@ -49,7 +53,7 @@ class Worker:
         self._store = store
         self._workspaces = workspaces
         self._parents = parents
-        self._assembly = assembly
+        self._epoch = epoch
         self._blobs = blobs
         self._keyring = keyring
 
@@ -79,40 +83,66 @@ class Worker:
     async def list_cached_shards(self, round_number: int) -> frozenset[int]:
         workspace = await self._workspaces.open_workspace(round_number)
         shards = range(workspace.plan.geometry.shard_count)
-        return frozenset(filter(workspace.job.is_cached, shards))
+        return frozenset(filter(workspace.has_inputs, shards))
 
     async def combine_shard(self, request: ShardRequest) -> methods.Empty:
         """Send the shard's slice to every node; return once f + 1 have it, or a peer sent it."""
         workspace = await self._workspaces.open_workspace(request.key.round_number)
-        deliveries = self._assembly.open_build(workspace, request.key).deliveries
+        deliveries = self._open_assembly(workspace, request.key).deliveries
         if request.should_resend:
             deliveries.forget_result(request.shard_index)
         deliver = partial(self._deliver_slice, workspace, request.key, request.shard_index)
         await deliveries.run(request.shard_index, deliver)
         return methods.Empty()
 
+    async def store_slice(
+        self, header: SliceHeader, payload: memoryview
+    ) -> tuple[methods.Empty, Payload]:
+        workspace = await self._workspaces.open_workspace(header.key.round_number)
+        ranges = pairwise([0, *accumulate(header.part_sizes.values())])
+        parts = zip(header.part_sizes, (payload[start:stop] for start, stop in ranges), strict=True)
+        self._open_assembly(workspace, header.key).add_slice(
+            header.shard_index,
+            TeacherSlice(dict(parts), header.trusted_counts, header.provisional_counts),
+        )
+        return methods.Empty(), ()
+
+    async def sync_teacher(self, key: BuildKey) -> SyncOutcome:
+        workspace = await self._workspaces.open_workspace(key.round_number)
+        return await self._open_assembly(workspace, key).wait_until_synced()
+
+    async def discard_teacher(self, key: BuildKey) -> methods.Empty:
+        workspace = await self._workspaces.open_workspace(key.round_number)
+        if (assembly := workspace.assemblies.pop(key, None)) is not None:
+            assembly.close()
+        return methods.Empty()
+
+    def _open_assembly(self, workspace: RoundWorkspace, key: BuildKey) -> TeacherAssembly:
+        if workspace.is_evicted:
+            raise ConflictError(f"round {key.round_number} is finished")
+        if key not in workspace.assemblies:
+            workspace.assemblies[key] = TeacherAssembly(
+                key, workspace.plan, self._parents, self._blobs, self._epoch
+            )
+        return workspace.assemblies[key]
+
     async def _compute_analysis(self, workspace: RoundWorkspace, request: AnalysisRequest) -> bytes:
         index, started_at = request.finding_index, time.monotonic()
-        (sample, reference), sample_indices, parent = await asyncio.gather(
-            workspace.job.read_finding_sample(index),
-            workspace.job.load_sample_indices(),
-            self._parents.load_state(request.parent_version, workspace.plan.proxy_set.number),
+        plan, closed = workspace.plan, workspace.closed
+        sample_indices, parent = await asyncio.gather(
+            workspace.planner.load_sample_indices(closed.round),
+            self._parents.load_state(request.parent_version, plan.proxy_set.number),
         )
-        plan, read_sample = workspace.plan, workspace.plan.geometry.vote_format.read_sample
-        votes, levels = read_sample(sample)
-        finding = aggregation.FindingSample(votes, parent.cells[sample_indices, index], levels)
-        if plan.reference_labels:
-            positions, labels = plan.reference_labels.select_finding(index)
-            reference_votes = read_sample(reference)[0].take(positions, axis=1)
-            finding = replace(finding, reference_votes=reference_votes, reference_labels=labels)
-        analysis = await run_on_cpu(
-            aggregation.analyze_finding,
+        task = computations.FindingTask(
             self._keyring.get_secret(request.round_number),
-            workspace.closed.inputs,
+            closed.inputs,
+            plan.geometry.vote_format,
             request.parent_version + 1,
             index,
-            finding,
+            parent.cells[sample_indices, index],
+            plan.reference_labels,
         )
+        analysis = await workspace.run_on_sample(index, computations.analyze_finding, task)
         seconds = round(time.monotonic() - started_at, 3)
         logger.info("finding analyzed", round=request.round_number, finding=index, seconds=seconds)
         return self._keyring.seal(get_statistics_purpose(request.round_number), analysis)
@@ -120,7 +150,7 @@ class Worker:
     async def _combine_own_shards(self, workspace: RoundWorkspace, key: BuildKey) -> None:
         started_at, cpu_started_at, plan = time.monotonic(), time.process_time(), workspace.plan
         shards = iter(plan.placement.list_shards(self._peers.node_index, plan.geometry.shard_count))
-        slices = self._assembly.open_build(workspace, key).slices
+        slices = self._open_assembly(workspace, key).slices
 
         async def combine_remaining_shards() -> None:
             for shard_index in filterfalse(slices.__contains__, shards):
@@ -137,11 +167,13 @@ class Worker:
 
     async def _deliver_slice(self, workspace: RoundWorkspace, key: BuildKey, index: int) -> None:
         """A slice that its previous owner has sent here is not computed again."""
-        build = self._assembly.open_build(workspace, key)
+        assembly = self._open_assembly(workspace, key)
         compute = partial(self._compute_slice, workspace, key, index)
-        if (item := build.slices.get(index) or await build.compute_slice(index, compute)) is None:
+        item = assembly.slices.get(index) or await assembly.compute_slice(index, compute)
+        if item is None:
             return  # A faster node is sending it. If that node dies, the sync reports the gap.
-        header, payload = pack_slice(key, index, item)
+        sizes, payload = {kind: len(p) for kind, p in item.parts.items()}, [*item.parts.values()]
+        header = SliceHeader(key, index, sizes, item.trusted_counts, item.provisional_counts)
         peers, copy_count = self._peers, workspace.closed.round.membership.copy_count
         sends = FanOut(
             {
@@ -159,29 +191,12 @@ class Worker:
         self, workspace: RoundWorkspace, key: BuildKey, shard_index: int
     ) -> TeacherSlice:
         shared = await workspace.shard_inputs.run(key, partial(self._load_inputs, workspace, key))
-        owner = workspace.plan.placement.get_owner(shard_index)
-        if owner != self._peers.node_index and not workspace.job.is_cached(shard_index):
-            # Sending the votes would cost a slow owner more than combining them, so decode them.
-            self._peers.suspend_node(owner)
+        parent = await self._parents.load_state(key.parent_version, workspace.plan.proxy_set.number)
         images = workspace.plan.geometry.get_image_range(shard_index)
-        parent = shared.parent.cells[images.start : images.stop]
-        async with workspace.job.read_unordered_tile(shard_index) as (rows, row_indices):
-            statistics = shared.get_reordered_statistics(row_indices)
-
-            def combine_votes() -> TeacherSlice:
-                votes, levels = workspace.plan.geometry.vote_format.read_tile(rows)
-                state = aggregation.combine_shard(
-                    workspace.closed.inputs,
-                    statistics,
-                    shared.noise_key,
-                    images.start,
-                    votes,
-                    parent,
-                    levels,
-                )
-                return encode_slice(state, parent)
-
-            return await run_on_cpu(combine_votes)
+        cells = parent.cells[images.start : images.stop]
+        return await workspace.run_on_tile(
+            shard_index, computations.compute_slice, shared, images.start, cells
+        )
 
     async def _load_inputs(self, workspace: RoundWorkspace, key: BuildKey) -> ShardInputs:
         parent = await self._parents.load_state(key.parent_version, workspace.plan.proxy_set.number)
@@ -195,4 +210,6 @@ class Worker:
             [upload.vote_digest for upload in workspace.closed.uploads],
             parent.sha256,
         )
-        return ShardInputs(statistics, noise_key, parent)
+        return ShardInputs(
+            workspace.closed.inputs, workspace.plan.geometry.vote_format, statistics, noise_key
+        )

@@ -1,0 +1,45 @@
+"""The one signal by which a node's optional work yields to the work that sites wait for."""
+
+from datetime import UTC, datetime
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
+from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.rounds import list_backlog
+from petrel.rpc.peers import Peers
+
+MIN_WAITING_UPLOAD_COUNT = 4
+DOWNLOADED_CELLS_PER_SECOND = 1e9
+
+
+class NodeLoad:
+    def __init__(self, peers: Peers, store: MetadataStore) -> None:
+        self._peers = peers
+        self._store = store
+
+    @property
+    def has_upload_backlog(self) -> bool:
+        """Whether uploads wait at any node. The uploads of the slowest gateway need every node."""
+        counts = (status.waiting_upload_count for status in self._peers.statuses.values())
+        return max(counts, default=0) >= MIN_WAITING_UPLOAD_COUNT
+
+    @property
+    def is_publishing(self) -> bool:
+        return bool(list_backlog(self._store.snapshot))
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether optional work should pause."""
+        return self.is_publishing or self.has_upload_backlog
+
+    async def wait_for_downloads(self) -> None:
+        """Return once sites have had time to download the latest teacher, or a round closes."""
+        snapshot = self._store.snapshot
+        if (latest := get_latest_teacher(snapshot)) is None:
+            return
+        manifest = latest.manifest
+        site_count = snapshot.count_records(records.UPLOADS.select_round(manifest.round))
+        cell_count = site_count * manifest.image_count * len(manifest.findings)
+        age_seconds = max(0, (datetime.now(UTC) - manifest.published_at).total_seconds())
+        remaining_seconds = max(0, cell_count / DOWNLOADED_CELLS_PER_SECOND - age_seconds)
+        await self._store.wait_until([records.ROUNDS], list_backlog, remaining_seconds)
