@@ -1,5 +1,7 @@
 """Reading a shard from the slice cache and the disk while no other node is reachable."""
 
+import pickle
+
 import numpy as np
 import pytest
 
@@ -87,3 +89,10 @@ async def test_unreadable_and_evicted_slices_are_not_served(peers, tmp_path):
     assert cache.memory_bytes == 0
     with pytest.raises(UnavailableError, match="too few fragments"):
         await read_tile(reader, UPLOADS[:1])
+
+
+def test_pickled_upload_has_the_same_layout_and_key():
+    copy, plaintext = pickle.loads(pickle.dumps(UPLOADS[0])), bytearray(SLICE_SIZE)
+    ciphertext = UPLOADS[0].cipher.encrypt_slice(0, SLICES[0].data)
+    copy.cipher.decrypt_slice(0, ciphertext, memoryview(plaintext))
+    assert copy.layout is LAYOUT and plaintext == SLICES[0].tobytes()

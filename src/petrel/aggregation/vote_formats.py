@@ -34,6 +34,10 @@ MAX_SCAN_GAIN = 3
 
 
 class VoteFormat(ABC):
+    def __reduce__(self) -> str:
+        """Formats are compared by identity, so they are pickled by their global names."""
+        return next(name for name, value in globals().items() if value is self)
+
     def sample_slices(
         self, slices: Sequence[Rows], step: int, image_indices: Indices, like: Rows | None = None
     ) -> Rows:

@@ -26,7 +26,11 @@ class SliceCipher:
 
     def __init__(self, key: bytes, context: str) -> None:
         self._aead = AESGCM(key)
+        self._key = key
         self._context = context.encode()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return SliceCipher, (self._key, self._context.decode())
 
     def encrypt_slice(self, slice_index: int, codes: memoryview) -> bytes:
         nonce = slice_index.to_bytes(NONCE_SIZE)

@@ -39,6 +39,10 @@ class Layout:
     holders: tuple[int, ...]
     data_fragment_count: int
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Another process computes the stripes once, instead of unpickling them each time."""
+        return get_layout, (self.geometry, self.placement, self.holders, self.data_fragment_count)
+
     @property
     def padded_slice_size(self) -> int:
         return -(-(self.geometry.max_slice_size + TAG_SIZE) // SLICE_ALIGNMENT) * SLICE_ALIGNMENT
@@ -81,5 +85,9 @@ class Layout:
         return {frozenset(stripe.nodes) for stripe in self.stripes}
 
 
-get_layout = lru_cache(maxsize=64)(Layout)
-"""Construct a Layout, sharing the stripes of equal ones."""
+@lru_cache(maxsize=64)
+def get_layout(
+    geometry: Geometry, placement: Placement, holders: tuple[int, ...], data_fragment_count: int
+) -> Layout:
+    """Construct a Layout, sharing the stripes of equal ones."""
+    return Layout(geometry, placement, holders, data_fragment_count)
