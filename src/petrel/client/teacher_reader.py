@@ -1,0 +1,177 @@
+"""Obtaining verified teachers in the order of the site's proxy set. Client documents the calls."""
+
+import logging
+import math
+from contextlib import closing, suppress
+from dataclasses import replace
+
+from petrel.client.download import ProgressCallback, StartedDownload, ignore_progress
+from petrel.client.enrolment import Enrolment, EnrolmentReader
+from petrel.client.errors import (
+    HistoryForkError,
+    ProblemError,
+    TransportError,
+)
+from petrel.client.history import HistoryChecker, describe_retraction
+from petrel.client.state import StateDirectory
+from petrel.client.teacher import Teacher
+from petrel.client.teacher_store import TeacherStore
+from petrel.client.teacher_wait import ManifestWaiter, ServedManifest
+from petrel.client.transport import Transport
+from petrel.protocol.codes import NAN_CODE, Codes
+from petrel.protocol.errors import ErrorCode, VerificationError
+from petrel.protocol.messages import Manifest
+
+logger = logging.getLogger(__name__)
+
+
+class TeacherReader:
+    def __init__(
+        self,
+        transport: Transport,
+        state: StateDirectory,
+        enrolments: EnrolmentReader,
+        history: HistoryChecker,
+    ) -> None:
+        self._transport = transport
+        self._state = state
+        self._verifier = transport.verifier
+        self._enrolments = enrolments
+        self._history = history
+        self._store = TeacherStore(transport, state)
+
+    def get_latest_manifest(self) -> Manifest | None:
+        try:
+            return self._fetch_manifest("latest")[0]
+        except ProblemError as error:
+            if error.code is not ErrorCode.NO_TEACHER:
+                raise
+            return None
+
+    def get_cached_teacher(self, include_provisional: bool = False) -> Teacher | None:
+        enrolment = self._enrolments.read_stored()
+        newest = self._read_newest_manifest(enrolment) if enrolment else None
+        if enrolment is None or newest is None:
+            return None
+        if (codes := self._store.read_cached_codes(newest)) is None:
+            return None
+        return self._build_teacher(newest, codes, include_provisional, ignore_progress, enrolment)
+
+    def get_latest_teacher(
+        self, include_provisional: bool = False, on_progress: ProgressCallback = ignore_progress
+    ) -> Teacher | None:
+        try:
+            manifest, document = self._fetch_manifest("latest")
+        except ProblemError as error:
+            if error.code is not ErrorCode.NO_TEACHER:
+                raise
+            newest = self._read_newest_manifest(self._enrolments.refresh_enrolment())
+            self._require_usable_answer(None)
+            return self._fetch_teacher(newest, include_provisional, on_progress) if newest else None
+        self._require_usable_answer(manifest)
+        manifest = self._history.record_manifest(manifest, document)
+        return self._fetch_teacher(manifest, include_provisional, on_progress)
+
+    def get_teacher(
+        self,
+        version: int,
+        include_provisional: bool = False,
+        on_progress: ProgressCallback = ignore_progress,
+    ) -> Teacher:
+        manifest, document = self._fetch_manifest(version)
+        if manifest.version != version:
+            raise VerificationError(f"got version {manifest.version}; expected {version}")
+        latest, _ = self._fetch_manifest("latest")
+        self._require_usable_answer(latest)
+        self._history.record_manifest(manifest, document)
+        if retraction := latest.find_retraction(version):
+            logger.warning("%s", describe_retraction(version, retraction))
+        codes = self._store.fetch_codes(manifest, on_progress)
+        teacher = self._build_teacher(manifest, codes, include_provisional, on_progress, None)
+        return replace(teacher, retraction=retraction)
+
+    def wait_for_teacher(
+        self,
+        round_number: int,
+        timeout: float | None = None,
+        include_provisional: bool = False,
+        on_progress: ProgressCallback = ignore_progress,
+    ) -> Teacher:
+        # Whatever does not depend on the new version is loaded before the wait.
+        with suppress(ProblemError, TransportError), self._transport.override_retry_seconds(0):
+            self._enrolments.preload_sets()
+        waiter = ManifestWaiter(
+            self._transport,
+            round_number,
+            lambda latest: self._get_lost_version(latest, 0) is None,
+            self._prepare_base,
+        )
+        served = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
+        with closing(served):
+            manifest = self._history.record_manifest(served.manifest, served.document)
+            patch = served.patch if manifest.signature == served.manifest.signature else None
+            return self._fetch_teacher(manifest, include_provisional, on_progress, patch)
+
+    def _fetch_manifest(self, version: int | str) -> tuple[Manifest, bytes]:
+        document = self._transport.send_request("GET", f"/v1/teachers/{version}").body
+        return self._verifier.verify_document(document, Manifest), document
+
+    def _prepare_base(self, served: ServedManifest) -> bool:
+        if has_codes := self._store.prepare_base(served.manifest):
+            self._history.record_manifest(served.manifest, served.document)
+        return has_codes
+
+    def _get_lost_version(
+        self, latest: Manifest | None, retry_seconds: float | None = None
+    ) -> int | None:
+        """See HistoryChecker.get_lost_version."""
+        enrolment = None if latest else self._enrolments.read_stored()
+        if (source := latest or (enrolment.site if enrolment else None)) is None:
+            return None
+        return self._history.get_lost_version(source.cluster_id, latest, retry_seconds)
+
+    def _require_usable_answer(self, latest: Manifest | None) -> None:
+        if version := self._get_lost_version(latest):
+            raise HistoryForkError(
+                f"the cluster has lost version {version}, which this site saw, and has not "
+                "published a later one yet; wait for it with --wait-for-round or wait_for_teacher"
+            )
+
+    def _read_newest_manifest(self, enrolment: Enrolment) -> Manifest | None:
+        return (
+            self._state.read_newest_manifest(enrolment.site.cluster_id) if enrolment.site else None
+        )
+
+    def _fetch_teacher(
+        self,
+        manifest: Manifest,
+        include_provisional: bool,
+        on_progress: ProgressCallback,
+        patch: StartedDownload | None = None,
+    ) -> Teacher:
+        codes = self._store.fetch_codes(manifest, on_progress, patch)
+        enrolment = self._enrolments.confirm_enrolment(manifest.proxy_set)
+        for warning in enrolment.list_warnings():
+            logger.warning("%s", warning)
+        return self._build_teacher(manifest, codes, include_provisional, on_progress, enrolment)
+
+    def _build_teacher(
+        self,
+        manifest: Manifest,
+        codes: Codes,
+        include_provisional: bool,
+        on_progress: ProgressCallback,
+        enrolment: Enrolment | None,
+    ) -> Teacher:
+        """Return the teacher on the set that `enrolment` has accepted, or else on its own."""
+        tiers = [codes]
+        if include_provisional and any(manifest.provisional_coverage):
+            tiers.insert(0, self._store.add_provisional_codes(manifest, codes, on_progress))
+        if enrolment is None or enrolment.site is None:
+            proxy_set = self._enrolments.load_set(manifest.proxy_set)
+        else:
+            proxy_set = self._enrolments.load_accepted_set(enrolment)
+        if proxy_set.id != manifest.proxy_set:
+            mapping = self._enrolments.load_mapping(manifest.proxy_set, proxy_set)
+            tiers = [mapping.convert_cells(tier, NAN_CODE) for tier in tiers]
+        return Teacher(manifest, proxy_set, tiers[0], tiers[1] if len(tiers) > 1 else None)
