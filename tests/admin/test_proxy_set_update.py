@@ -22,7 +22,7 @@ from petrel.protocol.settings import Settings
 from petrel.protocol.upload_body import VOTES_MEDIA_TYPE, build_votes_body
 from petrel.server.config import read_secrets
 from petrel.server.publishing.closed_round import load_closed_round
-from petrel.server.publishing.exclusions import Exclusion, seal_exclusions
+from petrel.server.publishing.limited_groups import LimitedGroup, seal_groups
 from petrel.storage.encryption import Keyring
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -284,7 +284,9 @@ def test_scores_on_added_cells_count_if_the_round_closes_during_the_upload(tmp_p
 def test_exclusion_follows_its_finding():
     keyring, transaction = Keyring("id", lambda: {1: bytes(32)}), Transaction(Snapshot())
     round_ = records.Round(3, NOW, Settings(), 2, 3, NOW, proxy_set_number=1)
-    exclusions = seal_exclusions(keyring, [Exclusion(0, finding_key=0, last_round=9)])
+    exclusions = seal_groups(
+        keyring, [LimitedGroup(last_round=9, finding_key=0, site_mask=b"\x80")]
+    )
     transaction.put(
         records.PROXY_SETS, 1, records.ProxySet(1, "", 1, NEW_FINDINGS, [1, 2, 0], 1, 3)
     )

@@ -1,14 +1,23 @@
 """The collusion scan through Aggregator: whom it excludes, and what that does to the labels."""
 
+from functools import reduce
+from unittest.mock import ANY
+
 import numpy as np
 import pytest
 from scipy.special import expit, logit
 
 from petrel.aggregation import Aggregator
-from petrel.aggregation.collusion_scan import ImageSelector, RoundScan, Selection, selection
+from petrel.aggregation.collusion_scan import merge_selections, plan_scans, selection
 from petrel.aggregation.statistics import Group
-from petrel.protocol.codes import NAN_CODE
-from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
+from petrel.aggregation.vote_formats import EIGHT_BIT_FORMAT
+from tests.aggregation.synthetic_votes import (
+    SECRET,
+    create_inputs,
+    create_statistics,
+    encode_logits,
+    generate_logits,
+)
 
 SITE_COUNT, IMAGE_COUNT, BAD_COUNT = 200, 8000, 30
 SETTINGS = {"shard_cell_count": 500, "exclusion_round_count": 2}
@@ -210,27 +219,37 @@ def test_attack_on_the_first_release_has_less_than_half_of_its_effect_on_the_med
     assert ((first - second)[targets].mean() - (first - second).mean()) / median_shift < 0.5
 
 
-def select_images(votes, shards):
-    is_eligible = np.ones(votes.shape[:2], bool)
-    scan = RoundScan(SECRET, create_inputs(len(votes)), is_eligible, votes[..., :1000])
-    selector = ImageSelector(scan)
-    for shard in shards:
-        selector.add_tile(votes[..., shard])
-    return Selection.from_bytes(selector.selections[0].to_bytes())
+def plan_scan(logits):
+    """Return the scan of 8-bit votes that all count, and its shards."""
+    votes = encode_logits(logits)
+    statistics = create_statistics(np.ones((len(votes), 1)))
+    inputs, image_count = create_inputs(len(votes)), votes.shape[1]
+    scan = plan_scans(SECRET, inputs, statistics, EIGHT_BIT_FORMAT, image_count)[0]
+    ranges = [range(image_count)[start : start + 500] for start in range(0, image_count, 500)]
+    return scan, votes[:, 1::4], [(images, votes[:, images]) for images in ranges]
 
 
-def test_selection_is_bounded_and_independent_of_the_order_of_shards(monkeypatch):
+def test_selection_is_bounded_and_independent_of_the_order_of_merges(monkeypatch):
     monkeypatch.setattr(selection, "MAX_SELECTION_BYTES", 400 * SITE_COUNT)
-    votes = encode_logits(attack_images(TARGETS))[:, None]
-    votes[:, :, 2000:2100] = NAN_CODE
-    shards = [slice(0, 7), slice(7, 1900), slice(1900, None)]
-    first, second, third = (select_images(votes, [shard]) for shard in shards)
+    logits = attack_images(TARGETS)
+    logits[:, 2001:2100] = np.nan
+    logits[:, 7001:7200] = logits[:, 200:399]
+    scan, sample, shards = plan_scan(logits)
+    model = scan.fit_panel_model(sample)
+    parts = [scan.select_images(model, *shard) for shard in shards]
+    expected = merge_selections(parts)
 
-    merged, expected = third.merge(first).merge(second), select_images(votes, shards)
+    by_owner = [merge_selections(parts[start::3][::-1]) for start in (2, 0, 1, 0)]
+    merged = reduce(lambda *pair: merge_selections(pair), by_owner)
 
-    assert merged.image_count == expected.image_count == IMAGE_COUNT
-    assert sorted(map(bytes, merged.votes)) == sorted(map(bytes, expected.votes))
+    for field in ("image_indices", "scores", "votes"):
+        np.testing.assert_array_equal(getattr(merged, field), getattr(expected, field))
     assert 100 <= len(merged.votes) <= 400
-    assert set(map(bytes, votes[:, 0, TARGETS].T.copy())) - {bytes([NAN_CODE] * SITE_COUNT)} <= set(
-        map(bytes, merged.votes)
-    )
+    assert set(range(IMAGE_COUNT)[TARGETS]) <= set(merged.image_indices)
+
+
+@pytest.mark.parametrize(("period", "expected"), [(400, 20), (200, 40), (40, 200)])
+def test_scan_estimates_the_number_of_attacked_images(period, expected):
+    scan, sample, shards = plan_scan(attack_images(slice(0, None, period)))
+
+    assert scan.scan_shards(sample, shards) == [(ANY, expected)]

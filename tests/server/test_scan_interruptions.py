@@ -22,7 +22,7 @@ from pathlib import Path
 
 if "node" in sys.orig_argv:
     from petrel import aggregation
-    from petrel.aggregation.collusion_scan import ImageSelector
+    from petrel.aggregation.collusion_scan import FindingScan
     from petrel.protocol.errors import UnavailableError
 
     def add_gate(function, name):
@@ -36,8 +36,11 @@ if "node" in sys.orig_argv:
             return function(*arguments)
         return call
 
-    ImageSelector.add_tile = add_gate(ImageSelector.add_tile, "scan")
+    FindingScan.select_images = add_gate(FindingScan.select_images, "scan")
     aggregation.combine_shard = add_gate(aggregation.combine_shard, "publication")
+
+    from petrel.server.publishing import scan_coordinator
+    scan_coordinator.is_overdue = lambda *_: Path(__file__).with_name("overdue").exists()
 """
 
 
@@ -70,94 +73,104 @@ def upload_round(sites, shift):
         upload_predictions(credentials, predictions)
 
 
-def block_scan_after_version_1(gate_directory, sites):
-    scan_gate, publication_gate = gate_directory / "scan", gate_directory / "publication"
-    publication_gate.touch()
-    upload_round(sites, shift=6)
-    wait_until(publication_gate.with_suffix(".reached").exists)
-    scan_gate.touch()
-    publication_gate.unlink()
-    wait_until(scan_gate.with_suffix(".reached").exists)
-
-
-def block_scan_before_version_1(gate_directory, sites):
+def block_first_scan(gate_directory, cluster, sites):
+    """Return the number of the round whose scan waits."""
     (gate_directory / "scan").touch()
     upload_round(sites, shift=6)
     wait_until((gate_directory / "scan.reached").exists)
+    return 1
 
 
-def test_version_1_is_published_although_its_scan_keeps_failing(tmp_path, monkeypatch):
+def block_later_scan(gate_directory, cluster, sites):
+    upload_round(sites, shift=0)
+    wait_until(lambda: count_outcomes(cluster)["completed"])
+    return 1 + block_first_scan(gate_directory, cluster, sites)
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(GATES)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     with LocalCluster(
         tmp_path / "cluster", image_count=IMAGE_COUNT, finding_count=1, settings=SETTINGS
     ) as cluster:
-        sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
-        (tmp_path / "scan.fails").touch()
-        block_scan_before_version_1(tmp_path, sites)
-
-        with Client(sites[0], state_directory=tmp_path / "state") as client:
-            client.wait_for_teacher(1, timeout=120)
-
-        assert count_outcomes(cluster)["failed"] >= MAX_FAILURE_COUNT
-        assert cluster.operator.get_round(1).inputs.exclusions == []
+        yield cluster
 
 
-def test_scan_resumes_after_a_publication_and_counts_its_failures(tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text(GATES)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+@pytest.fixture
+def sites(cluster):
+    return cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
+
+
+def test_version_1_is_published_although_its_scan_keeps_failing(tmp_path, cluster, sites):
+    (tmp_path / "scan.fails").touch()
+    block_first_scan(tmp_path, cluster, sites)
+
+    with Client(sites[0], state_directory=tmp_path / "state") as client:
+        client.wait_for_teacher(1, timeout=120)
+
+    assert count_outcomes(cluster)["failed"] >= MAX_FAILURE_COUNT
+    assert cluster.operator.get_round(1).inputs.exclusions == []
+
+
+def test_scan_resumes_after_a_publication_and_counts_its_failures(tmp_path, cluster, sites):
     scan_gate, publication_gate = tmp_path / "scan", tmp_path / "publication"
-    with LocalCluster(
-        tmp_path / "cluster", image_count=IMAGE_COUNT, finding_count=1, settings=SETTINGS
-    ) as cluster:
-        sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
-        block_scan_after_version_1(tmp_path, sites)
-        publication_gate.with_suffix(".reached").unlink()
-        publication_gate.touch()
-        upload_round(sites, shift=0)
-        wait_until(publication_gate.with_suffix(".reached").exists)
+    block_later_scan(tmp_path, cluster, sites)
+    publication_gate.touch()
+    upload_round(sites, shift=0)
+    wait_until(publication_gate.with_suffix(".reached").exists)
 
-        scan_gate.unlink()
-        assert wait_until(lambda: count_outcomes(cluster)) == {"postponed": 1}
-        publication_gate.unlink()
-        wait_until(lambda: count_outcomes(cluster)["completed"] == 2)
+    scan_gate.unlink()
+    wait_until(lambda: count_outcomes(cluster) == {"postponed": 1, "completed": 1})
+    publication_gate.unlink()
+    wait_until(lambda: count_outcomes(cluster)["completed"] == 3)
 
-        scan_gate.with_suffix(".fails").touch()
-        scan_gate.touch()
-        upload_round(sites, shift=0)
-        wait_until(lambda: count_outcomes(cluster)["skipped"])
-        expected = {"postponed": 1, "completed": 2, "failed": MAX_FAILURE_COUNT, "skipped": 1}
-        assert count_outcomes(cluster) == expected
-        exclusions = cluster.operator.get_round(3).inputs.exclusions
-
+    scan_gate.with_suffix(".fails").touch()
+    scan_gate.touch()
+    upload_round(sites, shift=0)
+    wait_until(lambda: count_outcomes(cluster)["skipped"])
+    expected = {"postponed": 1, "completed": 3, "failed": MAX_FAILURE_COUNT, "skipped": 1}
+    assert count_outcomes(cluster) == expected
+    exclusions = cluster.operator.get_round(4).inputs.exclusions
     assert sorted(exclusions) == [(index, 0) for index in range(COLLUDER_COUNT)]
 
 
-@pytest.mark.parametrize("block_scan", [block_scan_before_version_1, block_scan_after_version_1])
+def test_scan_that_stays_postponed_is_skipped_and_frees_its_uploads(tmp_path, cluster, sites):
+    number = block_later_scan(tmp_path, cluster, sites)
+    (tmp_path / "publication").touch()
+    upload_round(sites, shift=0)
+    wait_until((tmp_path / "publication.reached").exists)
+    (tmp_path / "scan").unlink()
+    wait_until(lambda: count_outcomes(cluster)["postponed"])
+
+    (tmp_path / "overdue").touch()
+
+    wait_until(lambda: count_outcomes(cluster)["skipped"])
+    directories = [cluster.get_data_directory(i) / f"fragments/{number}" for i in range(3)]
+    wait_until(lambda: not any(path.exists() for path in directories))
+    (tmp_path / "publication").unlink()
+
+
+@pytest.mark.parametrize("block_scan", [block_first_scan, block_later_scan])
 @pytest.mark.parametrize("victim_index", [0, 2], ids=["coordinator", "worker"])
 def test_scan_finds_the_colluders_although_a_node_dies_during_it(
-    tmp_path, monkeypatch, victim_index, block_scan
+    tmp_path, cluster, sites, victim_index, block_scan
 ):
     """The survivors decode the dead node's shards, and the next teacher equals Aggregator's."""
-    (tmp_path / "sitecustomize.py").write_text(GATES)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-    scan_gate, uploads = tmp_path / "scan", generate_uploads(shift=6)
-    with LocalCluster(
-        tmp_path / "cluster", image_count=IMAGE_COUNT, finding_count=1, settings=SETTINGS
-    ) as cluster:
-        secret = bytes.fromhex(NodeDirectory(cluster.get_node_directory(0)).secrets.cluster_secret)
-        sites = cluster.add_sites([f"site-{index}" for index in range(SITE_COUNT)])
-        block_scan(tmp_path, sites)
+    secret = bytes.fromhex(NodeDirectory(cluster.get_node_directory(0)).secrets.cluster_secret)
+    number, survivors = block_scan(tmp_path, cluster, sites), {0, 1, 2} - {victim_index}
+    completed_count = count_outcomes(cluster, survivors)["completed"]
 
-        cluster.kill_node(victim_index)
-        scan_gate.unlink()
-        wait_until(lambda: count_outcomes(cluster, {0, 1, 2} - {victim_index})["completed"])
-        upload_round(sites, shift=6)
-        with Client(sites[0], state_directory=tmp_path / "state") as client:
-            teacher = client.wait_for_teacher(2, timeout=120)
-        exclusions = cluster.operator.get_round(2).inputs.exclusions
+    cluster.kill_node(victim_index)
+    (tmp_path / "scan").unlink()
+    wait_until(lambda: count_outcomes(cluster, survivors)["completed"] > completed_count)
+    upload_round(sites, shift=6)
+    with Client(sites[0], state_directory=tmp_path / "state") as client:
+        teacher = client.wait_for_teacher(number + 1, timeout=120)
 
+    exclusions = cluster.operator.get_round(number + 1).inputs.exclusions
     assert sorted(exclusions) == [(index, 0) for index in range(COLLUDER_COUNT)]
     aggregator = Aggregator(SITE_COUNT, IMAGE_COUNT, 1, settings=RULE_SETTINGS, secret=secret)
-    *_, expected = (aggregator.combine_round(dict(enumerate(uploads))) for _ in range(2))
+    for shift in [0, 6, 6][-number - 1 :]:
+        expected = aggregator.combine_round(dict(enumerate(generate_uploads(shift))))
     assert teacher.labels.tobytes() == expected.tobytes()

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from threadpoolctl import threadpool_limits
 
 from petrel.aggregation import analysis, keys
-from petrel.aggregation.collusion_scan import RoundScan
+from petrel.aggregation.collusion_scan import plan_scans
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets
 from petrel.aggregation.levels import Floats
 from petrel.aggregation.release import combine_shard
@@ -224,16 +224,15 @@ class Aggregator:
     def _scan_slices(
         self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows], sample: Rows
     ) -> list[tuple[int, int]]:
-        if not self.settings.enable_audit:
-            return []
         vote_format = VOTE_FORMATS[self.code_table_version]
-        sample_votes = vote_format.expand_sample(sample, statistics)
-        return RoundScan(
-            self._secret, inputs, statistics.is_eligible, sample_votes
-        ).find_exclusions(
-            vote_format.expand_tile(rows, len(images), statistics)
-            for images, rows in zip(self._list_shards(), slices, strict=True)
-        )
+        scans = plan_scans(self._secret, inputs, statistics, vote_format, len(self._state))
+        shards = list(zip(self._list_shards(), slices, strict=True))
+        return [
+            (site_index, index)
+            for index, scan in scans.items()
+            for group in scan.scan_shards(sample[:, index], ((r, s[:, index]) for r, s in shards))
+            for site_index in group.site_indices
+        ]
 
     def _analyze_sample(
         self, inputs: RoundInputs, slices: list[Rows], sample: Rows, sample_indices: Indices

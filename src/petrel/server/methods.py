@@ -95,17 +95,37 @@ class SyncOutcome(Struct, frozen=True):
     missing_shards: list[int]
 
 
-class ScanRequest(Struct, frozen=True):
-    """The collusion scan of all shards of one owner."""
+class ScanKey(Struct, frozen=True):
+    """The collusion scan of one round."""
 
     round_number: int
-    owner_index: int
     statistics_sha256: str | None = None
     """For the scan that precedes version 1: the round's statistics, which are not recorded yet."""
 
     @property
     def precedes_publication(self) -> bool:
         return self.statistics_sha256 is not None
+
+
+class ScanTask(Struct, frozen=True):
+    key: ScanKey
+    finding_index: int
+
+
+class SelectionTask(Struct, frozen=True):
+    """The pass over one owner's shards. `models` pairs finding indices with encrypted models."""
+
+    key: ScanKey
+    owner_index: int
+    models: tuple[tuple[int, bytes], ...]
+
+
+class SearchTask(Struct, frozen=True):
+    """`nodes_by_owner` has the node that holds the selection from each owner's shards."""
+
+    key: ScanKey
+    finding_index: int
+    nodes_by_owner: dict[int, int]
 
 
 FragmentList = list[tuple[AttemptKey, Extent]]
@@ -130,9 +150,10 @@ SYNC_TEACHER = Method(13, BuildKey, SyncOutcome, 120)
 DISCARD_TEACHER = Method(14, BuildKey, Empty, 5)
 LIST_CACHED_SHARDS = Method(15, int, frozenset[int], 5)
 """By round number."""
-SELECT_IMAGES = Method(20, ScanRequest, Empty, 300)
-READ_SELECTIONS = Method(21, ScanRequest, list[int], 60, is_bulk=True)
-"""Replies with the sizes of the collusion scan's encrypted selections in the payload."""
+FIT_SCAN_MODEL = Method(22, ScanTask, bytes, 120, is_bulk=True)
+SELECT_IMAGES = Method(20, SelectionTask, Empty, 300, is_bulk=True)
+READ_SELECTION = Method(21, SearchTask, Empty, 60, is_bulk=True)
+SEARCH_GROUPS = Method(23, SearchTask, bytes, 120)
 GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
 HAS_KEY_GENERATION = Method(61, str, bool, 5)
 """By fingerprint."""

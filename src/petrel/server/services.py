@@ -138,9 +138,7 @@ class Services:
         self.workspaces = workspaces = Workspaces(store, planner, reader, keyring)
         self.parents = parents = ParentStateCache(store, blobs, proxy_sets, load)
         self.round_tasks = RoundTasks(peers, store, workspaces, parents, epoch, blobs, keyring)
-        self.scan_worker = ScanWorker(
-            store, workspaces, blobs, keyring, lambda: load.has_upload_backlog
-        )
+        self.scan_worker = ScanWorker(peers, store, workspaces, blobs, keyring, load)
         files = HistoryFiles(store, blobs, keyring)
         self.version_recorder = versions = VersionRecorder(
             store, archive, blobs, files, keyring, load
@@ -148,7 +146,7 @@ class Services:
         self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring, load)
         self.upload_checker = checker = UploadChecker(store, archive, blobs, files, workspaces)
         scanner = ScanCoordinator(
-            peers, store, planner, self.scan_worker, keyring, checker.check_round, load
+            peers, store, self.scan_worker, keyring, checker.check_round, load
         )
         publisher = Publisher(config, peers, store, workspaces, blobs, keyring, keys, scanner)
         self.retractor = Retractor(archive, parents, blobs, keys)

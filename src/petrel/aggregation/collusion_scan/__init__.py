@@ -3,7 +3,8 @@
 Its result is recorded once per round, so unlike the teacher it may use floating-point arithmetic.
 """
 
-from petrel.aggregation.collusion_scan.scan import ImageSelector, RoundScan
-from petrel.aggregation.collusion_scan.selection import Selection
+from petrel.aggregation.collusion_scan.model import ScanModel
+from petrel.aggregation.collusion_scan.scan import FindingScan, FoundGroup, plan_scans
+from petrel.aggregation.collusion_scan.selection import Selection, merge_selections
 
-__all__ = ["ImageSelector", "RoundScan", "Selection"]
+__all__ = ["FindingScan", "FoundGroup", "ScanModel", "Selection", "merge_selections", "plan_scans"]

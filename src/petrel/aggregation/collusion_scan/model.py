@@ -20,7 +20,6 @@ from petrel.protocol.codes import Codes
 
 FACTOR_COUNT = 64
 MIN_SITES_PER_FACTOR = 4
-MAX_SAMPLE_VOTE_COUNT = 8_000_000
 RIDGE = 0.05
 EXTREME_GROUP_COUNT = 2
 SAMPLE_GROUP_COUNT = 30
@@ -53,7 +52,6 @@ class ScanModel:
     rows: NDArray[np.intp]
     group_size: int
     """The largest group that one search can name."""
-    sample: Codes
     calibration: Calibration
     whitening: Whitening
     directions: Floats
@@ -70,13 +68,11 @@ class ScanModel:
 def fit_model(
     sample: Codes, rows: NDArray[np.intp], group_size: int, generator: np.random.Generator
 ) -> ScanModel:
-    """Fit the model to `rows` of `sample` [site, image], in time linear in the sites."""
-    images = generator.permutation(sample.shape[1])[: MAX_SAMPLE_VOTE_COUNT // len(rows)]
-    sample = sample[rows].take(images, axis=1)
+    """Fit the model to `sample` [site of `rows`, image], in time linear in the sites."""
     calibration = fit_calibration(sample)
     whitening = _fit_whitening(*calibration.compute_patterns(sample), generator)
     directions = whitening.compute_directions(_find_groups(whitening, group_size, generator))
-    return ScanModel(rows, group_size, sample, calibration, whitening, directions)
+    return ScanModel(rows, group_size, calibration, whitening, directions)
 
 
 def normalize_columns(vectors: Floats) -> Floats:

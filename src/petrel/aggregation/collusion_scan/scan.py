@@ -1,4 +1,4 @@
-"""The scan of one round: which sites it reads, and which of them it excludes."""
+"""The scan of one finding: which sites it reads, and which groups of them it limits."""
 
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -10,18 +10,22 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.collusion_scan.model import ScanModel, fit_model
 from petrel.aggregation.collusion_scan.search import GroupSearch
-from petrel.aggregation.collusion_scan.selection import Selection, add_shard, create_selection
+from petrel.aggregation.collusion_scan.selection import Selection, merge_selections, score_images
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
-from petrel.aggregation.levels import Mask
+from petrel.aggregation.statistics import SiteStatistics
+from petrel.aggregation.vote_formats import VoteFormat
 from petrel.protocol.codes import Codes
+from petrel.protocol.votes import Rows
 
 PANEL_SITE_COUNT = 256
 """The pass over all images scores the votes of this many sites, drawn secretly in every round."""
 MIN_GROUP_SIZE = 4
 """A few honest sites with one architecture often err together."""
 MIN_IMAGE_COUNT = 100
+MAX_SAMPLE_VOTE_COUNT = 8_000_000
 REMAINING_SITES_PER_FAULT = 3
+"""Faulty sites stay a minority of the unlimited ones, even if every limited site is honest."""
 THRESHOLD_FACTORS = (0.9, 1.1)
 """The range of a secret factor, so that colluders cannot place the decision where one honest vote
 flips it."""
@@ -37,98 +41,90 @@ TESTS = (GroupTest(20, 5, MIN_GROUP_SIZE), GroupTest(5, 14, 12))
 """Small groups share a few images by chance."""
 
 
+class FoundGroup(NamedTuple):
+    site_indices: list[int]
+    image_count: int
+    """The images on which the sites move together, to one significant digit."""
+
+
 @dataclass(frozen=True)
-class RoundScan:
-    """`sample` is the secret sample [site, finding, image]; `is_eligible` is [site, finding]."""
+class FindingScan:
+    """Its methods are pure. They take this finding's stored votes [site, byte]."""
 
-    secret: bytes
-    inputs: RoundInputs
-    is_eligible: Mask
-    sample: Codes
+    rows: NDArray[np.intp]
+    """The uploads that count and have no limit yet. A loud group would hide a quiet one."""
+    site_indices: NDArray[np.intp]
+    statistics: SiteStatistics
+    fault_budget: int
+    image_count: int
+    vote_format: VoteFormat
+    seeds: NDArray[np.uint64]
 
-    def list_findings(self) -> list[int]:
-        """Return the findings that have enough voters for a group to be excluded."""
-        return [
-            index
-            for index, budget in enumerate(self.inputs.fault_budgets)
-            if min(budget, self._count_excludable_sites(index)) >= MIN_GROUP_SIZE
-        ]
+    def fit_panel_model(self, sample: Rows) -> ScanModel:
+        """Return the model that `select_images` needs."""
+        return self._fit_model(sample, PANEL_SITE_COUNT)[0]
 
-    def fit_panel_model(self, finding_index: int) -> ScanModel:
-        """Return the model that `add_shard` needs."""
-        return self._fit_model(finding_index, PANEL_SITE_COUNT)
+    def select_images(self, model: ScanModel, images: range, shard: Rows) -> Selection:
+        votes = self.vote_format.expand_tile(shard[self.rows, None], len(images), self.statistics)
+        scored = Selection(np.array(images), score_images(model, votes[:, 0]), votes[:, 0].T)
+        return merge_selections([scored], len(images) / self.image_count)
 
-    def select_exclusions(self, finding_index: int, selection: Selection) -> list[int]:
-        """Return the indices of the sites to exclude, given the selection of all images."""
+    def search_groups(self, sample: Rows, selection: Selection) -> list[FoundGroup]:
+        """Return the disjoint groups to limit, given the merged selection of all shards."""
         if len(selection.votes) < MIN_IMAGE_COUNT:
             return []
-        rows = self._find_rows(finding_index, selection)
-        site_indices = [self.inputs.site_indices[row] for row in dict.fromkeys(rows)]
-        return site_indices[: self._count_excludable_sites(finding_index)]
+        factor = np.random.default_rng([*self.seeds, 1]).uniform(*THRESHOLD_FACTORS)
+        search = GroupSearch(*self._fit_model(sample, len(self.rows)), selection, self.image_count)
+        remaining_count = len(self.rows) - REMAINING_SITES_PER_FAULT * self.fault_budget
+        groups = []
+        for test in (test for test in TESTS if test.min_group_size <= self.fault_budget):
+            threshold = factor * test.strength_threshold
+            for rows, count in search.find_groups(
+                test.evidence_count, threshold, test.min_group_size
+            ):
+                if site_indices := self.site_indices[rows[:remaining_count]].tolist():
+                    groups.append(FoundGroup(site_indices, round(count, 1 - len(str(count)))))
+                    remaining_count -= len(site_indices)
+        return groups
 
-    def find_exclusions(self, tiles: Iterable[Codes]) -> list[tuple[int, int]]:
-        """Scan all `tiles` [site, finding, image]; return (site index, finding index) pairs."""
-        selector = ImageSelector(self)
-        for tile in tiles:
-            selector.add_tile(tile)
-        return [
-            (site_index, finding_index)
-            for finding_index, selection in selector.selections.items()
-            for site_index in self.select_exclusions(finding_index, selection)
-        ]
+    def scan_shards(self, sample: Rows, shards: Iterable[tuple[range, Rows]]) -> list[FoundGroup]:
+        """Take all three steps on one machine."""
+        model = self.fit_panel_model(sample)
+        parts = [self.select_images(model, images, shard) for images, shard in shards]
+        return self.search_groups(sample, merge_selections(parts))
 
-    def _find_rows(self, finding_index: int, selection: Selection) -> list[int]:
-        budget = self.inputs.fault_budgets[finding_index]
-        tests = [test for test in TESTS if test.min_group_size <= budget]
-        factor = self._create_generator("threshold", finding_index).uniform(*THRESHOLD_FACTORS)
-        model = self._fit_model(finding_index, len(self.sample))
-        search = GroupSearch(model, selection)
-        return [
-            row
-            for test in tests
-            for members in search.find_groups(test.evidence_count, factor * test.strength_threshold)
-            if len(members) >= test.min_group_size
-            for row in model.rows[members].tolist()
-        ]
-
-    def _list_rows(self, finding_index: int) -> NDArray[np.intp]:
-        """Leave out the excluded sites, whose attack would hide that of another group."""
-        is_scanned = self.is_eligible & ~self.inputs.is_limited
-        return np.flatnonzero(is_scanned[:, finding_index])
-
-    def _count_excludable_sites(self, finding_index: int) -> int:
-        """Faulty sites stay a minority of the rest, even if every exclusion was a mistake."""
-        min_count = REMAINING_SITES_PER_FAULT * self.inputs.fault_budgets[finding_index]
-        return len(self._list_rows(finding_index)) - min_count
-
-    def _fit_model(self, finding_index: int, max_site_count: int) -> ScanModel:
-        generator, rows = (
-            self._create_generator("model", finding_index),
-            self._list_rows(finding_index),
-        )
-        panel = np.sort(generator.permutation(rows)[:max_site_count])
-        group_size = ceil(self.inputs.fault_budgets[finding_index] * len(panel) / len(rows))
-        return fit_model(self.sample[:, finding_index], panel, group_size, generator)
-
-    def _create_generator(self, purpose: str, finding_index: int) -> np.random.Generator:
-        purpose = f"collusion scan {purpose} {finding_index}"
-        return np.random.default_rng(
-            draw_integers(self.secret, purpose, self.inputs.round_number, 4)
-        )
+    def _fit_model(self, sample: Rows, max_site_count: int) -> tuple[ScanModel, Codes]:
+        """Return the model of a secret panel, and the votes [site, image] that it was fitted to."""
+        generator = np.random.default_rng(self.seeds)
+        panel = np.sort(generator.permutation(len(self.rows))[:max_site_count])
+        statistics = SiteStatistics(self.statistics.sites[panel], [])
+        votes = self.vote_format.expand_sample(sample[self.rows[panel], None], statistics)[:, 0]
+        images = generator.permutation(votes.shape[1])[: MAX_SAMPLE_VOTE_COUNT // len(panel)]
+        votes = votes.take(images, axis=1)
+        group_size = ceil(self.fault_budget * len(panel) / len(self.rows))
+        return fit_model(votes, panel, group_size, generator), votes
 
 
-class ImageSelector:
-    """Selects images of every scanned finding from a share of the tiles, in bounded memory."""
-
-    def __init__(self, scan: RoundScan) -> None:
-        self._models = {index: scan.fit_panel_model(index) for index in scan.list_findings()}
-        self.selections = dict.fromkeys(self._models, create_selection(len(scan.sample)))
-
-    def add_tile(self, tile: Codes, finding_indices: list[int] | None = None) -> None:
-        """`tile` holds 8-bit logit codes [site, finding, image].
-
-        `finding_indices` defaults to all scanned findings. Threads may add different ones at once.
-        """
-        for index in finding_indices or self._models:
-            model = self._models[index]
-            self.selections[index] = add_shard(self.selections[index], model, tile[:, index])
+def plan_scans(
+    secret: bytes,
+    inputs: RoundInputs,
+    statistics: SiteStatistics,
+    vote_format: VoteFormat,
+    image_count: int,
+) -> dict[int, FindingScan]:
+    """Return, by finding index, the scans of the findings on which a group can be limited."""
+    scans = {}
+    for index, budget in enumerate(inputs.fault_budgets):
+        rows = np.flatnonzero(statistics.is_eligible[:, index] & ~inputs.is_limited[:, index])
+        has_spare_sites = len(rows) - REMAINING_SITES_PER_FAULT * budget >= MIN_GROUP_SIZE
+        if inputs.settings.enable_audit and budget >= MIN_GROUP_SIZE and has_spare_sites:
+            scans[index] = FindingScan(
+                rows,
+                np.take(inputs.site_indices, rows),
+                SiteStatistics(statistics.sites[rows, index, None], []),
+                budget,
+                image_count,
+                vote_format,
+                draw_integers(secret, f"collusion scan {index}", inputs.round_number, 4),
+            )
+    return scans

@@ -10,6 +10,7 @@ from petrel.aggregation.collusion_scan.model import ScanModel, normalize_columns
 from petrel.aggregation.collusion_scan.patterns import EPSILON, sum_squares
 from petrel.aggregation.collusion_scan.selection import Selection
 from petrel.aggregation.levels import Floats, Mask
+from petrel.protocol.codes import Codes
 
 MAX_GROUP_COUNT = 3
 SEED_IMAGES_PER_CRITERION = 48
@@ -27,6 +28,7 @@ MAX_EXCESS_SEPARATION = 7
 MIN_DECOY_SEPARATION = 7
 """Honest groups also reach a large contrast on unusual images, but not this separation."""
 MIN_CONTRAST = 3
+MIN_EXTRAPOLATED_COUNT = 10
 MIN_MEMBER_LOADING = 3.5
 MAX_RANKED_EXCESS_DISTANCE = 1.5
 """Beyond it only the separation ranks a candidate, or honest outliers would displace groups."""
@@ -45,20 +47,24 @@ class GroupSearch:
     can also inflate the distance of an honest family, whose contrast is small.
     """
 
-    def __init__(self, model: ScanModel, selection: Selection) -> None:
+    def __init__(
+        self, model: ScanModel, sample: Codes, selection: Selection, image_count: int
+    ) -> None:
         self._model, self._scores = model, selection.scores
         self._is_found = np.zeros(len(model.rows), np.bool_)
-        self._image_count = selection.image_count
-        self._ordinary_patterns, ordinary = model.whiten_votes(model.sample)
+        self._image_count = image_count
+        self._ordinary_patterns, ordinary = model.whiten_votes(sample)
         typical_norm = float(np.median(np.sqrt(sum_squares(ordinary)))) + EPSILON
         self._ordinary = _limit_norms(ordinary, typical_norm)
-        patterns, whitened = model.whiten_votes(selection.votes.T[model.rows])
+        patterns, whitened = model.whiten_votes(np.ascontiguousarray(selection.votes.T))
         self._whitened = _limit_norms(whitened, typical_norm)
         whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
         self._deviations = (UNWHITENED_SHARE * patterns + whitened).T
 
-    def find_groups(self, evidence_count: int, threshold: float) -> Iterator[NDArray[np.intp]]:
-        """Yield each group's indices into the model's rows, by descending deviation.
+    def find_groups(
+        self, evidence_count: int, threshold: float, min_size: int
+    ) -> Iterator[tuple[NDArray[np.intp], int]]:
+        """Yield each group's new rows, by descending deviation, and its number of images.
 
         A group's strength, which must reach `threshold`, is the product of its distance and its
         separation, each in excess of chance. Later searches leave out the group's images.
@@ -77,15 +83,23 @@ class GroupSearch:
             if strengths[best] < threshold:
                 return
             sizes = np.abs(directions[:, best] @ self._whitened)
-            is_explained = sizes > min(chance_distance, np.sort(sizes)[-evidence_count] / 2)
+            bounds = sorted([chance_distance, np.sort(sizes)[-evidence_count] / 2])
+            is_explained = sizes > bounds[0]
             self._whitened[:, is_explained] = 0
             self._scores = self._scores * ~is_explained
             members = np.argsort(-loadings[best])[: is_member[best].sum()]
             # A second search for one group has only its weaker images, and adds honest sites.
             is_new = 2 * self._is_found[members].sum() < len(members)
-            if is_new and contrasts[best] > MIN_CONTRAST:
+            if is_new and len(members) >= min_size and contrasts[best] > MIN_CONTRAST:
+                image_count = self._count_images(directions[:, best], sizes, bounds[1])
+                yield members[~self._is_found[members]], image_count
                 self._is_found[members] = True
-                yield members
+
+    def _count_images(self, direction: Floats, sizes: Floats, min_size: float) -> int:
+        """Extrapolate from the sample if it has enough such images; the selection is bounded."""
+        is_sampled = np.abs(direction @ self._ordinary) > min_size
+        share = is_sampled.mean() * (is_sampled.sum() >= MIN_EXTRAPOLATED_COUNT)
+        return int(max((sizes > min_size).sum(), share * self._image_count))
 
     def _refine_directions(self, evidence_count: int, chance_distance: float) -> Floats:
         """Start from the sample's groups and the highest-scoring images; return the best groups."""

@@ -1,9 +1,9 @@
 """The pass over all images of a finding. It keeps those on which a group may have moved."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Self
+from math import ceil
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,6 +14,8 @@ from petrel.protocol.codes import Codes
 
 CRITERION_COUNT = 4
 IMAGES_PER_CRITERION = 1000
+MIN_SHARD_IMAGES_PER_CRITERION = 64
+"""It suffices to find an attack that lies in one shard."""
 MAX_SELECTION_BYTES = 8_000_000
 BLOCK_IMAGE_COUNT = 256
 """The float32 arrays of a block stay in the L2 cache."""
@@ -25,50 +27,42 @@ MAX_SKEW_DEVIATIONS = 2.5
 class Selection:
     """The images that score highest on any criterion. It is as confidential as uploads."""
 
-    image_count: int
-    """The number of scanned images."""
+    image_indices: NDArray[np.intp]
     scores: Floats
     """[criterion, image]."""
     votes: Codes
-    """[image, site], of all sites with an upload."""
-
-    def merge(self, other: "Selection") -> "Selection":
-        """Return the selection of both sets of images."""
-        scores = np.hstack([self.scores, other.scores])
-        images = _select_images(scores, self.votes.shape[1])
-        own, added = np.split(images, [np.searchsorted(images, len(self.votes))])
-        votes = np.vstack([self.votes[own], other.votes[added - len(self.votes)]])
-        return Selection(self.image_count + other.image_count, scores[:, images], votes)
-
-    def to_bytes(self) -> bytes:
-        arrays = self.scores.astype("<f4").tobytes(), self.votes.tobytes()
-        return msgspec.msgpack.encode((self.image_count, self.votes.shape, *arrays))
-
-    @classmethod
-    def from_bytes(cls, data: bytes) -> Self:
-        image_count, shape, scores, votes = msgspec.msgpack.decode(data)
-        return cls(
-            image_count,
-            np.frombuffer(scores, "<f4").reshape(CRITERION_COUNT, -1),
-            np.frombuffer(votes, np.uint8).reshape(shape),
-        )
+    """[image, site]."""
 
 
-def create_selection(site_count: int) -> Selection:
-    scores = np.empty((CRITERION_COUNT, 0), np.float32)
-    return Selection(0, scores, np.empty((0, site_count), np.uint8))
+def merge_selections(parts: Sequence[Selection], share: float = 1) -> Selection:
+    """Return the best images by ascending index. `parts` cover `share` of the proxy set.
+
+    The search sums floats in the order of the images, and its result can hinge on their last bits.
+    So the result here must not depend on the order or the grouping of the parts, or on repeats.
+    Equal scores, as of duplicate images, count once.
+    """
+    image_indices = np.concatenate([part.image_indices for part in parts])
+    scores, order = np.hstack([part.scores for part in parts]), image_indices.argsort(kind="stable")
+    count = get_max_image_count(parts[0].votes.shape[1]) // CRITERION_COUNT
+    count = min(count, max(ceil(2 * share * count), MIN_SHARD_IMAGES_PER_CRITERION))
+    best = [np.unique(row[order], return_index=True)[1][-count:] for row in scores]
+    kept = order[np.unique(np.concatenate(best))]
+    votes = np.vstack([part.votes for part in parts]) if len(parts) > 1 else parts[0].votes
+    return Selection(image_indices[kept], scores[:, kept], votes[kept])
 
 
-def add_shard(selection: Selection, model: ScanModel, votes: Codes) -> Selection:
-    """Return `selection` after one more shard's `votes` [site, image]."""
+def get_max_image_count(site_count: int) -> int:
+    return min(CRITERION_COUNT * IMAGES_PER_CRITERION, MAX_SELECTION_BYTES // site_count)
+
+
+def score_images(model: ScanModel, votes: Codes) -> Floats:
+    """Return [criterion, image] for `votes` [site, image]."""
     starts = range(BLOCK_IMAGE_COUNT, votes.shape[1], BLOCK_IMAGE_COUNT)
-    blocks = np.split(votes[model.rows], starts, axis=1)
-    scores = np.hstack([_score_images(model, block) for block in blocks])
-    return selection.merge(Selection(votes.shape[1], scores, votes.T))
+    return np.hstack([_score_block(model, x) for x in np.split(votes[model.rows], starts, axis=1)])
 
 
-def _score_images(model: ScanModel, votes: Codes) -> Floats:
-    """Return [criterion, image]. Colluders that evade one criterion tend to meet another."""
+def _score_block(model: ScanModel, votes: Codes) -> Floats:
+    """Colluders that evade one criterion tend to meet another."""
     patterns, whitened = model.whiten_votes(votes)
     squared_norms = sum_squares(whitened) + EPSILON
     unexplained_shares = squared_norms / (sum_squares(patterns) + EPSILON)
@@ -77,13 +71,3 @@ def _score_images(model: ScanModel, votes: Codes) -> Floats:
     whitened.clip(-MAX_SKEW_DEVIATIONS, MAX_SKEW_DEVIATIONS, out=whitened)
     skews = np.abs(np.einsum("ij,ij->j", np.square(whitened, out=patterns), whitened))
     return np.stack([skews, unexplained_shares, *(part.max(axis=0) for part in distances)])
-
-
-def _select_images(scores: Floats, site_count: int) -> NDArray[np.intp]:
-    """Return ascending indices. Equal scores, as of duplicate images, count once."""
-    count = min(IMAGES_PER_CRITERION, MAX_SELECTION_BYTES // (CRITERION_COUNT * site_count))
-    is_selected = np.zeros(scores.shape[1], np.bool_)
-    for row in scores:
-        images = np.flatnonzero(row >= np.unique(row)[-count:].min(initial=np.inf))
-        is_selected[images[np.unique(row[images], return_index=True)[1]]] = True
-    return np.flatnonzero(is_selected)

@@ -16,7 +16,7 @@ from petrel.protocol.errors import (
     IncompatibleError,
 )
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.publishing.exclusions import unseal_exclusions
+from petrel.server.publishing.limited_groups import unseal_groups
 from petrel.storage.blob_store import BlobName
 from petrel.storage.encryption import Keyring
 
@@ -52,11 +52,10 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     bits = range(len(closure.fault_budgets))
     may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks], np.bool_)
     is_limited = np.zeros_like(may_vote)
-    rows = {site_index: row for row, site_index in enumerate(site_indices)}
     finding_keys = get_finding_keys(snapshot, round_)
-    for exclusion in unseal_exclusions(keyring, closure.sealed_exclusions, number):
-        if exclusion.site_index in rows:
-            is_limited[rows[exclusion.site_index], finding_keys.index(exclusion.finding_key)] = True
+    for group in unseal_groups(keyring, closure.sealed_exclusions, number):
+        is_member = np.isin(site_indices, group.site_indices)
+        is_limited[is_member, finding_keys.index(group.finding_key)] = True
     inputs = RoundInputs(
         number,
         round_.settings.aggregation,

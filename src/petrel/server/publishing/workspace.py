@@ -9,7 +9,7 @@ from typing import TypeVar, TypeVarTuple
 
 from msgspec.structs import replace
 
-from petrel.aggregation.collusion_scan import ImageSelector
+from petrel.aggregation.collusion_scan import FindingScan, Selection
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.placement.placement import Placement
@@ -18,7 +18,7 @@ from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
 from petrel.server.concurrency import TaskCache, run_on_cpu
 from petrel.server.fragments.reader import FragmentReader
-from petrel.server.methods import AnalysisRequest, BuildKey
+from petrel.server.methods import AnalysisRequest, BuildKey, ScanKey, SelectionTask
 from petrel.server.publishing.closed_round import ClosedRound, load_closed_round
 from petrel.server.publishing.computations import ShardInputs
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
@@ -33,8 +33,10 @@ MIN_STANDBY_FRACTION = 0.95
 
 @dataclass
 class ScanProgress:
-    selector: ImageSelector
-    remaining_shards: list[int]
+    task: SelectionTask
+    selections: dict[int, Selection]
+    """By finding index."""
+    remaining_shards: set[int]
 
 
 @dataclass
@@ -48,7 +50,8 @@ class RoundWorkspace:
     shard_inputs: TaskCache[BuildKey, ShardInputs] = field(default_factory=TaskCache)
     own_shard_runs: TaskCache[BuildKey, None] = field(default_factory=TaskCache)
     assemblies: dict[BuildKey, TeacherAssembly] = field(default_factory=dict)
-    scans: dict[int, ScanProgress] = field(default_factory=dict)
+    scans: TaskCache[ScanKey, dict[int, FindingScan]] = field(default_factory=TaskCache)
+    selections: dict[int, ScanProgress] = field(default_factory=dict)
     """By the owner of the scanned shards."""
     is_evicted: bool = False
 

@@ -17,7 +17,7 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.operator import reports
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.closed_round import read_statistics
-from petrel.server.publishing.exclusions import unseal_exclusions
+from petrel.server.publishing.limited_groups import unseal_groups
 from petrel.server.publishing.site_categories import list_uploader_indices, read_site_categories
 from petrel.storage.encryption import Keyring
 
@@ -44,10 +44,10 @@ class PublicationReader:
     async def list_exclusions(
         self, snapshot: Snapshot, number: int, closure: Closure
     ) -> list[tuple[int, int]]:
-        """Return the round's excluded (site index, finding index) pairs. Raises ApiError."""
-        exclusions = unseal_exclusions(self._keyring, closure.sealed_exclusions, number)
+        """Return the scan's limited (site index, finding index) pairs. Raises ApiError."""
+        groups = unseal_groups(self._keyring, closure.sealed_exclusions, number)
         keys = get_finding_keys(snapshot, snapshot.get_all(records.ROUNDS)[str(number)])
-        pairs = {(each.site_index, keys.index(each.finding_key)) for each in exclusions}
+        pairs = {(i, keys.index(group.finding_key)) for group in groups for i in group.site_indices}
         first_version = snapshot.get(records.VERSIONS, 1)
         if first_version and first_version.manifest.round == number:
             # Only the statistics record the scan that precedes version 1.
