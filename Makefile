@@ -6,6 +6,8 @@ PYTEST := $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfil
 SLOW_TESTS := \
 	tests/admin/test_backup.py \
 	tests/admin/test_containers.py \
+	tests/admin/test_damaged_backups.py \
+	tests/admin/test_high_water_marks.py \
 	tests/admin/test_incidents.py \
 	tests/admin/test_key_rotation.py \
 	tests/admin/test_node_commands.py \

@@ -28,6 +28,12 @@ groups:
         annotations:
           summary: A site saw a teacher version that the cluster has lost. Publication has stopped.
 
+      - alert: PetrelTeacherForkUnconfirmed
+        expr: max(petrel_teacher_fork_unconfirmed) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has lost versions, or a retired key has leaked. See `petrel status`.
+
       - alert: PetrelTeacherChanged
         expr: max(petrel_teacher_alerts{kind="sudden_change"}) > 0
         labels: {severity: critical}

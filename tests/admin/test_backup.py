@@ -1,14 +1,16 @@
 """Backups of a running cluster, and restores after the loss of every disk."""
 
+import os
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from petrel.client.errors import HistoryForkError
-from petrel.client.operator import OperatorClient
 from petrel.server.config import read_secrets
 from petrel.simulation.local_cluster import ClusterStartError
+from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import (
     run_command,
     run_json_command,
@@ -17,22 +19,6 @@ from tests.admin.operator_support import (
 )
 from tests.admin.small_network import start_small_network
 from tests.shell_blocks import run_shell_block
-
-
-def lose_every_disk(network):
-    """Return where node 0's data directory was moved."""
-    cluster = network.cluster
-    for index in range(cluster.node_count):
-        cluster.kill_node(index)
-        cluster.get_data_directory(index).rename(network.directory / f"lost-{index}")
-    return network.directory / "lost-0"
-
-
-def start_restored_nodes(network):
-    for index in range(network.cluster.node_count):
-        network.cluster.start_node(index)
-    network.cluster.wait_until_ready()
-    network.operator = OperatorClient.from_credentials(network.cluster.admin_credentials_path)
 
 
 def test_runbook_continues_past_the_lost_history(tmp_path):
@@ -127,24 +113,44 @@ def test_backup_is_incremental_and_holds_no_secret_or_receipt_in_plaintext(netwo
         assert text.encode() not in content and bytes.fromhex(text) not in content
 
 
-@pytest.mark.parametrize("pattern", ["files/codes-*", "files/receipts-*", "index.json"])
-def test_damage_is_found_by_verify_and_refused_by_restore(network, tmp_path, pattern):
+def flip_bit(path):
+    """Change the content, but neither the size nor the modification time."""
+    status, content = path.stat(), bytearray(path.read_bytes())
+    content[-2] ^= 1
+    path.write_bytes(content)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@pytest.mark.parametrize("damage", [flip_bit, Path.unlink, lambda path: os.truncate(path, 5)])
+@pytest.mark.parametrize(
+    "pattern", ["files/codes-*", "files/receipts-*", "index.json", "copies/index-*"]
+)
+def test_damage_is_found_by_verify_and_repaired_by_a_routine_backup(
+    network, tmp_path, pattern, damage
+):
     admin_path, backup = network.cluster.admin_credentials_path, tmp_path / "backup"
-    copy = shutil.copytree(
-        network.cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")
-    )
     run_command(admin_path, "backup", "create", backup)
-    path = next(backup.glob(pattern))
-    path.write_bytes(path.read_bytes()[:30] + b"?" + path.read_bytes()[30:])
+    damage(path := next(backup.glob(pattern)))
+    assert path.name in run_command(admin_path, "backup", "verify", backup, exit_code=1)
 
-    assert "damaged" in run_command(admin_path, "backup", "verify", backup, exit_code=1)
-    assert "damaged" in run_command(admin_path, "backup", "restore", backup, copy, exit_code=1)
-    assert not (copy / "node-0/bootstrap-token").exists()
+    repaired = run_json_command(admin_path, "backup", "create", backup)["repaired_files"]
 
-    if pattern == "index.json":
-        path.unlink()
-    run_command(admin_path, "backup", "create", "--repair", backup)
+    assert repaired == ([path.name] if pattern.startswith("files/") else [])
     run_command(admin_path, "backup", "verify", backup)
+
+
+def test_routine_backups_of_a_long_history_hash_every_file_in_turn(network, tmp_path, monkeypatch):
+    monkeypatch.setattr("petrel.client.backup_directory.ROUTINE_CHECK_BYTES", 1)
+    command = [network.cluster.admin_credentials_path, "backup", "create", tmp_path]
+    file_count = run_json_command(*command)["file_count"]
+    flipped, truncated = sorted(tmp_path.glob("files/codes-*"))[:2]
+    flip_bit(flipped)
+    os.truncate(truncated, 5)
+
+    repairs = [run_json_command(*command)["repaired_files"] for _ in range(file_count)]
+
+    assert truncated.name in repairs[0]
+    assert sorted(name for names in repairs for name in names) == [flipped.name, truncated.name]
 
 
 def test_wrong_directories_are_refused_with_their_cause(network, tmp_path):

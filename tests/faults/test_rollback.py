@@ -13,6 +13,7 @@ from petrel.client.operator import OperatorClient
 from petrel.protocol.accounting import get_prepaid_rho
 from petrel.protocol.admin_messages import ForkAcknowledgement
 from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.client.network import (
     FINDING_COUNT,
     IMAGE_COUNT,
@@ -21,20 +22,8 @@ from tests.client.network import (
     SiteShell,
     create_predictions,
 )
-from tests.metadata.member_cluster import copy_sparse_file
 
 COMMON_VERSION, LAST_LOST_VERSION = 2, 5
-
-
-def copy_while_stopped(cluster, list_paths):
-    for index in range(cluster.node_count):
-        cluster.kill_node(index)
-    for index in range(cluster.node_count):
-        source, destination = list_paths(cluster.get_data_directory(index))
-        shutil.rmtree(destination, ignore_errors=True)
-        shutil.copytree(source, destination, copy_function=copy_sparse_file)
-        cluster.start_node(index)
-    cluster.wait_until_ready()
 
 
 @pytest.fixture
@@ -49,8 +38,8 @@ def rollback(tmp_path):
             lost[version] = network.publish_round()
             assert create_client(shell).get_latest_teacher().version == version
             if version == COMMON_VERSION:
-                copy_while_stopped(cluster, lambda data: (data, data.with_name("copy")))
-        copy_while_stopped(cluster, lambda data: (data.with_name("copy"), data))
+                copy_disks(cluster)
+        roll_back_disks(cluster)
         shutil.rmtree(tmp_path / "voters")
         yield SimpleNamespace(cluster=cluster, network=network, shells=shells, lost=lost)
 
@@ -84,20 +73,21 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
     assert status.returncode == 1 and "publication has stopped" in status.stderr
     assert b"petrel_teacher_fork 1" in operator.transport.send_request("GET", "/metrics").body
     preview = run_operator_command(rollback, "teacher", "acknowledge-fork", "--dry-run")
-    assert "versions 3 to 5" in preview.stdout and "tokens" in preview.stdout
+    assert "Versions 3 to" in preview.stdout and "tokens" in preview.stdout
     assert operator.get_status().fork is not None
 
     with pytest.raises(ProblemError, match="needs the cluster key"):
         OperatorClient(rollback.cluster.admin_credentials).acknowledge_fork(ForkAcknowledgement(5))
     assert run_operator_command(rollback, "teacher", "acknowledge-fork").returncode == 0
     resumed = create_client(shell).wait_for_teacher(held_round, timeout=120)
-    assert (resumed.version, resumed.manifest.parent_version) == (6, COMMON_VERSION)
+    first = resumed.version
+    assert first > LAST_LOST_VERSION + 1000 and resumed.manifest.parent_version == COMMON_VERSION
     lost_privacy, privacy = rollback.lost[5].manifest.privacy, resumed.manifest.privacy
     expected_rho = lost_privacy.cumulative_rho + get_prepaid_rho(lost_privacy) + privacy.rho
     assert privacy.cumulative_rho == pytest.approx(expected_rho)
 
     teachers = [network.publish_round() for _ in range(4)]
-    assert [teacher.version for teacher in teachers] == [7, 8, 9, 10]
+    assert [teacher.version for teacher in teachers] == list(range(first + 1, first + 5))
     assert teachers[0].round > rollback.lost[5].round + 1
     expected_rho = privacy.cumulative_rho + 4 * privacy.rho
     assert teachers[-1].manifest.privacy.cumulative_rho == pytest.approx(expected_rho)
@@ -105,7 +95,8 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
         assert np.array_equal(create_client(shell).get_latest_teacher().codes, teachers[-1].codes)
     assert operator.get_status().fork is None
     monkeypatch.setattr("petrel.protocol.admin_messages.MAX_LISTED_VERSIONS", 4)
-    assert [manifest.version for manifest in operator.list_teachers(6)] == [2, 6, 7, 8, 9, 10]
+    listed = [manifest.version for manifest in operator.list_teachers(6)]
+    assert listed == [2, *range(first, first + 5)]
     with pytest.raises(ProblemError, match="version 4 is not published"):
         operator.transport.send_request("GET", "/v1/teachers/4")
     actions = [entry.action for entry in operator.iterate_audit_entries()]
@@ -128,9 +119,9 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
     with pytest.raises(PetrelError, match="has not published a later one yet"):
         create_client(shells[5]).get_latest_teacher()
     expected = network.publish_round()
-    assert (expected.version, expected.round) == (8, 9)
-    assert create_client(shells[5]).get_latest_teacher().version == 8
-    # Versions 1 to 7 of the lost history, and 3, 4 and 8 of this one.
+    assert expected.version > 1007 and expected.round > 1008
+    assert create_client(shells[5]).get_latest_teacher().version == expected.version
+    # Versions 1 to 7 of the lost history, and three of this one.
     first_privacy, privacy = rollback.lost[1].manifest.privacy, expected.manifest.privacy
     expected_rho = first_privacy.cumulative_rho + get_prepaid_rho(first_privacy) + 9 * privacy.rho
     assert privacy.cumulative_rho == pytest.approx(expected_rho)
@@ -142,16 +133,17 @@ def test_upload_presents_the_lost_version_and_still_counts(rollback):
     receipt = client.upload_predictions(create_predictions(99))
     assert operator.get_status().fork.manifest.version == 4
 
-    for _ in range(2):
-        assert operator.acknowledge_fork(ForkAcknowledgement(4)).last_round == 5
+    lost = operator.acknowledge_fork(ForkAcknowledgement(4))
+    assert operator.acknowledge_fork(ForkAcknowledgement(4)) == lost
     assert network.close_round() == receipt.round == 3
-    assert client.wait_for_teacher(receipt.round, timeout=120).version == 5
-    assert client.get_receipt(receipt.round).teacher_version == 5
-    assert network.get_round_number() == 6
+    assert client.wait_for_teacher(receipt.round, timeout=120).version == lost.last_version + 1
+    assert client.get_receipt(receipt.round).teacher_version == lost.last_version + 1
+    assert network.get_round_number() == lost.last_round + 1
     with pytest.raises(ProblemError, match="no receipt") as error:
         client.transport.send_request("GET", "/v1/rounds/4/receipt")
     assert error.value.headers["Petrel-Round-State"] == "closed"
 
-    with pytest.raises(PetrelError, match="version 5, which the cluster has lost"):
-        create_client(rollback.shells[5]).get_latest_teacher()
-    assert_round_stays_unpublished(rollback, network.close_round())
+    # A later lost version is among the skipped numbers, and raises the privacy loss.
+    rho = operator.get_privacy_report().cumulative_rho
+    assert create_client(rollback.shells[5]).get_latest_teacher().version == lost.last_version + 1
+    assert operator.get_privacy_report().cumulative_rho > rho

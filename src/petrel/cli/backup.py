@@ -23,6 +23,7 @@ from petrel.protocol.backups import BackupIndex
 from petrel.provisioning.restore import Restore, prepare_restore
 
 EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+MAX_LISTED_LOSS_COUNT = 50
 
 
 @click.group()
@@ -32,15 +33,23 @@ def backup() -> None:
 
 @backup.command("create")
 @click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
-@click.option("--repair", is_flag=True, help="Hash the files already there; replace damaged ones.")
+@click.option("--repair", is_flag=True, help="Hash every file, not only a share of them.")
 @pass_operator_client
 def create_backup(client: OperatorClient, directory: Path, repair: bool) -> Output:
-    """Create a backup in DIRECTORY, or copy what is new to it. A read-only token suffices."""
-    index, byte_count = BackupDirectory(directory).update_backup(
+    """Create a backup in DIRECTORY, or extend and repair it. A read-only token suffices."""
+    update = BackupDirectory(directory).update_backup(
         client.transport, repair, ProgressPrinter("Copied", "files")
     )
-    document, text = _describe_index(index)
-    return document | {"copied_bytes": byte_count}, f"{text} Copied {byte_count:,} bytes."
+    byte_count, repaired_names = update.copied_byte_count, update.repaired_names
+    document, text = _describe_index(update.index)
+    document |= {"copied_bytes": byte_count, "repaired_files": repaired_names}
+    text += f" Copied {byte_count:,} bytes."
+    if repaired_names:
+        text += (
+            f"\nReplaced {len(repaired_names):,} missing or damaged files, such as "
+            f"{repaired_names[0]}. Check the backup's disk."
+        )
+    return document, text
 
 
 @backup.command("verify")
@@ -71,7 +80,8 @@ def restore_backup(
     backup_path: Path, directory: Path, lost_round_count: int | None, as_json: bool
 ) -> None:
     """Prepare the empty nodes of the cluster directory to start, paused, from BACKUP."""
-    restore = prepare_restore(backup_path, directory, lost_round_count, datetime.now(UTC))
+    now, on_progress = datetime.now(UTC), ProgressPrinter("Checked", "files")
+    restore = prepare_restore(backup_path, directory, lost_round_count, now, on_progress)
     document, text = _describe_restore(restore)
     if not as_json:
         click.echo(text)
@@ -109,10 +119,11 @@ def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
         "next_round": lost.last_round + 1,
         "next_version": lost.last_version + 1,
         "lost_history": lost,
+        "lost_files": restore.salvage.losses,
         "valid_operator_tokens": operators,
         "valid_site_tokens": site_names,
     }
-    return document, (
+    return document, _describe_losses(restore.salvage.losses) + (
         f"The cluster continues with round {lost.last_round + 1} and version "
         f"{lost.last_version + 1}. Up to {restore.lost_round_count:,} lost rounds add "
         f"{lost.rho:,.1f} to the privacy loss (rho).\n"
@@ -124,3 +135,16 @@ def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
         "    as they were. Later retractions are undone: retract again what is still there.\n"
         "  - Later versions are gone, and so are the uploads of every unpublished round."
     )
+
+
+def _describe_losses(losses: dict[str, str]) -> str:
+    if not losses:
+        return ""
+    lines = [f"  - {loss} ({name})" for name, loss in losses.items()][:MAX_LISTED_LOSS_COUNT]
+    if len(losses) > len(lines):
+        lines.append(f"  - and {len(losses) - len(lines):,} more, which --json lists")
+    heading = (
+        f"WARNING: {len(losses):,} files of the backup are missing or damaged. Unless another "
+        "backup has files of these names, the restored cluster lacks:"
+    )
+    return "\n".join([heading, *lines, ""])

@@ -4,6 +4,7 @@ from statistics import fmean
 
 import click
 
+from petrel.cli.forks import acknowledge_fork, dismiss_fork
 from petrel.cli.history import accept_teacher, show_version_history
 from petrel.cli.operator_support import (
     ROUND_NUMBER,
@@ -15,12 +16,7 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.client.operator import OperatorClient
-from petrel.protocol.admin_messages import (
-    MAX_LISTED_VERSIONS,
-    ForkAcknowledgement,
-    LostHistory,
-    PruneResult,
-)
+from petrel.protocol.admin_messages import MAX_LISTED_VERSIONS, PruneResult
 from petrel.protocol.messages import Manifest
 
 
@@ -29,6 +25,8 @@ def teacher() -> None:
     """Review, retract or delete teacher versions."""
 
 
+teacher.add_command(acknowledge_fork)
+teacher.add_command(dismiss_fork)
 teacher.add_command(show_version_history)
 teacher.add_command(accept_teacher)
 
@@ -103,62 +101,3 @@ def prune_teachers(
         click.confirm(f"Delete the labels of versions 1 to {first_kept - 1} for ever?", abort=True)
     result = client.prune_teachers(first_kept)
     return result, f"The versions before {result.first_kept_version} are pruned."
-
-
-@teacher.command("acknowledge-fork")
-@click.option(
-    "--last-lost-version",
-    type=ROUND_NUMBER,
-    help="The last version of the lost history. Default: one more per period until detection.",
-)
-@click.option(
-    "--last-common-version",
-    type=click.IntRange(0, 2**31),
-    help="The last version of both histories. Default: the last one before the site's.",
-)
-@click.option("--dry-run", "is_dry_run", is_flag=True, help="Only show what was lost.")
-@yes_option
-@pass_operator_client
-def acknowledge_fork(
-    client: OperatorClient,
-    last_lost_version: int | None,
-    last_common_version: int | None,
-    is_dry_run: bool,
-) -> Output:
-    """Resume publication after a site has presented a version that the cluster lost.
-
-    That happens when data directories are restored from copies. First repeat every revocation and
-    token rotation since the copy: the old tokens work again.
-    """
-    report = client.get_fork_report(last_lost_version, last_common_version)
-    if report is None:
-        return None, "No site has presented a version that the cluster lacks."
-    fork = report.fork
-    description = (
-        f"{fork.reporter} saw version {fork.manifest.version}, published "
-        f"{format_time(fork.manifest.published_at)}, which the cluster lacks.\n"
-        f"{_describe_lost_history(report.lost_history)}"
-    )
-    if is_dry_run:
-        return report, description
-    if needs_confirmation():
-        click.confirm(f"{description}\nResume publication?", abort=True)
-        description = ""
-    lost = client.acknowledge_fork(
-        ForkAcknowledgement(fork.manifest.version, last_lost_version, last_common_version)
-    )
-    result = f"Acknowledged. Publication resumes after version {lost.last_version}."
-    return lost, f"{description}\n{result}".strip()
-
-
-def _describe_lost_history(lost: LostHistory) -> str:
-    start = format_time(lost.diverged_after) if lost.diverged_after else "the first start"
-    return (
-        f"The lost history may have used versions {lost.first_version} to {lost.last_version}, "
-        f"and rounds up to {lost.last_round}. It adds {lost.rho:,.1f} to the privacy loss (rho).\n"
-        f"Whatever it did after {start} may be undone:\n"
-        "  - Revoked and rotated tokens of sites and operators work again. Revoke or rotate them.\n"
-        "    If one has uploaded to an unpublished round, run `petrel round abandon`.\n"
-        "  - Enrolments, rosters, schedules, settings and the audit's exclusions are as before.\n"
-        "  - Its receipts count in no later version."
-    )

@@ -2,14 +2,18 @@
 
     index.json    a BackupIndex, followed by a line with the SHA-256 of the text before it
     files/        the files that it names; each name ends with the file's SHA-256
+    copies/       a second copy of the index, and of the few files that many others depend on
+    checks.json   when each file was last hashed; it only saves work
 
 Invariant: the index is replaced only after all its files are synced, and files are deleted only
 after that. So an interruption leaves the previous backup whole.
 """
 
 import hashlib
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -26,7 +30,12 @@ from petrel.protocol.messages import Manifest
 
 INDEX_FILE = "index.json"
 FILES_DIRECTORY = "files"
+COPIES_DIRECTORY = "copies"
+CHECKS_FILE = "checks.json"
+COPIED_KINDS = ("index-", "image-ids-", "image-keys-")
 MAX_FILE_BYTES = 2**32
+ROUTINE_CHECK_BYTES = 2**32
+"""Each backup hashes this much of the files that seem unchanged, the longest unchecked first."""
 
 FileProgress = Callable[[int, int], None]
 """Takes the number of finished files, and their total."""
@@ -34,6 +43,23 @@ FileProgress = Callable[[int, int], None]
 
 class BackupError(PetrelError):
     """A backup is absent, damaged or unwritable, or does not belong to the cluster."""
+
+
+@dataclass(frozen=True)
+class BackupUpdate:
+    """`repaired_names` are the files of the previous backup that were missing or damaged."""
+
+    index: BackupIndex
+    copied_byte_count: int
+    repaired_names: list[str]
+
+
+class _Check(msgspec.Struct, array_like=True):
+    """The file was intact at `checked_at`, with this size and modification time."""
+
+    size: int
+    mtime_ns: int
+    checked_at: float
 
 
 class BackupDirectory:
@@ -46,59 +72,118 @@ class BackupDirectory:
         return self.path / FILES_DIRECTORY / name
 
     def read_index(self) -> BackupIndex:
-        path = self.path / INDEX_FILE
-        with self._translate_errors():
-            document, _, digest = path.read_bytes().rstrip().rpartition(b"\n")
-        if hashlib.sha256(document).hexdigest().encode() != digest:
-            raise BackupError(f"{path} is damaged; delete it and create the backup again")
+        """Return the first intact copy."""
+        paths = self._list_index_paths()
+        if not any(path.exists() for path in paths):
+            raise BackupError(f"{self.path} is no backup: {paths[0]} does not exist")
+        document = next(filter(None, map(_read_index_document, paths)), None)
+        if document is None:
+            raise BackupError(f"{paths[0]} is damaged; back up to another directory")
         try:
             return msgspec.json.decode(document, type=BackupIndex)
         except msgspec.DecodeError as error:
-            raise BackupError(f"{path} is from a later release: {error}") from error
+            raise BackupError(f"{paths[0]} is from a later release: {error}") from error
 
     def read_file(self, name: str) -> bytes:
-        with self._translate_errors():
-            content = self.get_file_path(name).read_bytes()
-        if hashlib.sha256(content).hexdigest() != get_file_sha256(name):
-            raise BackupError(f"{self.get_file_path(name)} is damaged")
-        return content
+        """Return the first intact copy."""
+        for path in self._list_paths(name):
+            with suppress(OSError):
+                content = path.read_bytes()
+                if hashlib.sha256(content).hexdigest() == get_file_sha256(name):
+                    return content
+        raise BackupError(f"{self.get_file_path(name)} is missing or damaged")
+
+    def list_damaged_files(self, names: list[str], on_progress: FileProgress) -> list[str]:
+        """Return those of `names` of which no copy is intact."""
+        damaged_names = []
+        for count, name in enumerate(names, 1):
+            with self._translate_errors():
+                if not any(map(_is_intact, self._list_paths(name))):
+                    damaged_names.append(name)
+            on_progress(count, len(names))
+        return damaged_names
 
     def verify_files(self, on_progress: FileProgress) -> BackupIndex:
-        """Hash every file, and return the index."""
-        index, damaged_names = self.read_index(), []
+        """Hash every copy of every file, and return the index."""
+        index = self.read_index()
+        # Release 0.2.0 made no second copies.
+        copy_count = 2 if (self.path / COPIES_DIRECTORY).exists() else 1
+        index_paths = self._list_index_paths()[:copy_count]
+        damaged_paths = [path for path in index_paths if _read_index_document(path) is None]
         for count, name in enumerate(index.files, 1):
-            if not self._is_intact(name):
-                damaged_names.append(name)
+            with self._translate_errors():
+                paths = self._list_paths(name)[:copy_count]
+                damaged_paths += [path for path in paths if not _is_intact(path)]
             on_progress(count, len(index.files))
-        if damaged_names:
+        if damaged_paths:
             raise BackupError(
-                f"{len(damaged_names)} of {len(index.files)} files are missing or damaged, such as "
-                f"{self.get_file_path(damaged_names[0])}. While the cluster runs, `petrel backup "
-                "create --repair` copies them again"
+                f"{len(damaged_paths)} of {len(index.files)} files are missing or damaged, such as "
+                f"{damaged_paths[0]}. While the cluster runs, `petrel backup create --repair` "
+                "copies them again. A restore skips them, and names what is lost"
             )
         return index
 
     def update_backup(
-        self, transport: Transport, should_repair: bool, on_progress: FileProgress
-    ) -> tuple[BackupIndex, int]:
-        """Create or extend the backup; return its index and the number of copied bytes."""
+        self, transport: Transport, should_check_all: bool, on_progress: FileProgress
+    ) -> BackupUpdate:
+        """Create, extend and repair the backup."""
         with self._translate_errors():
             if not (self.path / FILES_DIRECTORY).is_dir() and any(self.path.glob("*")):
                 raise BackupError(f"{self.path} is neither empty nor a backup")
             create_directory(self.path / FILES_DIRECTORY)
             with lock_file(self.path / ".lock", lambda: None):
+                previous_names = set()
+                if any(path.exists() for path in self._list_index_paths()):
+                    previous_names = set(self.read_index().files)
+                # Hashing comes first, because the cluster soon deletes some files of an index.
+                checks = self._check_files(should_check_all)
                 index = _fetch_index(transport)
-                if (self.path / INDEX_FILE).exists():
+                if any(path.exists() for path in self._list_index_paths()):
                     self._check_history(transport, index)
-                index, byte_count = self._copy_files(transport, index, should_repair, on_progress)
-                document = msgspec.json.encode(index)
-                digest = hashlib.sha256(document).hexdigest().encode()
-                replace_private_file(self.path / INDEX_FILE, b"%s\n%s\n" % (document, digest))
-                names = set(index.files)
-                for path in (self.path / FILES_DIRECTORY).iterdir():
-                    if path.name not in names:
-                        path.unlink()
-        return index, byte_count
+                damaged_names = previous_names - checks.keys()
+                index, byte_count = self._copy_files(transport, index, checks, on_progress)
+                self._commit_index(index, checks)
+        return BackupUpdate(index, byte_count, sorted(damaged_names.intersection(index.files)))
+
+    def _check_files(self, should_check_all: bool) -> dict[str, _Check]:
+        """Return the checks of the files that are taken to be intact, by name."""
+        previous: dict[str, _Check] = {}
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            content = (self.path / CHECKS_FILE).read_bytes()
+            previous = msgspec.json.decode(content, type=dict[str, _Check])
+        checks, hashed_bytes, unchecked = {}, 0, _Check(-1, 0, 0)
+        paths = (self.path / FILES_DIRECTORY).iterdir()
+        for path in sorted(paths, key=lambda path: previous.get(path.name, unchecked).checked_at):
+            check, current = previous.get(path.name, unchecked), _create_check(path)
+            is_due = should_check_all or hashed_bytes < ROUTINE_CHECK_BYTES
+            if is_due or (check.size, check.mtime_ns) != (
+                current.size,
+                current.mtime_ns,
+            ):
+                hashed_bytes += current.size
+                if _is_intact(path):
+                    checks[path.name] = current
+            else:
+                checks[path.name] = check
+        return checks
+
+    def _commit_index(self, index: BackupIndex, checks: dict[str, _Check]) -> None:
+        create_directory(self.path / COPIES_DIRECTORY)
+        for name in index.files:
+            for path in self._list_paths(name)[1:]:
+                if not _is_intact(path):
+                    replace_private_file(path, self.read_file(name))
+        document = msgspec.json.encode(index)
+        digest = hashlib.sha256(document).hexdigest().encode()
+        for path in self._list_index_paths():
+            replace_private_file(path, b"%s\n%s\n" % (document, digest))
+        kept_names = {INDEX_FILE, *index.files}
+        for directory in (FILES_DIRECTORY, COPIES_DIRECTORY):
+            for path in (self.path / directory).iterdir():
+                if path.name not in kept_names:
+                    path.unlink()
+        kept_checks = {name: checks[name] for name in index.files}
+        replace_private_file(self.path / CHECKS_FILE, msgspec.json.encode(kept_checks))
 
     def _check_history(self, transport: Transport, index: BackupIndex) -> None:
         """A cluster that went back must not overwrite the backup of what it lost."""
@@ -123,17 +208,17 @@ class BackupDirectory:
         self,
         transport: Transport,
         index: BackupIndex,
-        should_repair: bool,
+        checks: dict[str, _Check],
         on_progress: FileProgress,
     ) -> tuple[BackupIndex, int]:
         """Return the index whose files are now present. The cluster deletes superseded files."""
-        is_present = self._is_intact if should_repair else lambda n: self.get_file_path(n).exists()
         byte_count = 0
         while True:
-            missing_names = [name for name in index.files if not is_present(name)]
+            missing_names = [name for name in index.files if name not in checks]
             try:
                 for count, name in enumerate(missing_names, 1):
                     byte_count += self._copy_file(transport, name)
+                    checks[name] = _create_check(self.get_file_path(name))
                     on_progress(count, len(missing_names))
                 return index, byte_count
             except ProblemError:
@@ -147,12 +232,12 @@ class BackupDirectory:
         replace_private_file(self.get_file_path(name), content)
         return len(content)
 
-    def _is_intact(self, name: str) -> bool:
-        path = self.get_file_path(name)
-        if not path.exists():
-            return False
-        with self._translate_errors(), path.open("rb") as file:
-            return hashlib.file_digest(file, "sha256").hexdigest() == get_file_sha256(name)
+    def _list_paths(self, name: str) -> list[Path]:
+        has_copy = name.startswith(COPIED_KINDS)
+        return [self.get_file_path(name), self.path / COPIES_DIRECTORY / name][: 1 + has_copy]
+
+    def _list_index_paths(self) -> list[Path]:
+        return [self.path / INDEX_FILE, self.path / COPIES_DIRECTORY / INDEX_FILE]
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -160,6 +245,33 @@ class BackupDirectory:
             yield
         except OSError as error:
             raise BackupError(f"cannot use the backup {self.path}: {error}") from error
+
+
+def _is_intact(path: Path) -> bool:
+    """A file that the disk cannot read is damaged. Raises PermissionError."""
+    try:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").hexdigest() == get_file_sha256(path.name)
+    except PermissionError:
+        raise
+    except OSError:
+        return False
+
+
+def _read_index_document(path: Path) -> bytes | None:
+    """Return None unless the file is intact."""
+    try:
+        document, _, digest = path.read_bytes().rstrip().rpartition(b"\n")
+    except PermissionError as error:
+        raise BackupError(f"cannot read {path}: {error}") from error
+    except OSError:
+        return None
+    return document if hashlib.sha256(document).hexdigest().encode() == digest else None
+
+
+def _create_check(path: Path) -> _Check:
+    status = path.stat()
+    return _Check(status.st_size, status.st_mtime_ns, time.time())
 
 
 def _fetch_index(transport: Transport) -> BackupIndex:

@@ -236,6 +236,10 @@ class OperatorClient:
     def list_key_generations(self) -> list[messages.KeyGeneration]:
         return self._get("keys", list[messages.KeyGeneration])
 
+    def stage_key(self, staging: messages.KeyStaging) -> list[messages.KeyGeneration]:
+        """Return the generations in use."""
+        return self._post("keys/stage", staging, list[messages.KeyGeneration])
+
     def rotate_keys(self, generation: messages.KeyGeneration) -> None:
         self._post("keys/rotate", generation, list[messages.KeyGeneration])
 
@@ -306,13 +310,14 @@ class OperatorClient:
         self, last_lost_version: int | None = None, last_common_version: int | None = None
     ) -> messages.ForkReport | None:
         """Return the fork that stops publication, and what its acknowledgement would record."""
-        values = {
-            "last_lost_version": last_lost_version,
-            "last_common_version": last_common_version,
-        }
-        query = {name: value for name, value in values.items() if value is not None}
-        response = self.transport.send_request("GET", "/v1/admin/fork", query=query)
+        return self.assess_fork(messages.ForkAssumptions(last_lost_version, last_common_version))
+
+    def assess_fork(self, assumptions: messages.ForkAssumptions) -> messages.ForkReport | None:
+        response = self.transport.send_request("POST", "/v1/admin/fork/assess", json=assumptions)
         return None if response.body == b"null" else response.decode(messages.ForkReport)
+
+    def dismiss_fork(self) -> None:
+        self._post("fork/dismiss", None, object)
 
     def acknowledge_fork(self, request: messages.ForkAcknowledgement) -> messages.LostHistory:
         return self._post("fork/acknowledge", request, messages.LostHistory)

@@ -1,7 +1,8 @@
-"""The transactions on a history that sites saw and the cluster lost, such as after a rollback.
+"""The transactions on a history that the cluster lost, such as after a rollback of every disk.
 
-A site's evidence sets FORK, and nothing is published while it is set. The operator's
-acknowledgement moves it to LOST_HISTORIES, whose numbers are never used again.
+Proof of one sets FORK, and nothing is published while it is set. A manifest that a retired key
+signed may be forged, so it only sets UNCONFIRMED_FORK. The operator's acknowledgement moves either
+to LOST_HISTORIES, whose numbers are never used again.
 """
 
 import math
@@ -9,36 +10,81 @@ from datetime import datetime, timedelta
 
 from msgspec.structs import asdict, replace
 
-from petrel.etcd.transaction import Transaction
-from petrel.metadata import records
+from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.metadata import high_water_marks, records
 from petrel.metadata.audit_log import record_action
-from petrel.metadata.publication import find_lost_history, get_latest_version
-from petrel.metadata.rounds import RoundRule, get_newest_round, get_settings, open_round
-from petrel.protocol.accounting import get_prepaid_rho, get_version_rho
-from petrel.protocol.admin_messages import Fork, LostHistory
+from petrel.metadata.high_water_marks import find_lost_history
+from petrel.metadata.publication import get_latest_teacher, get_latest_version
+from petrel.metadata.rounds import RoundRule, get_settings, list_rounds, open_round
+from petrel.protocol.accounting import get_version_rho
+from petrel.protocol.admin_messages import (
+    Fork,
+    ForkReport,
+    HighWaterMarks,
+    KeyGeneration,
+    LostHistory,
+)
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest
 
+MAX_UNCONFIRMED_LEAD = 10**7
+"""How far the numbers of a possibly forged manifest may be ahead of the clock's."""
+
+
+def get_fork(snapshot: Snapshot) -> Fork | None:
+    """Return the fork that an acknowledgement would end."""
+    return snapshot.get(records.FORK) or snapshot.get(records.UNCONFIRMED_FORK)
+
 
 def record_evidence(transaction: Transaction, fork: Fork) -> bool:
-    """Record a verified manifest that the cluster lacks. Idempotent.
+    """Record proof of a lost history: a manifest that the cluster lacks, a key, or both.
 
-    Return whether an operator has already acknowledged its version as lost.
+    Idempotent. Return whether an operator has already acknowledged the manifest's version as lost.
     """
-    manifest = fork.manifest
     transaction.require_no_puts(records.LOST_HISTORIES)
-    if lost := find_lost_history(transaction.snapshot, manifest.version):
+    transaction.require_unchanged(records.KEYS)
+    lost = find_lost_history(transaction.snapshot, fork.seen_version)
+    if fork.manifest and lost and not fork.lost_key:
         # The estimate was too low if the lost history lowered its noise.
-        if (rho := manifest.privacy.cumulative_rho - lost.common_rho) > lost.rho:
-            transaction.put(records.LOST_HISTORIES, _get_name(lost), replace(lost, rho=rho))
+        if (rho := fork.manifest.privacy.cumulative_rho - lost.common_rho) > lost.rho:
+            transaction.put(records.LOST_HISTORIES, get_name(lost), replace(lost, rho=rho))
         return True
-    recorded = transaction.get(records.FORK)
-    if recorded is None or recorded.manifest.version < manifest.version:
-        detected_at = (recorded or fork).detected_at
-        transaction.put(records.FORK, "", replace(fork, detected_at=detected_at))
-        details = {"version": manifest.version, "signature": manifest.signature}
-        record_action(transaction, fork.detected_at, fork.reporter, "fork.report", **details)
+    merged = fork
+    if recorded := transaction.get(records.FORK):
+        newest = fork if fork.seen_version > recorded.seen_version else recorded
+        lost_key = recorded.lost_key or fork.lost_key
+        merged = replace(newest, detected_at=recorded.detected_at, lost_key=lost_key)
+    if merged != recorded:
+        transaction.put(records.FORK, "", merged)
+        _record_report(transaction, fork)
     return False
+
+
+def record_unconfirmed_evidence(transaction: Transaction, fork: Fork) -> None:
+    """Record a manifest that the cluster lacks, and that a retired key signed. Idempotent."""
+    manifest = fork.manifest
+    assert manifest is not None and not fork.is_confirmed
+    max_number = high_water_marks.get_clock_number(fork.detected_at) + MAX_UNCONFIRMED_LEAD
+    if manifest.published_at.tzinfo is None or max(manifest.version, manifest.round) > max_number:
+        return
+    transaction.require_no_puts(records.LOST_HISTORIES)
+    if find_lost_history(transaction.snapshot, manifest.version):
+        return
+    if (recorded := transaction.get(records.UNCONFIRMED_FORK)) is None:
+        transaction.put(records.UNCONFIRMED_FORK, "", fork)
+        _record_report(transaction, fork)
+    elif recorded.seen_version < manifest.version:
+        newer = replace(fork, detected_at=recorded.detected_at)
+        transaction.put(records.UNCONFIRMED_FORK, "", newer)
+
+
+def record_witnessed_key(
+    transaction: Transaction, successor_key: str, reporter: str, now: datetime
+) -> None:
+    """Record a fork if etcd does not know the newest key of a secrets.toml. Idempotent."""
+    transaction.require_unchanged(records.STAGED_KEYS, successor_key)
+    if high_water_marks.is_key_unknown(transaction.snapshot, successor_key):
+        record_evidence(transaction, Fork(None, reporter, now, lost_key=successor_key))
 
 
 def select_common_manifest(manifests: list[Manifest], evidence: Manifest) -> Manifest | None:
@@ -59,6 +105,7 @@ def estimate_lost_history(
 ) -> LostHistory:
     """Unless `last_version` is given, assume one more version in each period until detection."""
     evidence = fork.manifest
+    assert evidence is not None
     if last_version is None:
         elapsed = max(timedelta(0), fork.detected_at - evidence.published_at)
         period_count = math.ceil(elapsed.total_seconds() / period_seconds) if period_seconds else 0
@@ -68,7 +115,7 @@ def estimate_lost_history(
         raise ConflictError(
             f"last_lost_version is {last_version}, but a site holds version {evidence.version}"
         )
-    common_rho = common.privacy.cumulative_rho - get_prepaid_rho(common.privacy) if common else 0.0
+    common_rho = high_water_marks.get_spent_rho(common)
     seen_rho = max(evidence.privacy.rho, evidence.privacy.cumulative_rho - common_rho)
     return LostHistory(
         first_version=common.version + 1 if common else 1,
@@ -81,36 +128,121 @@ def estimate_lost_history(
     )
 
 
+def assess_fork(
+    snapshot: Snapshot,
+    fork: Fork,
+    manifests: list[Manifest],
+    witnesses: list[HighWaterMarks],
+    last_version: int | None,
+    now: datetime,
+) -> ForkReport:
+    """Return what an acknowledgement at `now` would record. Raises CONFLICT.
+
+    The last common version is one of `manifests`. `last_version` replaces the estimate of the
+    lost history's length.
+    """
+    teacher = get_latest_teacher(snapshot)
+    latest = common = teacher.manifest if teacher else None
+    if fork.manifest is not None:
+        common = select_common_manifest(manifests, fork.manifest)
+        period_seconds = get_settings(snapshot).round.period_seconds
+        estimate = estimate_lost_history(fork, common, period_seconds, last_version)
+    else:
+        start = latest.published_at if latest else list_rounds(snapshot)[0].opened_at
+        round_count = high_water_marks.count_scheduled_rounds(snapshot, start, fork.detected_at)
+        if last_version is not None:
+            round_count = max(0, last_version + 1 - high_water_marks.get_next_version(snapshot))
+        estimate = high_water_marks.estimate_unseen_history(snapshot, round_count)
+    lost = high_water_marks.cover_witnesses(snapshot, estimate, common, witnesses, now)
+    return ForkReport(fork, lost, high_water_marks.get_marks_after(snapshot, latest, lost, now))
+
+
 def acknowledge_fork(
     transaction: Transaction,
-    fork: Fork,
-    lost: LostHistory,
+    report: ForkReport,
+    generation: KeyGeneration | None,
     rule: RoundRule,
     actor: str,
     now: datetime,
 ) -> None:
-    """Resume publication past the numbers of `lost`. Idempotent. Raises CONFLICT."""
-    name = _get_name(lost)
-    if transaction.get(records.LOST_HISTORIES, name) is not None:
+    """Resume publication past the lost history's numbers. Idempotent. Raises CONFLICT.
+
+    `generation` replaces the keys from the first new round on. A fork with a lost key needs one.
+    """
+    fork, lost, snapshot = report.fork, report.lost_history, transaction.snapshot
+    if transaction.get(records.LOST_HISTORIES, get_name(lost)) is not None:
         return
-    if transaction.get(records.FORK) != fork:
+    if (transaction.get(records.FORK) or transaction.get(records.UNCONFIRMED_FORK)) != fork:
         raise ConflictError("the evidence of the fork has changed; review it again")
-    transaction.put(records.LOST_HISTORIES, name, lost)
+    transaction.put(records.LOST_HISTORIES, get_name(lost), lost)
     transaction.delete(records.FORK, "")
-    # Rounds with receipts keep their numbers, because those receipts must count.
-    newest = get_newest_round(transaction.snapshot)
-    transaction.require_unchanged(records.ROUNDS, newest.number)
-    has_receipts = transaction.get_all(records.UPLOADS.select_round(newest.number))
-    if newest.is_open and newest.number <= lost.last_round and not has_receipts:
-        transaction.put(
-            records.ROUNDS, newest.number, newest.change_state("abandoned", closed_at=now)
-        )
-        transaction.delete_all(records.ATTEMPTS.select_round(newest.number))
-        transaction.require_unchanged(records.SETTINGS)
-        open_round(transaction, lost.last_round + 1, get_settings(transaction.snapshot), rule, now)
-    details = {"latest_version": get_latest_version(transaction.snapshot), **asdict(lost)}
+    transaction.delete(records.UNCONFIRMED_FORK, "")
+    if fork.lost_key:
+        _replace_lost_key(transaction, fork.lost_key, generation, lost.last_round + 1)
+    transaction.require_no_puts(records.ROUNDS)
+    for round_ in list_rounds(snapshot):
+        # A round with receipts keeps its number, because they must count, unless its keys may
+        # have leaked.
+        has_receipts = transaction.get_all(records.UPLOADS.select_round(round_.number))
+        if round_.is_finished or (has_receipts and not fork.lost_key):
+            continue
+        abandoned = round_.change_state("abandoned", closed_at=round_.closed_at or now)
+        transaction.put(records.ROUNDS, round_.number, abandoned)
+        transaction.delete_all(records.ATTEMPTS.select_round(round_.number))
+        if round_.is_open:
+            transaction.require_unchanged(records.SETTINGS)
+            open_round(transaction, lost.last_round + 1, get_settings(snapshot), rule, now)
+    details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}
+    if fork.lost_key and generation:
+        details["public_key"] = generation.signing_key.public_key
     record_action(transaction, now, actor, "fork.acknowledge", **details)
 
 
-def _get_name(lost: LostHistory) -> str:
+def dismiss_fork(transaction: Transaction, actor: str, now: datetime) -> None:
+    """Discard evidence that no site's manifest confirms. Idempotent. Raises CONFLICT."""
+    if fork := transaction.get(records.FORK):
+        if fork.manifest is not None:
+            raise ConflictError(
+                f"a current key signed the lost version {fork.seen_version}, so the fork is real"
+            )
+        assert fork.lost_key is not None
+        transaction.put(records.STAGED_KEYS, fork.lost_key, True)
+        transaction.delete(records.FORK, "")
+    elif fork := transaction.get(records.UNCONFIRMED_FORK):
+        transaction.delete(records.UNCONFIRMED_FORK, "")
+    else:
+        return
+    record_action(transaction, now, actor, "fork.dismiss", reporter=fork.reporter)
+
+
+def get_name(lost: LostHistory) -> str:
+    """Return the name of its record in LOST_HISTORIES."""
     return f"{lost.first_version}-{lost.last_version}"
+
+
+def _replace_lost_key(
+    transaction: Transaction, lost_key: str, generation: KeyGeneration | None, first_round: int
+) -> None:
+    generations = transaction.get(records.KEYS) or []
+    if (
+        generation is None
+        or generation.signing_key.first_round != first_round
+        or high_water_marks.is_key_in_use(transaction.snapshot, generation.signing_key.public_key)
+    ):
+        raise ConflictError(
+            f"the lost history rotated the keys; expected a new generation from round "
+            f"{first_round}. Run `petrel teacher acknowledge-fork` with the cluster directory"
+        )
+    transaction.put(records.KEYS, "", [*generations, generation])
+    # Running nodes remember the key as their witness, also if `generation` succeeds it.
+    transaction.put(records.STAGED_KEYS, lost_key, True)
+
+
+def _record_report(transaction: Transaction, fork: Fork) -> None:
+    details = {
+        "version": fork.seen_version,
+        "signature": fork.manifest.signature if fork.manifest else None,
+        "lost_key": fork.lost_key,
+        "is_confirmed": fork.is_confirmed,
+    }
+    record_action(transaction, fork.detected_at, fork.reporter, "fork.report", **details)

@@ -68,6 +68,12 @@ def publish_replacement(
         return
     append_version(transaction, replacement)
     require_current_copies(transaction, acknowledgements)
+    # The replacement can have a file with the content, and so the name, of a lost one.
+    document = f"{bytes(replacement.manifest_json).decode()} {replacement.state_sha256}"
+    for name in transaction.snapshot.get_all(records.LOST_FILES):
+        _, round_number, sha256 = name.rsplit("-", 2)
+        if int(round_number) == manifest.round and sha256 in document:
+            transaction.delete(records.LOST_FILES, name)
     # Statistics compare the votes with the parent's state, which is now another one.
     transaction.require_no_puts(records.STATISTICS)
     for round_ in list_backlog(transaction.snapshot)[:1]:

@@ -6,13 +6,23 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.enrolment import read_newest_round
-from petrel.protocol.admin_messages import KeyGeneration
+from petrel.metadata.forks import record_witnessed_key
+from petrel.metadata.publication import require_single_history
+from petrel.protocol.admin_messages import KeyGeneration, KeyStaging
 from petrel.protocol.errors import ConflictError
 
 
 def record_first_generation(transaction: Transaction, generation: KeyGeneration) -> None:
-    if transaction.get(records.KEYS) is None:
+    if not transaction.get(records.KEYS):
         transaction.put(records.KEYS, "", [generation])
+
+
+def stage_key(transaction: Transaction, staging: KeyStaging, actor: str, now: datetime) -> None:
+    """Check the cluster directory's newest key, and announce a new one. Idempotent."""
+    if staging.newest_key is not None:
+        record_witnessed_key(transaction, staging.newest_key, "the cluster directory", now)
+    if staging.new_key is not None:
+        transaction.put(records.STAGED_KEYS, staging.new_key, True)
 
 
 def rotate_keys(
@@ -22,6 +32,8 @@ def rotate_keys(
     generations = transaction.get(records.KEYS) or []
     if any(known.fingerprint == generation.fingerprint for known in generations):
         return
+    if (fork := transaction.get(records.FORK)) and fork.lost_key:
+        require_single_history(transaction)
     first_round = generation.signing_key.first_round
     next_round = read_newest_round(transaction).number + 1
     if not generations or first_round != next_round:

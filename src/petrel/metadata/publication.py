@@ -4,21 +4,18 @@ Each one that refers to blobs requires them to be synced on f + 1 members: those
 round, or the current ones for an archive.
 """
 
-import math
-
 from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements, select_current_nodes
+from petrel.metadata.high_water_marks import get_next_version
 from petrel.metadata.membership import get_membership
 from petrel.metadata.records import ArchivePointer, KeyRun, Round, Version
 from petrel.metadata.rounds import get_settings, list_backlog, list_rounds, require_no_pause
 from petrel.placement.membership import Membership
-from petrel.protocol.admin_messages import LostHistory
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotDurableError
-from petrel.protocol.messages import PrivacyParameters
 
 ROUNDS_PER_ARCHIVE_PAGE = 128
 MAX_ARCHIVED_VERSION_COUNT = 16
@@ -42,30 +39,6 @@ def list_versions(snapshot: Snapshot) -> list[Version]:
 def list_archivable_versions(snapshot: Snapshot) -> list[Version]:
     kept_count = get_settings(snapshot).storage.kept_state_count
     return list_versions(snapshot)[:-kept_count][:MAX_ARCHIVED_VERSION_COUNT]
-
-
-def get_next_version(snapshot: Snapshot) -> int:
-    """Return the first number that neither this history nor a lost one has used."""
-    lost_versions = [
-        lost.last_version for lost in snapshot.get_all(records.LOST_HISTORIES).values()
-    ]
-    return max([get_latest_version(snapshot), *lost_versions]) + 1
-
-
-def find_lost_history(snapshot: Snapshot, version: int) -> LostHistory | None:
-    for lost in snapshot.get_all(records.LOST_HISTORIES).values():
-        if lost.first_version <= version <= lost.last_version:
-            return lost
-    return None
-
-
-def add_lost_privacy(snapshot: Snapshot, privacy: PrivacyParameters) -> PrivacyParameters:
-    """Add the loss of lost histories that the latest version does not include yet."""
-    latest = get_latest_teacher(snapshot)
-    included_rho = latest.manifest.privacy.lost_history_rho if latest else 0.0
-    lost_rho = math.fsum(lost.rho for lost in snapshot.get_all(records.LOST_HISTORIES).values())
-    cumulative_rho = privacy.cumulative_rho + (lost_rho - included_rho)
-    return replace(privacy, cumulative_rho=cumulative_rho, lost_history_rho=lost_rho)
 
 
 def get_first_kept_version(snapshot: Snapshot) -> int:
@@ -102,8 +75,8 @@ def require_single_history(transaction: Transaction) -> None:
     if fork := transaction.get(records.FORK):
         raise ApiError(
             ErrorCode.HISTORY_FORKED,
-            f"publication has stopped: {fork.reporter} saw a version {fork.manifest.version} that "
-            "the cluster lacks; see `petrel teacher acknowledge-fork --help`",
+            f"publication has stopped: {fork.describe_evidence()}; see `petrel teacher "
+            "acknowledge-fork --help`",
         )
 
 
@@ -113,6 +86,7 @@ def append_version(transaction: Transaction, version: Version) -> None:
     require_single_history(transaction)
     _require_parent(transaction, manifest.parent_version or 0)
     transaction.require_no_puts(records.LOST_HISTORIES)
+    transaction.require_unchanged(records.UNCONFIRMED_FORK)
     if (next_version := get_next_version(transaction.snapshot)) != manifest.version:
         raise ConflictError(f"the next version is {next_version}, not {manifest.version}")
     transaction.put(records.VERSIONS, manifest.version, version)

@@ -313,7 +313,9 @@ TOKENS = Table("tokens", Principal)
 SITES = Table("sites", Site)
 """By site name."""
 KEYS = Table("keys", list[KeyGeneration])
-"""Oldest first."""
+"""Oldest first. Until it is recorded, the first generation of secrets.toml applies."""
+STAGED_KEYS = Table("staged-keys", bool)
+"""By public key: the generations that a secrets.toml may have although KEYS does not."""
 CLUSTER_KEY_STATE = Table("cluster-key-state", ClusterKeyState)
 REFERENCE_LABELS = Table("reference-labels", bytes)
 """By ID: an encrypted ReferenceLabelsChange, at least while a record of ROUNDS names it."""
@@ -342,6 +344,10 @@ FIRST_KEPT_VERSION = Table("first-kept-version", int)
 PAUSE = Table("pause", Pause)
 FORK = Table("fork", Fork)
 """Evidence of a lost history. Nothing is published until an operator acknowledges it."""
+UNCONFIRMED_FORK = Table("unconfirmed-fork", Fork)
+"""Evidence that a retired key signed. Publication continues, past the numbers that it names."""
+LOST_FILES = Table("lost-files", bool)
+"""By blob name: the files that were damaged in the backup from which the cluster was restored."""
 LOST_HISTORIES = Table("lost-histories", LostHistory)
 """By range of versions. They are never deleted."""
 AUDIT_LOG = Table("audit-log", AuditRecord)

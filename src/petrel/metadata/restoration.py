@@ -3,7 +3,6 @@
 Invariant: the cluster record is written last, so no node serves a partly loaded history.
 """
 
-import math
 from collections.abc import Sequence
 from datetime import datetime
 from typing import Any
@@ -14,14 +13,12 @@ from msgspec.structs import asdict, replace
 from petrel.etcd.client import KeyChange
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Table, Transaction
-from petrel.metadata import records
+from petrel.metadata import forks, high_water_marks, records
 from petrel.metadata.audit_log import record_action
-from petrel.metadata.publication import get_latest_teacher, get_next_version
+from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import RoundRule, create_round, get_settings, list_backlog, list_rounds
 from petrel.placement.membership import Membership
-from petrel.protocol import accounting
-from petrel.protocol.admin_messages import KeyGeneration, LostHistory, Pause
-from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
+from petrel.protocol.admin_messages import HighWaterMarks, KeyGeneration, LostHistory, Pause
 
 BACKUP_PURPOSE = "backup"
 RESTORE_ACTOR = "restore"
@@ -34,10 +31,6 @@ NODE_TABLES: list[Table[Any]] = [
     records.ATTEMPTS,
 ]
 """These describe nodes and their fragments, which a restore replaces."""
-MIN_ROUND_SECONDS = 0.1
-"""No round is shorter. It bounds the rounds of a cluster without a period."""
-NUMBER_GAP = 1000
-"""Operators can close rounds ahead of the period, so the numbers skip more than is assumed lost."""
 MAX_BATCH_RECORD_COUNT = 100
 MAX_BATCH_BYTES = 2**19
 
@@ -77,44 +70,43 @@ def record_backup(transaction: Transaction, actor: str, now: datetime) -> None:
         record_action(transaction, now, actor, "backup.create")
 
 
-def estimate_lost_round_count(snapshot: Snapshot, elapsed_seconds: float) -> int:
+def estimate_lost_round_count(snapshot: Snapshot, created_at: datetime, now: datetime) -> int:
     """Return how many rounds the schedule could have published since the backup."""
-    period_seconds = get_settings(snapshot).round.period_seconds or MIN_ROUND_SECONDS
-    return len(list_backlog(snapshot)) + 1 + math.ceil(max(0, elapsed_seconds) / period_seconds)
+    scheduled_count = high_water_marks.count_scheduled_rounds(snapshot, created_at, now)
+    return len(list_backlog(snapshot)) + scheduled_count
 
 
-def describe_lost_history(snapshot: Snapshot, lost_round_count: int) -> LostHistory:
-    """Assume that each lost round was published, and that every first release was repeated."""
-    latest = get_latest_teacher(snapshot)
-    common = latest.manifest.privacy if latest else None
-    settings, first_version = get_settings(snapshot).aggregation, get_next_version(snapshot)
-    rho, privacy = accounting.get_prepaid_rho(common) if common else 0.0, common
-    early_count = min(lost_round_count, EARLY_VERSION_COUNT + 2)
-    for index in range(early_count):
-        privacy = accounting.describe_privacy(settings, first_version + index, privacy)
-        rho += privacy.rho * (1 if index < early_count - 1 else lost_round_count - index)
-    earlier = snapshot.get_all(records.LOST_HISTORIES).values()
-    newest_round = max([list_rounds(snapshot)[-1].number, *(lost.last_round for lost in earlier)])
-    return LostHistory(
-        first_version=first_version,
-        last_version=_skip_numbers(first_version + lost_round_count),
-        last_round=_skip_numbers(newest_round + lost_round_count),
-        diverged_after=latest.manifest.published_at if latest else None,
-        common_rho=common.cumulative_rho - accounting.get_prepaid_rho(common) if common else 0.0,
-        rho=rho,
+def describe_lost_history(
+    snapshot: Snapshot,
+    round_count: int,
+    is_count_given: bool,
+    recoveries: Sequence[HighWaterMarks],
+    now: datetime,
+) -> LostHistory:
+    """Assume that `round_count` rounds were published after the backup. Raises CONFLICT."""
+    witnesses, latest = list(recoveries), get_latest_teacher(snapshot)
+    if (fork := snapshot.get(records.FORK)) and (seen := fork.manifest):
+        rho = seen.privacy.cumulative_rho
+        witnesses.append(HighWaterMarks(seen.published_at, seen.round, seen.version, rho))
+    return high_water_marks.cover_witnesses(
+        snapshot,
+        high_water_marks.estimate_unseen_history(snapshot, round_count),
+        latest.manifest if latest else None,
+        witnesses,
+        now,
+        round_count if is_count_given else None,
     )
 
 
-def _skip_numbers(number: int) -> int:
-    return (number // NUMBER_GAP + 2) * NUMBER_GAP
-
-
 def plan_restore(
-    backup: ExportedMetadata, lost: LostHistory, added_keys: Sequence[KeyGeneration], now: datetime
+    backup: ExportedMetadata,
+    changes: Transaction,
+    lost: LostHistory,
+    generations: list[KeyGeneration],
+    now: datetime,
 ) -> RestorePlan:
-    """`added_keys` are the generations that the lost history may have put into use."""
-    snapshot = backup.to_snapshot()
-    changes = Transaction(snapshot)
+    """`changes` is on the backup's snapshot. `generations` ends with the newest keys."""
+    snapshot = changes.snapshot
     for round_ in list_rounds(snapshot):
         if not round_.is_finished:
             abandoned = round_.change_state("abandoned", closed_at=round_.closed_at or now)
@@ -125,8 +117,8 @@ def plan_restore(
     for index, (name, entry) in enumerate(sorted(snapshot.get_all(records.AUDIT_LOG).items())):
         changes.delete(records.AUDIT_LOG, name)
         changes.put(records.AUDIT_LOG, f"{0:020d}-{now:%Y%m%d%H%M%S}-{index:09d}", entry)
-    changes.put(records.KEYS, "", [*(snapshot.get(records.KEYS) or []), *added_keys])
-    changes.put(records.LOST_HISTORIES, f"{lost.first_version}-{lost.last_version}", lost)
+    changes.put(records.KEYS, "", generations)
+    changes.put(records.LOST_HISTORIES, forks.get_name(lost), lost)
     changes.put(records.PAUSE, "", Pause(RESTORE_ACTOR, now, "restored from a backup"))
     # A proof of the cluster key from the lost history must not be valid again.
     key_state = snapshot.get(records.CLUSTER_KEY_STATE) or records.ClusterKeyState()

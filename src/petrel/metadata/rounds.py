@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records, schedule
 from petrel.metadata.audit_log import record_action
+from petrel.metadata.high_water_marks import get_next_round
 from petrel.metadata.membership import get_membership
 from petrel.metadata.records import Closure, Round, Screening, Site
 from petrel.metadata.schedule import Observation
@@ -182,7 +183,7 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Obs
     round_ = get_newest_round(snapshot)
     transaction.require_unchanged(records.ROUNDS, round_.number)
     if not round_.is_open:  # As stored by format 1 between two windows.
-        _open_next_round(transaction, round_, rule, now)
+        _open_next_round(transaction, rule, now)
         return
     previous = _get_previous_round(snapshot, round_.number)
     uploads = records.UPLOADS.select_round(round_.number)
@@ -251,7 +252,7 @@ def abandon_round(
     transaction.delete_all(records.ATTEMPTS.select_round(number))
     record_action(transaction, now, actor, "round.abandon", round=number)
     if round_.is_open:
-        _open_next_round(transaction, round_, rule, now)
+        _open_next_round(transaction, rule, now)
 
 
 def _get_opened_round(transaction: Transaction, number: int) -> Round | None:
@@ -285,12 +286,11 @@ def _is_close_due(
     return schedule.is_deadline_final(round_, observation, gateways)
 
 
-def _open_next_round(
-    transaction: Transaction, previous: Round, rule: RoundRule, now: datetime
-) -> None:
+def _open_next_round(transaction: Transaction, rule: RoundRule, now: datetime) -> None:
     transaction.require_unchanged(records.SETTINGS)
-    lost_histories = transaction.get_all(records.LOST_HISTORIES).values()
-    number = max([previous.number, *(lost.last_round for lost in lost_histories)]) + 1
+    transaction.require_no_puts(records.LOST_HISTORIES)
+    transaction.require_unchanged(records.FORK)
+    number = get_next_round(transaction.snapshot)
     open_round(transaction, number, get_settings(transaction.snapshot), rule, now)
 
 
@@ -309,4 +309,4 @@ def _write_closure(transaction: Transaction, round_: Round, rule: RoundRule, now
     transaction.put(records.ROUNDS, round_.number, round_.change_state("closed", closed_at=now))
     transaction.put(records.CLOSURES, round_.number, closure)
     transaction.delete_all(records.ATTEMPTS.select_round(round_.number))
-    _open_next_round(transaction, round_, rule, now)
+    _open_next_round(transaction, rule, now)

@@ -136,6 +136,13 @@ class KeyGeneration(Request, frozen=True):
     signing_key: SigningKey
 
 
+class KeyStaging(Request, frozen=True):
+    """Public signing keys: the newest successor in the cluster directory, and one to be added."""
+
+    newest_key: Sha256 | None = None
+    new_key: Sha256 | None = None
+
+
 class SettingsChange(Request, frozen=True):
     """Values by dotted name, such as `round.period_seconds`."""
 
@@ -271,11 +278,35 @@ class NodeReport(Struct, frozen=True):
 
 
 class Fork(Struct, frozen=True):
-    """The newest manifest that the cluster signed and lacks. `reporter` presented it."""
+    """The evidence of a lost history, which `reporter` presented.
 
-    manifest: Manifest
+    `manifest` is the newest one that the cluster signed and lacks. `lost_key` is the public key of
+    a rotation that the cluster lacks. Without `is_confirmed`, a retired key signed `manifest`.
+    """
+
+    manifest: Manifest | None
     reporter: str
     detected_at: datetime
+    lost_key: str | None = None
+    is_confirmed: bool = True
+
+    @property
+    def seen_version(self) -> int:
+        return self.manifest.version if self.manifest else 0
+
+    def describe_evidence(self) -> str:
+        if self.manifest is None:
+            return f"{self.reporter} has keys of a rotation that the cluster lacks"
+        return f"{self.reporter} saw a version {self.manifest.version} that the cluster lacks"
+
+
+class HighWaterMarks(Struct, frozen=True):
+    """The highest numbers and the zCDP loss that some history of the cluster had at `time`."""
+
+    time: Annotated[datetime, Meta(tz=True)]
+    round: int
+    version: int
+    cumulative_rho: float
 
 
 class LostHistory(Struct, frozen=True):
@@ -294,16 +325,34 @@ class LostHistory(Struct, frozen=True):
 
 
 class ForkReport(Struct, frozen=True):
+    """`lost_history` and `marks` are what an acknowledgement at `marks.time` would record."""
+
     fork: Fork
     lost_history: LostHistory
+    marks: HighWaterMarks
+
+
+class ForkAssumptions(Request, frozen=True):
+    """The versions replace estimates. `recoveries` are those that the cluster directory lists."""
+
+    last_lost_version: Ordinal | None = None
+    last_common_version: VersionOrZero | None = None
+    recoveries: list[HighWaterMarks] = []
 
 
 class ForkAcknowledgement(Request, frozen=True):
-    """`seen_version` is that of the fork's manifest. The other fields replace estimates."""
+    """`seen_version` is that of the fork's manifest, or 0. See also ForkAssumptions.
 
-    seen_version: Ordinal
+    A fork with a lost key needs `generation`, from the round after those of the report whose
+    `marks.time` is `assessed_at`.
+    """
+
+    seen_version: VersionOrZero
     last_lost_version: Ordinal | None = None
     last_common_version: VersionOrZero | None = None
+    recoveries: list[HighWaterMarks] = []
+    assessed_at: Annotated[datetime, Meta(tz=True)] | None = None
+    generation: KeyGeneration | None = None
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -330,6 +379,7 @@ class ClusterStatus(Struct, frozen=True):
     problems: list[ClusterProblem] = []
     sites_checksum: int = 0
     suspended_votes: dict[int, list[str]] = {}
+    unconfirmed_fork: Fork | None = None
 
 
 class SiteCategories(Struct, frozen=True):

@@ -7,7 +7,7 @@ import msgspec
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.files.atomic_writes import replace_private_file
-from petrel.protocol.admin_messages import KeyGeneration
+from petrel.protocol.admin_messages import KeyGeneration, KeyStaging
 from petrel.provisioning.cluster_directory import list_node_paths, read_authorities
 from petrel.server.config import SECRETS_FILE, ConfigError, KeyPair, NodeSecrets, read_secrets
 
@@ -27,12 +27,13 @@ def write_secrets(cluster_path: Path, secrets: NodeSecrets) -> None:
 
 def rotate_keys(cluster_path: Path, client: OperatorClient) -> KeyGeneration:
     """Return the generation of the next round, which is new unless a rotation is pending."""
+    present_newest_key(cluster_path, client)
     while True:
         next_round = client.get_current_round().round + 1
         generations = client.list_key_generations()
         if generations and generations[-1].signing_key.first_round >= next_round:
             return generations[-1]
-        pair = _prepare_next_pair(cluster_path, generations)
+        pair = prepare_next_pair(cluster_path, client)
         generation = endorse_generation(cluster_path, pair, next_round)
         try:
             client.rotate_keys(generation)
@@ -43,24 +44,42 @@ def rotate_keys(cluster_path: Path, client: OperatorClient) -> KeyGeneration:
             return generation
 
 
-def _prepare_next_pair(cluster_path: Path, generations: list[KeyGeneration]) -> KeyPair:
+def present_newest_key(cluster_path: Path, client: OperatorClient) -> None:
+    """Let the cluster record a fork if it has lost the directory's newest rotation."""
+    secrets = _read_complete_secrets(cluster_path, client.list_key_generations())
+    if secrets.rotations:
+        client.stage_key(KeyStaging(newest_key=secrets.rotations[-1].public_key))
+
+
+def prepare_next_pair(
+    cluster_path: Path, client: OperatorClient, lost_key: str | None = None
+) -> KeyPair:
     """Return a generation that every node directory has and that the cluster does not use yet.
 
-    That of an interrupted rotation is used again, since some nodes may have received it.
+    That of an interrupted or lost rotation is used again, since some nodes have received it. The
+    exception is a directory that lacks `lost_key`, which may have retired the directory's newest.
     """
+    generations = client.list_key_generations()
+    secrets = _read_complete_secrets(cluster_path, generations)
+    is_used = any(each.fingerprint == secrets.pairs[-1].fingerprint for each in generations)
+    is_outdated = lost_key not in (None, *(pair.public_key for pair in secrets.pairs))
+    if is_used or (is_outdated and secrets.pairs[-1].replaced_key != lost_key):
+        pair = msgspec.structs.replace(KeyPair.generate(), replaced_key=lost_key)
+        client.stage_key(KeyStaging(new_key=pair.public_key))
+        secrets = msgspec.structs.replace(secrets, rotations=[*secrets.rotations, pair])
+    write_secrets(cluster_path, secrets)
+    return secrets.rotations[-1]
+
+
+def _read_complete_secrets(cluster_path: Path, generations: list[KeyGeneration]) -> NodeSecrets:
     secrets = read_newest_secrets(cluster_path)
-    used_fingerprints = {generation.fingerprint for generation in generations}
-    if not used_fingerprints <= {pair.fingerprint for pair in secrets.pairs}:
+    fingerprints = {pair.fingerprint for pair in secrets.pairs}
+    if any(generation.fingerprint not in fingerprints for generation in generations):
         raise ConfigError(
             f"wrong secret: {cluster_path} lacks keys that the cluster uses; it is an old copy of "
             "the cluster directory, or another cluster's"
         )
-    if not secrets.rotations or secrets.rotations[-1].fingerprint in used_fingerprints:
-        secrets = msgspec.structs.replace(
-            secrets, rotations=[*secrets.rotations, KeyPair.generate()]
-        )
-    write_secrets(cluster_path, secrets)
-    return secrets.rotations[-1]
+    return secrets
 
 
 def endorse_generation(cluster_path: Path, pair: KeyPair, first_round: int) -> KeyGeneration:

@@ -9,15 +9,23 @@ from pathlib import Path
 import msgspec
 
 from petrel.client.backup_directory import BackupDirectory, BackupError, FileProgress
-from petrel.etcd.transaction import Snapshot
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.files.atomic_writes import replace_private_file
-from petrel.metadata import records, restoration
+from petrel.metadata import high_water_marks, records, restoration
+from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.restoration import ExportedMetadata, RestorePlan
 from petrel.placement.membership import get_fault_tolerance
+from petrel.protocol.accounting import get_prepaid_rho
+from petrel.protocol.admin_messages import HighWaterMarks, KeyGeneration
 from petrel.protocol.errors import IncompatibleError
-from petrel.provisioning import cluster_directory, key_files, node_changes
+from petrel.provisioning import cluster_directory, key_files, node_changes, recoveries
+from petrel.provisioning.damaged_backups import (
+    Salvage,
+    parse_file_names,
+    salvage_backup,
+)
 from petrel.server import config
-from petrel.server.config import ConfigError, NodeDirectory
+from petrel.server.config import ConfigError, KeyPair, NodeDirectory
 from petrel.storage.blob_store import parse_blob_name
 from petrel.storage.data_directory import DataDirectory, has_started
 from petrel.storage.encryption import Keyring
@@ -30,6 +38,8 @@ class Restore:
     backup: BackupDirectory
     cluster_path: Path
     files: list[str]
+    salvage: Salvage
+    marks: HighWaterMarks
     snapshot: Snapshot
     lost_round_count: int
     plan: RestorePlan
@@ -54,6 +64,7 @@ class Restore:
                     NodeDirectory(path).config, restore_id=restore_id
                 )
                 replace_private_file(path / config.CONFIG_FILE, msgspec.toml.encode(node_config))
+            recoveries.record_recovery(self.cluster_path, self.marks)
             for path in node_paths:
                 token = secrets.token_hex(32).encode()
                 replace_private_file(path / config.BOOTSTRAP_TOKEN_FILE, token)
@@ -70,7 +81,9 @@ class Restore:
         for count, file_name in enumerate(self.files, 1):
             name = parse_blob_name(file_name)
             assert name is not None
-            content = self.backup.read_file(file_name)
+            content = self.salvage.rebuilt_files.get(file_name)
+            if content is None:
+                content = self.backup.read_file(file_name)
             for holder, present_names in zip(holders, present, strict=True):
                 if name not in present_names:
                     holder.blobs.write_blob(name.kind, name.round_number, content)
@@ -81,7 +94,11 @@ class Restore:
 
 
 def prepare_restore(
-    backup_path: Path, cluster_path: Path, lost_round_count: int | None, now: datetime
+    backup_path: Path,
+    cluster_path: Path,
+    lost_round_count: int | None,
+    now: datetime,
+    on_progress: FileProgress,
 ) -> Restore:
     """None estimates `lost_round_count` from the backup's age. Raises PetrelError."""
     backup = BackupDirectory(backup_path)
@@ -94,19 +111,55 @@ def prepare_restore(
                 "nodes and move their data directories aside"
             )
     snapshot = metadata.to_snapshot()
-    if lost_round_count is None:
-        elapsed_seconds = (now - metadata.created_at).total_seconds()
-        lost_round_count = restoration.estimate_lost_round_count(snapshot, elapsed_seconds)
-    lost = restoration.describe_lost_history(snapshot, lost_round_count)
-    known = {generation.fingerprint for generation in snapshot.get(records.KEYS) or []}
-    newest_pair = key_files.read_newest_secrets(cluster_path).pairs[-1]
-    added_keys = []
-    if known and newest_pair.fingerprint not in known:
-        added_keys.append(
-            key_files.endorse_generation(cluster_path, newest_pair, lost.last_round + 1)
-        )
-    plan = restoration.plan_restore(metadata, lost, added_keys, now)
-    return Restore(backup, cluster_path, metadata.files, snapshot, lost_round_count, plan)
+    count = lost_round_count or restoration.estimate_lost_round_count(
+        snapshot, metadata.created_at, now
+    )
+    witnesses = recoveries.read_recoveries(cluster_path)
+    lost = restoration.describe_lost_history(
+        snapshot, count, lost_round_count is not None, witnesses, now
+    )
+    pairs = key_files.read_newest_secrets(cluster_path).pairs
+    generations = list(snapshot.get(records.KEYS) or [pairs[0].describe_first_generation()])
+    keyring = _create_keyring(backup.read_index().cluster_id, generations, pairs)
+    if all(generation.fingerprint != pairs[-1].fingerprint for generation in generations):
+        first_round = lost.last_round + 1
+        generations.append(key_files.endorse_generation(cluster_path, pairs[-1], first_round))
+    damaged = set(backup.list_damaged_files(metadata.files, on_progress))
+    intact = [name for name in metadata.files if name not in damaged]
+    changes = Transaction(snapshot)
+    salvage = salvage_backup(
+        backup,
+        cluster_path,
+        keyring,
+        parse_file_names(intact),
+        parse_file_names(sorted(damaged)),
+        changes,
+    )
+    latest = teacher.manifest if (teacher := get_latest_teacher(snapshot)) else None
+    if latest and salvage.has_lost_state(latest.round):
+        # The next round continues from an earlier state, and may repeat first releases.
+        lost = msgspec.structs.replace(lost, rho=lost.rho + get_prepaid_rho(latest.privacy))
+    return Restore(
+        backup,
+        cluster_path,
+        [*intact, *salvage.rebuilt_files],
+        salvage,
+        high_water_marks.get_marks_after(snapshot, latest, lost, now),
+        snapshot,
+        count,
+        restoration.plan_restore(metadata, changes, lost, generations, now),
+    )
+
+
+def _create_keyring(
+    cluster_id: str, generations: list[KeyGeneration], pairs: list[KeyPair]
+) -> Keyring:
+    secrets_by_fingerprint = {p.fingerprint: bytes.fromhex(p.cluster_secret) for p in pairs}
+    secrets_by_round = {
+        generation.signing_key.first_round: secrets_by_fingerprint[generation.fingerprint]
+        for generation in generations
+    }
+    return Keyring(cluster_id, lambda: secrets_by_round)
 
 
 def _decrypt_metadata(backup: BackupDirectory, cluster_path: Path) -> ExportedMetadata:

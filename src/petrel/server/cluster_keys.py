@@ -4,21 +4,26 @@ etcd says which generation applies from which round, by fingerprint. The values 
 node's secrets.toml, so a leaked generation and a stolen disk together do not give the next one.
 """
 
+from datetime import UTC, datetime
 from pathlib import Path
+from typing import Literal
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.forks import record_witnessed_key
+from petrel.metadata.high_water_marks import is_key_unknown
 from petrel.metadata.keys import record_first_generation
 from petrel.metadata.membership import get_membership
 from petrel.protocol.admin_messages import KeyGeneration
 from petrel.protocol.errors import ConflictError, IncompatibleError, UnavailableError
 from petrel.protocol.signatures import Signed, sign_document
-from petrel.protocol.signing_keys import SigningKey
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server import methods
 from petrel.server.config import SECRETS_FILE, ConfigError, KeyPair, read_secrets
 from petrel.storage.encryption import select_generation
+
+KeyState = Literal["retired", "current", "unused"]
 
 
 class ClusterKeys:
@@ -29,20 +34,39 @@ class ClusterKeys:
         self._pairs: dict[str, KeyPair] = {}
         """By fingerprint, oldest first."""
         self._load_pairs()
+        successors = list(self._pairs.values())[1:]
+        self._witnessed_key = successors[-1].public_key if successors else None
+        """The newest successor at the process's start. etcd goes back only while nodes are down."""
 
     def list_secrets(self) -> dict[int, bytes]:
         """Return the cluster secrets by their first round. Raises IncompatibleError."""
         return {first: bytes.fromhex(p.cluster_secret) for first, p in self._list_pairs().items()}
 
     def sign_document(self, document: Signed) -> Signed:
+        """Raises ApiError."""
+        self.require_current_keys()
         pair = select_generation(self._list_pairs(), document.round)
         return sign_document(document, pair.private_key)
 
-    def list_current_public_keys(self, round_number: int) -> list[str]:
-        """Return the round's key and all later ones, which a lost history may have used."""
-        pairs = list(self._pairs.values())
-        current_index = pairs.index(select_generation(self._list_pairs(), round_number))
-        return [pair.public_key for pair in pairs[current_index:]]
+    def require_current_keys(self) -> None:
+        """Raise UnavailableError if the keys that the mirror shows in use may have been retired."""
+        fork = self._store.snapshot.get(records.FORK)
+        if (fork and fork.lost_key) or self._find_unknown_key():
+            raise UnavailableError(
+                "the cluster's records lack its newest keys. Unless the node is starting, an "
+                "operator must run `petrel teacher acknowledge-fork`"
+            )
+
+    def classify_public_keys(self, round_number: int) -> dict[str, KeyState]:
+        """Return each known key's state in the round. Only a lost history used an unused one."""
+        pairs, used_pairs = list(self._pairs.values()), self._list_pairs()
+        current_index = pairs.index(select_generation(used_pairs, round_number))
+        states: dict[str, KeyState] = {pair.public_key: "retired" for pair in pairs}
+        for pair in pairs[current_index:]:
+            states[pair.public_key] = "current" if pair in used_pairs.values() else "unused"
+        if (fork := self._store.snapshot.get(records.FORK)) and fork.lost_key:
+            states[fork.lost_key] = "unused"
+        return states
 
     async def has_generation(self, fingerprint: str) -> bool:
         if fingerprint not in self._pairs:
@@ -50,16 +74,19 @@ class ClusterKeys:
         return fingerprint in self._pairs
 
     async def check_generations(self) -> None:
-        """Raise ConfigError if this node lacks a generation. Record the first one if none is."""
+        """Raise ConfigError if this node lacks a generation. Record what etcd lacks."""
         generations = self._store.snapshot.get(records.KEYS)
-        if generations is None:
+        if not generations:
             first = next(iter(self._pairs.values()))
             self._require_majority(await self._ask_nodes(first.fingerprint))
-            generation = KeyGeneration(first.fingerprint, SigningKey(1, first.public_key, ""))
+            generation = first.describe_first_generation()
             await self._store.run_transaction(record_first_generation, generation)
         for generation in generations or []:
             if not await self.has_generation(generation.fingerprint):
                 raise ConfigError(self._describe_missing(generation))
+        if key := self._find_unknown_key():
+            reporter, now = f"node {self._peers.node_index}", datetime.now(UTC)
+            await self._store.run_transaction(record_witnessed_key, key, reporter, now)
 
     async def require_on_nodes(self, fingerprint: str) -> None:
         """Raise CONFLICT unless every node that answers, and a majority, has the generation."""
@@ -84,12 +111,16 @@ class ClusterKeys:
                 f"{count} nodes have these keys in their {SECRETS_FILE}; expected {quorum}"
             )
 
+    def _find_unknown_key(self) -> str | None:
+        key = self._witnessed_key
+        return key if key and is_key_unknown(self._store.snapshot, key) else None
+
     def _load_pairs(self) -> None:
         self._pairs |= {pair.fingerprint: pair for pair in read_secrets(self._node_path).pairs}
 
     def _list_pairs(self) -> dict[int, KeyPair]:
         """By first round, in order."""
-        if (generations := self._store.snapshot.get(records.KEYS)) is None:
+        if not (generations := self._store.snapshot.get(records.KEYS)):
             return {1: next(iter(self._pairs.values()))}
         for generation in generations:
             if generation.fingerprint not in self._pairs:

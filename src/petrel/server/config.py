@@ -21,8 +21,10 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.placement.membership import Membership, create_first_membership
+from petrel.protocol.admin_messages import KeyGeneration
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.settings import Settings
+from petrel.protocol.signing_keys import SigningKey
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.node_list import NodeList, create_node_list
 
@@ -85,11 +87,13 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
         return create_first_membership(len(self.nodes), self.removed_nodes)
 
 
-class KeyPair(msgspec.Struct, frozen=True, dict=True):
+class KeyPair(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """Two 32-byte values in hexadecimal; `signing_key` is an Ed25519 seed."""
 
     cluster_secret: Hex32
     signing_key: Hex32
+    replaced_key: Hex32 | None = None
+    """The public key of a lost rotation, if this pair was generated to succeed it."""
 
     @classmethod
     def generate(cls) -> Self:
@@ -107,6 +111,10 @@ class KeyPair(msgspec.Struct, frozen=True, dict=True):
     def fingerprint(self) -> str:
         key = bytes.fromhex(self.cluster_secret + self.signing_key)
         return hmac.digest(key, b"petrel-v1/fingerprint", "sha256").hex()
+
+    def describe_first_generation(self) -> KeyGeneration:
+        """Credentials files have the first public key, so it needs no endorsement."""
+        return KeyGeneration(self.fingerprint, SigningKey(1, self.public_key, ""))
 
 
 class NodeSecrets(KeyPair, frozen=True, omit_defaults=True):

@@ -103,7 +103,13 @@ class Services:
         self.keys = keys = ClusterKeys(directory.path, store, peers)
         self.keyring = keyring = Keyring(config.cluster_id, keys.list_secrets)
         self.epoch = epoch = StorageEpoch(index, store)
-        self.blobs = blobs = ReplicatedBlobs(peers, data.blobs, epoch, self.get_membership)
+        self.blobs = blobs = ReplicatedBlobs(
+            peers,
+            data.blobs,
+            epoch,
+            self.get_membership,
+            lambda name: bool(store.snapshot.get(records.LOST_FILES, str(name))),
+        )
         self.proxy_sets = proxy_sets = ProxySets(directory, store, blobs)
         self.planner = planner = RoundPlanner(
             proxy_sets,

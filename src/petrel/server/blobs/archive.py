@@ -43,6 +43,9 @@ class Archive:
         """By page index, so a page that has grown replaces its earlier content."""
 
     async def read_page(self, pointer: ArchivePointer) -> ArchivePage:
+        """Return an empty page if a restore has lost its file."""
+        if self._blobs.is_lost(get_page_name(pointer)):
+            return ArchivePage(records.FORMAT_VERSION, [], [])
         index = publication.get_page_index(pointer.last_round)
         if (cached := self._pages.get(index)) is None or cached[0] != pointer:
             content = await self._blobs.read_range(get_page_name(pointer))
@@ -105,6 +108,18 @@ class Archive:
             if pointer.last_version >= first_version:
                 versions[:0] = (await self.read_page(pointer)).versions
         return [v.manifest for v in versions if v.manifest.version >= first_version]
+
+    async def list_last_manifests(
+        self, snapshot: Snapshot, count: int, before: int
+    ) -> list[Manifest]:
+        """Return the last `count` manifests with a number below `before`, oldest first."""
+        versions = [v for v in publication.list_versions(snapshot) if v.manifest.version < before]
+        pointers = list_pointers(snapshot)
+        for index, pointer in reversed(list(enumerate(pointers))):
+            if len(versions) < count and (index == 0 or pointers[index - 1].last_version < before):
+                page = await self.read_page(pointer)
+                versions[:0] = [v for v in page.versions if v.manifest.version < before]
+        return [version.manifest for version in versions[-count:]]
 
     async def archive_round(self, snapshot: Snapshot, round_: Round) -> None:
         """Move the oldest round, the audit log and old versions out of etcd. Raises ApiError."""

@@ -12,6 +12,7 @@ import msgspec
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import attempts, records
 from petrel.metadata.records import Round
+from petrel.protocol.errors import NotFoundError
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.key_index import find_indexed_round
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -75,9 +76,10 @@ class Receipts:
         return round_, StoredReceipt(self._keyring.unseal(ENCRYPTION_PURPOSE, encrypted), round_)
 
     async def get_receipt(self, site_name: str, round_number: int) -> StoredReceipt:
-        """Return a receipt that is known to exist."""
+        """Return a receipt that is known to have been issued."""
         _, receipt = await self.find_receipt(site_name, round_number)
-        assert receipt is not None, f"round {round_number} lacks the receipt of {site_name!r}"
+        if receipt is None:
+            raise NotFoundError(f"the receipts of round {round_number} were lost in a restore")
         return receipt
 
     async def find_saved_round(self, site_name: str, idempotency_key: str) -> int | None:

@@ -64,7 +64,8 @@ class BlobReconciler:
     async def fetch_latest_teacher(self) -> None:
         if latest := get_latest_teacher(self._store.snapshot):
             for name in list_version_blobs(latest):
-                await self._blobs.ensure_blob(name)
+                if not self._blobs.is_lost(name):
+                    await self._blobs.ensure_blob(name)
             self.stored_version = latest.manifest.version
 
     async def reconcile_blobs(self) -> None:
@@ -148,4 +149,6 @@ class BlobReconciler:
             for version in page.versions:
                 if version.manifest.version >= first_kept_version:
                     names += get_teacher_blobs(version.manifest).values()
+        if lost_names := snapshot.get_all(records.LOST_FILES):
+            names = [name for name in names if str(name) not in lost_names]
         return sorted(names, key=lambda name: -name.round_number)

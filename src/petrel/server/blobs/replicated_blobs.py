@@ -10,17 +10,35 @@ from typing import Any
 
 from petrel.metadata.epochs import Acknowledgements
 from petrel.placement.membership import Membership
-from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.rpc.connection import Payload
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server import methods
 from petrel.server.concurrency import SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
-from petrel.storage.blob_store import BLOCK_SIZE, BlobKind, BlobMissingError, BlobName, BlobStore
+from petrel.storage.blob_store import (
+    BLOCK_SIZE,
+    VERSION_KINDS,
+    BlobKind,
+    BlobMissingError,
+    BlobName,
+    BlobStore,
+)
 
 TRANSFER_CHUNK_SIZE = 2**21
 LOCAL_WRITE_TIMEOUT_SECONDS = 1.0
+
+
+class LostFileError(ApiError):
+    """No node will ever have the blob. For a site, a lost teacher file is like a pruned one."""
+
+    def __init__(self, name: BlobName) -> None:
+        super().__init__(
+            ErrorCode.TEACHER_PRUNED if name.kind in VERSION_KINDS else ErrorCode.NOT_FOUND,
+            f"the {name.kind} file of round {name.round_number} is lost: it was damaged in the "
+            "backup from which the cluster was restored",
+        )
 
 
 class ReplicatedBlobs:
@@ -30,7 +48,10 @@ class ReplicatedBlobs:
         store: BlobStore,
         epoch: StorageEpoch,
         get_membership: Callable[[], Membership],
+        is_lost: Callable[[BlobName], bool] = lambda _: False,
     ) -> None:
+        self.is_lost = is_lost
+        """Whether the blob was damaged in the backup from which the cluster was restored."""
         self._get_membership = get_membership
         self.store = store
         self._peers = peers
@@ -83,6 +104,8 @@ class ReplicatedBlobs:
         """Return the size of a verified local copy, fetched if need be. Raises ApiError."""
         size = self.store.get_verified_size(name)
         if size is None:
+            if self.is_lost(name):
+                raise LostFileError(name)
             return await self._fetches.run(name, lambda: self._verify_or_fetch(name))
         return size
 

@@ -34,7 +34,8 @@ class HistoryFiles:
     async def read_file(
         self, snapshot: Snapshot, name: str, content_type: type[Content]
     ) -> Content | None:
-        if (file := snapshot.get(HISTORY_FILES, name)) is None:
+        file = snapshot.get(HISTORY_FILES, name)
+        if file is None or self._blobs.is_lost(get_history_name(file)):
             return None
         if (cached := self._contents.get(name)) is None or cached[0] != file:
             sealed = await self._blobs.read_range(get_history_name(file))

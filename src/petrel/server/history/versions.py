@@ -19,7 +19,7 @@ from petrel.protocol.history_messages import FindingSummary, VersionHistory, Ver
 from petrel.protocol.messages import Manifest
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsChange
 from petrel.server.blobs.archive import Archive
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.history import quality
 from petrel.server.history.files import HistoryFiles
@@ -114,6 +114,8 @@ class VersionRecorder:
                 return await run_on_cpu(
                     quality.assess_version, baseline, manifest, codes, reference
                 )
+            except LostFileError:
+                pass
             except UnavailableError:
                 if snapshot.get(records.VERSIONS, manifest.version) is not None:
                     raise

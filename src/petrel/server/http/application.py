@@ -101,7 +101,7 @@ def _create_handlers(services: Services) -> list[object]:
         CredentialHandlers(store, services.keys, actions),
         IncidentHandlers(store, services.retractor, actions),
         NodeHandlers(services.peers, store, services.membership_changes, actions),
-        ForkHandlers(store, archive, rule, actions),
+        ForkHandlers(store, archive, services.keys, rule, actions),
         MetricsHandlers(
             store, services.peers, services.quota, rule, reporter, services.slice_cache, get_time
         ),

@@ -7,10 +7,11 @@ from datetime import datetime
 import msgspec
 import structlog
 from aiohttp import web
+from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata.forks import record_evidence
-from petrel.metadata.publication import find_lost_history
+from petrel.metadata.forks import record_evidence, record_unconfirmed_evidence
+from petrel.metadata.high_water_marks import find_lost_history
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.admin_messages import Fork
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
@@ -57,20 +58,24 @@ class SeenVersionHandlers:
         own = await self.archive.find_manifest(snapshot, manifest.version)
         if own is not None and bytes.fromhex(own.signature) == signature:
             return SeenVersion(manifest.version, is_lost=False)
-        public_keys = self.keys.list_current_public_keys(get_newest_round(snapshot).number)
-        try:
-            decode_signed(body, Manifest, public_keys)
-        except (VerificationError, RecursionError):
+        states = self.keys.classify_public_keys(get_newest_round(snapshot).number)
+        signer = next((key for key in states if _is_signed_by(body, key)), None)
+        fork = Fork(manifest, caller.name, self.get_time())
+        if signer is None or states[signer] == "retired":
             # Release 039d992 of the SDK stores only the fields that it knows.
             if find_lost_history(snapshot, manifest.version):
                 return SeenVersion(manifest.version, is_lost=True)
+            if signer is not None:
+                unconfirmed = replace(fork, is_confirmed=False)
+                await self.store.run_transaction(record_unconfirmed_evidence, unconfirmed)
             raise ApiError(
                 ErrorCode.INVALID_SIGNATURE,
                 f"the cluster lacks version {manifest.version} as this site saw it, and no current "
                 "key signed the site's copy. Tell the operator: the cluster may have lost its "
                 "history",
-            ) from None
-        fork = Fork(manifest, caller.name, self.get_time())
+            )
+        if states[signer] == "unused":
+            fork = replace(fork, lost_key=signer)
         if await self.store.run_transaction(record_evidence, fork):
             return SeenVersion(manifest.version, is_lost=True)
         logger.error("history forked", version=manifest.version, reporter=caller.name)
@@ -80,3 +85,11 @@ class SeenVersionHandlers:
             "restore. Publication has stopped until an operator runs "
             "`petrel teacher acknowledge-fork`",
         )
+
+
+def _is_signed_by(document: bytes, public_key: str) -> bool:
+    try:
+        decode_signed(document, Manifest, [public_key])
+    except (VerificationError, RecursionError):
+        return False
+    return True

@@ -1,7 +1,7 @@
 """The smoothing state that the next round builds on, decoded before that round closes."""
 
 import hashlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
@@ -30,7 +30,7 @@ class ParentState:
     cells: State
     sha256: str | None
     is_converted: bool = False
-    """Whether the version has another proxy set, so that no patch can start from its codes."""
+    """Whether no patch can start from the version's codes, which are lost or of another set."""
 
 
 class ParentStateCache:
@@ -80,15 +80,27 @@ class ParentStateCache:
 
         Without its residuals, each center is taken to be the published code.
         """
-        number, blobs = version.manifest.version, get_teacher_blobs(version.manifest)
-        is_archived = self._store.snapshot.get(records.VERSIONS, number) is None
-        if version.state_kind == "residuals" and not is_archived:
-            return (await self.load_state(number, proxy_set.number)).cells
+        is_archived = self._store.snapshot.get(records.VERSIONS, version.manifest.version) is None
+        if version.state_kind == "residuals" and not is_archived and self._has_codes(version):
+            return (await self.load_state(version.manifest.version, proxy_set.number)).cells
+        return await self._arrange_cells(await self._estimate_cells(version), version, proxy_set)
+
+    def _has_codes(self, version: Version) -> bool:
+        return not self._blobs.is_lost(get_teacher_blobs(version.manifest)["codes"])
+
+    async def _estimate_cells(self, version: Version) -> State:
+        blobs, patch = get_teacher_blobs(version.manifest), None
         codes = await self._blobs.read_range(blobs["codes"])
-        provisional = blobs.get("provisional")
-        patch = await self._blobs.read_range(provisional) if provisional else None
-        cells = await run_on_cpu(_estimate_state, codes, patch)
-        return await self._arrange_cells(cells, version, proxy_set)
+        if (provisional := blobs.get("provisional")) and not self._blobs.is_lost(provisional):
+            patch = await self._blobs.read_range(provisional)
+        return await run_on_cpu(_estimate_state, codes, patch)
+
+    async def _read_ancestor_state(self, version: Version, proxy_set: ProxySet) -> ParentState:
+        """Replace the state of a version whose codes a restore has lost."""
+        number = version.state_parent_version or 0
+        if self._store.snapshot.get(records.VERSIONS, number) is None:
+            number = 0
+        return replace(await self.load_state(number, proxy_set.number), is_converted=True)
 
     async def _arrange_cells(self, cells: State, version: Version, target: ProxySet) -> State:
         """Return the flat `cells` of `version` as [image, finding] of `target`."""
@@ -103,10 +115,16 @@ class ParentStateCache:
         name, teacher_blobs = get_state_name(version), get_teacher_blobs(version.manifest)
         if name is None:
             raise ConflictError(f"version {version.manifest.version} has no smoothing state")
-        content = await self._blobs.read_range(name)
-        if name.kind == "state":
-            cells = await run_on_cpu(_convert_state, content)
+        if not self._has_codes(version):
+            state = await self._read_ancestor_state(version, proxy_set)
+            self._states = {_get_key(version, proxy_set): state}
+            return state
+        if any(map(self._blobs.is_lost, [name, teacher_blobs.get("provisional", name)])):
+            cells = await self._estimate_cells(version)
+        elif name.kind == "state":
+            cells = await run_on_cpu(_convert_state, await self._blobs.read_range(name))
         else:
+            content = await self._blobs.read_range(name)
             codes = await self._blobs.read_range(teacher_blobs["codes"])
             provisional = await self._blobs.read_range(teacher_blobs["provisional"])
             cells = await run_on_cpu(_decode_files, codes, provisional, content)

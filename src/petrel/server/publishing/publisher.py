@@ -11,7 +11,7 @@ from petrel.aggregation import RoundInputs, SiteStatistics
 from petrel.aggregation.inputs import ALGORITHM_VERSION
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
-from petrel.metadata import publication, records
+from petrel.metadata import high_water_marks, publication, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import Version
 from petrel.placement.membership import Membership
@@ -215,10 +215,10 @@ class Publisher:
         )
         return Manifest(
             cluster_id=self._config.cluster_id,
-            version=publication.get_next_version(snapshot),
+            version=high_water_marks.get_next_version(snapshot),
             round=closed.round.number,
             parent_version=parent.version if parent else None,
-            privacy=publication.add_lost_privacy(snapshot, privacy),
+            privacy=high_water_marks.add_lost_privacy(snapshot, privacy, parent),
             parent_signature=parent.signature if parent else None,
             published_at=datetime.now(UTC),
             privacy_settings=get_privacy_settings(closed.round.settings),

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from petrel.aggregation.state import State, has_later_first_release
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import publication
+from petrel.metadata import high_water_marks, publication
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import Version
 from petrel.placement.geometry import Geometry
@@ -62,10 +62,10 @@ class Retractor:
         retraction = Retraction(first_version, latest.version, restored_number, reason)
         manifest = replace(
             latest,
-            version=publication.get_next_version(snapshot),
+            version=high_water_marks.get_next_version(snapshot),
             parent_version=latest.version,
             parent_signature=latest.signature,
-            privacy=publication.add_lost_privacy(snapshot, privacy),
+            privacy=high_water_marks.add_lost_privacy(snapshot, privacy, latest),
             published_at=now,
             retractions=[*latest.retractions, retraction][-MAX_LISTED_RETRACTION_COUNT:],
             **describe_files(digests, proxy_set),

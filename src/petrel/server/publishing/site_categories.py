@@ -3,7 +3,7 @@
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Closure
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.publishing.closed_round import read_statistics
 from petrel.storage.encryption import Keyring
 
@@ -22,7 +22,10 @@ async def read_site_categories(
     """Return each enrolled site's categories in a published round, by name. Raises ApiError."""
     names = {site.index: name for name, site in snapshot.get_all(records.SITES).items()}
     uploader_indices = list_uploader_indices(snapshot, number)
-    statistics = await read_statistics(snapshot, number, blobs, keyring)
+    try:
+        statistics = await read_statistics(snapshot, number, blobs, keyring)
+    except LostFileError:
+        return {}
     rows = dict(zip(uploader_indices, statistics.get_categories(), strict=True))
     categories = categorize_sites(snapshot.get_all(records.CLOSURES)[str(number)], rows)
     return {names[index]: row for index, row in categories.items()}

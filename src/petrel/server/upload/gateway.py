@@ -96,6 +96,7 @@ class Gateway:
 
         It may adopt the stripes of the attempt `previous_id`, if that declared the same body.
         """
+        self._keys.require_current_keys()
         max_body_size = get_max_body_size(*self.find_proxy_set(body).shape)
         if body.length is not None and body.length > max_body_size:
             raise ApiError(

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import administration, keys, migrations, records
-from petrel.protocol.admin_messages import KeyGeneration, Sha256
+from petrel.protocol.admin_messages import KeyGeneration, KeyStaging, Sha256
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.signing_keys import SigningKey
 from petrel.server.cluster_keys import ClusterKeys
@@ -32,6 +32,15 @@ class CredentialHandlers:
         """Every generation of the cluster secret and the signing key, oldest first."""
         await self.store.wait_until([records.KEYS], _list_generations, FIRST_RECORD_TIMEOUT_SECONDS)
         return _list_generations(self.store.snapshot)
+
+    @operator_route("POST", "keys/stage")
+    async def stage_key(self, caller: Caller, body: KeyStaging) -> list[KeyGeneration]:
+        """Announce a key before any node has it. An unannounced one proves a lost history."""
+        generations = await self.list_generations()
+        await self.actions.run_action(
+            caller, keys.stage_key, body, key_reason="the cluster's keys would change"
+        )
+        return generations
 
     @operator_route("POST", "keys/rotate")
     async def rotate_keys(self, caller: Caller, body: KeyGeneration) -> list[KeyGeneration]:

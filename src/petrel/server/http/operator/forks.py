@@ -1,13 +1,16 @@
-"""The operator API for a history that sites saw and the cluster lost."""
+"""The operator API for a history that the cluster lost."""
 
 from dataclasses import dataclass
+from datetime import datetime
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import forks, records
-from petrel.metadata.publication import find_lost_history
-from petrel.metadata.rounds import RoundRule, get_settings
+from petrel.metadata.high_water_marks import find_lost_history
+from petrel.metadata.rounds import RoundRule
 from petrel.protocol.admin_messages import (
+    Fork,
     ForkAcknowledgement,
+    ForkAssumptions,
     ForkReport,
     LostHistory,
     Ordinal,
@@ -15,14 +18,17 @@ from petrel.protocol.admin_messages import (
 )
 from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.archive import Archive
-from petrel.server.http.access import Caller
+from petrel.server.cluster_keys import ClusterKeys
+from petrel.server.http.access import OBSERVERS, Caller
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.routes import route
 
 
 @dataclass(frozen=True)
 class ForkHandlers:
     store: MetadataStore
     archive: Archive
+    keys: ClusterKeys
     rule: RoundRule
     actions: OperatorActions
 
@@ -32,31 +38,54 @@ class ForkHandlers:
         last_lost_version: Ordinal | None = None,
         last_common_version: VersionOrZero | None = None,
     ) -> ForkReport | None:
-        """The fork that stops publication, and what its acknowledgement would record; or null."""
-        snapshot = await self.store.read_snapshot()
-        if (fork := snapshot.get(records.FORK)) is None:
-            return None
-        period_seconds = get_settings(snapshot).round.period_seconds
-        manifests = await self.archive.list_manifests(snapshot)
-        if last_common_version is not None:
-            manifests = [
-                manifest for manifest in manifests if manifest.version <= last_common_version
-            ]
-        common = forks.select_common_manifest(manifests, fork.manifest)
-        lost = forks.estimate_lost_history(fork, common, period_seconds, last_lost_version)
-        return ForkReport(fork, lost)
+        """The fork, and what its acknowledgement would record; or null."""
+        return await self.assess_fork(ForkAssumptions(last_lost_version, last_common_version))
+
+    @route("POST", "/v1/admin/fork/assess", OBSERVERS)
+    async def assess_fork(self, body: ForkAssumptions) -> ForkReport | None:
+        """The same report, also past the cluster directory's recoveries. It changes nothing."""
+        return await self._create_report(body, self.actions.get_time())
 
     @operator_route("POST", "fork/acknowledge")
     async def acknowledge_fork(self, caller: Caller, body: ForkAcknowledgement) -> LostHistory:
         """Record the fork's versions as lost, and resume publication past their numbers."""
-        report = await self.get_fork_report(body.last_lost_version, body.last_common_version)
-        if report is not None and report.fork.manifest.version == body.seen_version:
+        report = await self._create_report(body, body.assessed_at or self.actions.get_time())
+        if report is not None and report.fork.seen_version == body.seen_version:
+            if body.generation is not None:
+                await self.keys.require_on_nodes(body.generation.fingerprint)
             await self.actions.run_action(
-                caller, forks.acknowledge_fork, report.fork, report.lost_history, self.rule
+                caller, forks.acknowledge_fork, report, body.generation, self.rule
             )
-        if lost := find_lost_history(await self.store.read_snapshot(), body.seen_version):
+            return report.lost_history
+        snapshot = await self.store.read_snapshot()
+        lost_histories = snapshot.get_all(records.LOST_HISTORIES).values()
+        last_lost_version = max((lost.last_version for lost in lost_histories), default=0)
+        if not report and (
+            lost := find_lost_history(snapshot, body.seen_version or last_lost_version)
+        ):
             return lost
         raise ConflictError(
             f"seen_version is {body.seen_version}, but the newest lost version that a site "
-            f"presented is {report.fork.manifest.version if report else 'none'}"
+            f"presented is {report.fork.seen_version if report else 'none'}"
+        )
+
+    @operator_route("POST", "fork/dismiss")
+    async def dismiss_fork(self, caller: Caller) -> Fork | None:
+        """Discard evidence that no current key signed. Returns the fork that remains, or null."""
+        await self.actions.run_action(
+            caller, forks.dismiss_fork, key_reason="the evidence of a fork would be discarded"
+        )
+        return forks.get_fork(await self.store.read_snapshot())
+
+    async def _create_report(
+        self, assumptions: ForkAssumptions | ForkAcknowledgement, now: datetime
+    ) -> ForkReport | None:
+        snapshot = await self.store.read_snapshot()
+        if (fork := forks.get_fork(snapshot)) is None:
+            return None
+        manifests = await self.archive.list_manifests(snapshot)
+        if (last_common_version := assumptions.last_common_version) is not None:
+            manifests = [each for each in manifests if each.version <= last_common_version]
+        return forks.assess_fork(
+            snapshot, fork, manifests, assumptions.recoveries, assumptions.last_lost_version, now
         )

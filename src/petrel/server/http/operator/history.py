@@ -6,8 +6,9 @@ from typing import Annotated
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import administration, records
-from petrel.metadata.publication import add_lost_privacy, get_latest_teacher, get_latest_version
+from petrel.metadata import administration
+from petrel.metadata.high_water_marks import add_lost_privacy
+from petrel.metadata.publication import get_latest_teacher
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.accounting import PrivacyReport, build_privacy_report
 from petrel.protocol.admin_messages import Ordinal
@@ -32,11 +33,7 @@ class HistoryHandlers:
     ) -> list[Manifest]:
         """The manifests of the last `count` versions, or of those before `before`, oldest first."""
         snapshot = await self.store.read_snapshot()
-        lost_histories = snapshot.get_all(records.LOST_HISTORIES).values()
-        max_gap = sum(lost.last_version - lost.first_version + 1 for lost in lost_histories)
-        end = min(before or 2**31, get_latest_version(snapshot) + 1)
-        manifests = await self.archive.list_manifests(snapshot, max(1, end - count - max_gap))
-        return [manifest for manifest in manifests if manifest.version < end][-count:]
+        return await self.archive.list_last_manifests(snapshot, count, before or 2**31)
 
     @operator_route("POST", "teachers/prune")
     async def prune_teachers(
@@ -54,7 +51,8 @@ class HistoryHandlers:
         snapshot = await self.store.read_snapshot()
         if (latest := get_latest_teacher(snapshot)) is None:
             return None
-        return build_privacy_report(add_lost_privacy(snapshot, latest.manifest.privacy))
+        manifest = latest.manifest
+        return build_privacy_report(add_lost_privacy(snapshot, manifest.privacy, manifest))
 
     @operator_route("GET", "audit")
     async def get_audit_page(self, page: Annotated[int, Meta(ge=0)] = 0) -> messages.AuditPage:

@@ -63,6 +63,11 @@ class MetricsHandlers:
         snapshot = self.store.snapshot
         has_fork = snapshot.get(records.FORK) is not None
         yield _create_gauge("teacher_fork", "1 if a site saw a version that is lost.", has_fork)
+        yield _create_gauge(
+            "teacher_fork_unconfirmed",
+            "1 if a site presented a version that the cluster lacks, signed by a retired key.",
+            snapshot.get(records.UNCONFIRMED_FORK) is not None,
+        )
         is_paused = snapshot.get(records.PAUSE) is not None
         yield _create_gauge("paused", "1 while no round closes or is published.", is_paused)
         if report.state == "ready":

@@ -13,7 +13,7 @@ from petrel.metadata.records import Closure
 from petrel.metadata.rounds import get_finding_keys
 from petrel.protocol.admin_messages import FindingReport
 from petrel.protocol.messages import Manifest
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.http.operator import reports
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.closed_round import read_statistics
@@ -24,7 +24,7 @@ from petrel.storage.encryption import Keyring
 
 @dataclass(frozen=True)
 class Publication:
-    """`sites` has one category per finding, by site name."""
+    """`sites` has one category per finding, by site name. A restore can have lost both lists."""
 
     manifest: Manifest
     findings: list[FindingReport]
@@ -51,7 +51,10 @@ class PublicationReader:
         first_version = snapshot.get(records.VERSIONS, 1)
         if first_version and first_version.manifest.round == number:
             # Only the statistics record the scan that precedes version 1.
-            statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
+            try:
+                statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
+            except LostFileError:
+                return sorted(pairs)
             site_indices = list_uploader_indices(snapshot, number)
             cells = np.argwhere(statistics.sites["group"] == Group.CONCENTRATED).tolist()
             pairs |= {(site_indices[row], finding_index) for row, finding_index in cells}
@@ -72,6 +75,8 @@ class PublicationReader:
         )
         assert round_ is not None and closure is not None, "the latest round is never archived"
         categories = await read_site_categories(snapshot, number, self._blobs, self._keyring)
+        if not categories:
+            return Publication(latest.manifest, [], {})
         findings = self._proxy_sets.get_set(round_.proxy_set_number).findings
         self._cached = Publication(
             latest.manifest,

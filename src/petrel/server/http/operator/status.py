@@ -67,6 +67,7 @@ class StatusHandlers:
             latest_version=publication.manifest.version if publication else None,
             latest_teacher=publication.manifest if publication else None,
             fork=snapshot.get(records.FORK),
+            unconfirmed_fork=snapshot.get(records.UNCONFIRMED_FORK),
             pause=snapshot.get(records.PAUSE),
             alerts=list_alerts(snapshot),
             findings=publication.findings if publication else enrolment.findings,

@@ -18,6 +18,8 @@ def find_round_problems(
     now = status.server_time
     if status.fork:
         yield _describe_fork(status.fork)
+    elif status.unconfirmed_fork:
+        yield _describe_unconfirmed_fork(status.unconfirmed_fork)
     if status.pause:
         yield _describe_pause(status.pause, status.suspended_votes, now)
         return
@@ -28,15 +30,33 @@ def find_round_problems(
 
 
 def _describe_fork(fork: Fork) -> ClusterProblem:
+    details = [
+        f"{fork.describe_evidence()}, as after a restore from old copies. Revoked tokens may work "
+        "again."
+    ]
+    if fork.lost_key:
+        details.append("Uploads are refused, because the keys in use were retired.")
     return ClusterProblem(
         "fork",
         "critical",
-        "Publication has stopped: the cluster lost versions",
-        [
-            f"{fork.reporter} saw a version {fork.manifest.version} that the cluster lacks, as "
-            "after a restore from old copies. Revoked tokens may work again."
-        ],
+        f"Publication has stopped: the cluster lost {'versions' if fork.manifest else 'records'}",
+        details,
         "Return to the newer data directories if they exist. Otherwise follow docs/incidents.md.",
+        ["petrel teacher acknowledge-fork --dry-run"],
+    )
+
+
+def _describe_unconfirmed_fork(fork: Fork) -> ClusterProblem:
+    return ClusterProblem(
+        "unconfirmed_fork",
+        "critical",
+        "The cluster may have lost versions",
+        [
+            f"{fork.describe_evidence()}. A retired key signed it, so it may be forged.",
+            "Publication continues with higher version numbers.",
+        ],
+        "Acknowledge the fork if the data directories were restored from copies. Otherwise the "
+        f"retired key has leaked: revoke {fork.reporter}, and run `petrel teacher dismiss-fork`.",
         ["petrel teacher acknowledge-fork --dry-run"],
     )
 

@@ -1,0 +1,108 @@
+"""`petrel teacher acknowledge-fork` and `petrel teacher dismiss-fork`."""
+
+from pathlib import Path
+
+import click
+
+from petrel.cli.operator_support import (
+    ROUND_NUMBER,
+    Output,
+    format_time,
+    needs_confirmation,
+    pass_operator_client,
+    yes_option,
+)
+from petrel.client.operator import OperatorClient
+from petrel.protocol.admin_messages import ForkAssumptions, ForkReport
+from petrel.protocol.cluster_key import KEY_FILE
+from petrel.provisioning import key_files, recoveries
+
+
+@click.command("acknowledge-fork")
+@click.option(
+    "--last-lost-version",
+    type=ROUND_NUMBER,
+    help="The last version of the lost history, for its privacy loss. Default: one more per "
+    "period until detection.",
+)
+@click.option(
+    "--last-common-version",
+    type=click.IntRange(0, 2**31),
+    help="The last version of both histories. Default: the last one before the site's.",
+)
+@click.option("--dry-run", "is_dry_run", is_flag=True, help="Only show what was lost.")
+@yes_option
+@pass_operator_client
+def acknowledge_fork(
+    client: OperatorClient,
+    last_lost_version: int | None,
+    last_common_version: int | None,
+    is_dry_run: bool,
+) -> Output:
+    """Resume publication after the cluster has lost versions or keys.
+
+    That happens when data directories are restored from copies. First repeat every revocation and
+    token rotation since the copy: the old tokens work again.
+    """
+    cluster_path = _find_cluster_directory()
+    if cluster_path is not None and not is_dry_run:
+        key_files.present_newest_key(cluster_path, client)
+    witnesses = recoveries.read_recoveries(cluster_path) if cluster_path else []
+    assumptions = ForkAssumptions(last_lost_version, last_common_version, witnesses)
+    if (report := client.assess_fork(assumptions)) is None:
+        return None, "No site has presented a version that the cluster lacks."
+    description = _describe_report(report)
+    if is_dry_run:
+        return report, description
+    if needs_confirmation():
+        click.confirm(f"{description}\nResume publication?", abort=True)
+        description = ""
+    lost = recoveries.acknowledge_fork(cluster_path, client, report, assumptions)
+    result = f"Acknowledged. Publication resumes after version {lost.last_version}."
+    return lost, f"{description}\n{result}".strip()
+
+
+@click.command("dismiss-fork")
+@pass_operator_client
+def dismiss_fork(client: OperatorClient) -> Output:
+    """End the alert about a fork, if no data directory was restored from a copy.
+
+    That is the case if a retired key has leaked and forged a manifest, or if an earlier release
+    left a rotation unfinished. A version that a current key signed cannot be dismissed.
+    """
+    client.dismiss_fork()
+    return None, "Dismissed."
+
+
+def _find_cluster_directory() -> Path | None:
+    parameters = click.get_current_context().params
+    path: Path = parameters["cluster_directory"] or parameters["credentials_path"].parent
+    return path if (path / KEY_FILE).exists() else None
+
+
+def _describe_report(report: ForkReport) -> str:
+    fork, lost = report.fork, report.lost_history
+    start = format_time(lost.diverged_after) if lost.diverged_after else "the first start"
+    lines = [f"Evidence: {fork.describe_evidence()}."]
+    if fork.manifest is not None:
+        lines.append(f"That version was published {format_time(fork.manifest.published_at)}.")
+    if not fork.is_confirmed:
+        lines.append(
+            "A retired key signed it, so it may be forged. Unless data directories were restored "
+            "from copies, run `petrel teacher dismiss-fork` instead."
+        )
+    lines += [
+        f"Versions {lost.first_version} to {lost.last_version} and rounds up to {lost.last_round} "
+        f"are given up. The lost history adds {lost.rho:,.1f} to the privacy loss (rho).",
+        f"Whatever it did after {start} may be undone:",
+        "  - Revoked and rotated tokens of sites and operators work again. Revoke or rotate them.",
+        "    If one has uploaded to an unpublished round, run `petrel round abandon`.",
+        "  - Enrolments, rosters, schedules, settings and exclusions are as before.",
+        "  - Its receipts count in no later version.",
+    ]
+    if fork.lost_key:
+        lines.append(
+            "The newest keys apply again from the next round, and every unpublished round is "
+            "abandoned, because it has retired keys."
+        )
+    return "\n".join(lines)

@@ -1,0 +1,204 @@
+"""What may never go backwards, and what witnesses it when stored data does.
+
+Quantity           Witnesses that survive the loss of etcd's newest records
+round and version  the clock; the cluster directory's list of recoveries; a site's manifest
+privacy loss       that list; a site's manifest; the schedule, for the time that nobody witnessed
+key generation     secrets.toml; a manifest or an endorsed key that a site holds
+node list          the current majority; after a recovery, the jump of the round numbers
+
+A restart compares secrets.toml with etcd through `is_key_unknown`. A restore and an acknowledged
+fork each estimate the lost history, pass it through `cover_witnesses`, and store the result in
+LOST_HISTORIES. Every later number and privacy loss comes from the getters of this module.
+"""
+
+import math
+from collections.abc import Iterable
+from datetime import UTC, datetime
+
+from msgspec.structs import replace
+
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records
+from petrel.protocol import accounting
+from petrel.protocol.admin_messages import HighWaterMarks, LostHistory
+from petrel.protocol.errors import ConflictError
+from petrel.protocol.messages import Manifest, PrivacyParameters
+from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
+from petrel.protocol.settings import Settings
+
+CLOCK_EPOCH = datetime(2025, 1, 1, tzinfo=UTC)
+NUMBER_GAP = 1000
+MAX_NUMBER = 2 * 10**9
+"""The API and the key index store numbers in 31 bits. The clock reaches this one in 2088."""
+MIN_ROUND_SECONDS = 0.1
+"""No round is shorter. It bounds the rounds of a cluster without a period."""
+
+
+def get_next_version(snapshot: Snapshot) -> int:
+    """Return the first number that neither this history nor a lost one has used."""
+    used = [snapshot.get(records.LATEST_VERSION) or 0]
+    used += [lost.last_version for lost in snapshot.get_all(records.LOST_HISTORIES).values()]
+    if (fork := snapshot.get(records.UNCONFIRMED_FORK)) is not None:
+        used.append(skip_numbers(fork.seen_version, fork.detected_at))
+    return max(used) + 1
+
+
+def get_next_round(snapshot: Snapshot) -> int:
+    """Return the first number that neither this history nor a proven lost one has used."""
+    last_round = _get_last_round(snapshot)
+    fork = snapshot.get(records.FORK)
+    if fork is not None and fork.manifest is not None:
+        last_round = max(last_round, skip_numbers(fork.manifest.round, fork.detected_at))
+    return last_round + 1
+
+
+def get_last_lost_round(snapshot: Snapshot) -> int:
+    """The versions of the endpoint list continue after this number too."""
+    lost_histories = snapshot.get_all(records.LOST_HISTORIES).values()
+    return max((lost.last_round for lost in lost_histories), default=0)
+
+
+def add_lost_privacy(
+    snapshot: Snapshot, privacy: PrivacyParameters, parent: Manifest | None
+) -> PrivacyParameters:
+    """Add the loss of the lost histories that `parent`, which `privacy` extends, lacks."""
+    included_rho = parent.privacy.lost_history_rho if parent else 0.0
+    lost_rho = _sum_lost_rho(snapshot)
+    cumulative_rho = privacy.cumulative_rho + (lost_rho - included_rho)
+    return replace(privacy, cumulative_rho=cumulative_rho, lost_history_rho=lost_rho)
+
+
+def find_lost_history(snapshot: Snapshot, version: int) -> LostHistory | None:
+    for lost in snapshot.get_all(records.LOST_HISTORIES).values():
+        if lost.first_version <= version <= lost.last_version:
+            return lost
+    return None
+
+
+def is_key_in_use(snapshot: Snapshot, public_key: str) -> bool:
+    generations = snapshot.get(records.KEYS) or []
+    return any(generation.signing_key.public_key == public_key for generation in generations)
+
+
+def is_key_unknown(snapshot: Snapshot, successor_key: str) -> bool:
+    """Whether a key that succeeds the first one proves that etcd has lost records.
+
+    A rotation stages its key in etcd before it writes any secrets.toml.
+    """
+    is_staged = snapshot.get(records.STAGED_KEYS, successor_key) is not None
+    return not (is_staged or is_key_in_use(snapshot, successor_key))
+
+
+def get_clock_number(time: datetime) -> int:
+    """Return a number above those of every history that averages under one round per second.
+
+    That includes a history which itself began at the clock's number of an earlier time.
+    """
+    return int((time - CLOCK_EPOCH).total_seconds())
+
+
+def skip_numbers(last_used_number: int, now: datetime) -> int:
+    """Return the last number that a recovery at `now` gives up. Raises CONFLICT."""
+    if last_used_number > MAX_NUMBER:
+        raise ConflictError(
+            f"the lost history is estimated to reach number {last_used_number:,}; expected at most "
+            f"{MAX_NUMBER:,}. Give its length explicitly"
+        )
+    clock_number = get_clock_number(now)
+    return clock_number if clock_number > last_used_number else last_used_number + NUMBER_GAP
+
+
+def count_scheduled_rounds(snapshot: Snapshot, start: datetime, end: datetime) -> int:
+    """Return how many rounds the schedule could have published, with the one open at `start`."""
+    period_seconds = _get_settings(snapshot).round.period_seconds or MIN_ROUND_SECONDS
+    return 1 + math.ceil(max(0, (end - start).total_seconds()) / period_seconds)
+
+
+def estimate_unseen_history(snapshot: Snapshot, round_count: int) -> LostHistory:
+    """Describe a history that continued from `snapshot` with `round_count` publications."""
+    latest = snapshot.get(records.VERSIONS, snapshot.get(records.LATEST_VERSION) or 0)
+    common, first_version = latest.manifest if latest else None, get_next_version(snapshot)
+    return LostHistory(
+        first_version=first_version,
+        last_version=first_version - 1 + round_count,
+        last_round=_get_last_round(snapshot) + round_count,
+        diverged_after=common.published_at if common else None,
+        common_rho=get_spent_rho(common),
+        rho=_estimate_rho(snapshot, common, round_count),
+    )
+
+
+def get_spent_rho(manifest: Manifest | None) -> float:
+    """Return the cumulative loss, less what each continuation of `manifest` must pay again."""
+    if manifest is None:
+        return 0.0
+    return manifest.privacy.cumulative_rho - accounting.get_prepaid_rho(manifest.privacy)
+
+
+def cover_witnesses(
+    snapshot: Snapshot,
+    estimate: LostHistory,
+    common: Manifest | None,
+    witnesses: Iterable[HighWaterMarks],
+    now: datetime,
+    max_round_count: int | None = None,
+) -> LostHistory:
+    """Extend `estimate` past `snapshot`, the clock and `witnesses`. Raises CONFLICT.
+
+    `common` is the last version of both histories. The history of each witness is assumed to have
+    continued until `now`, on schedule or else for `max_round_count` rounds.
+    """
+    last_round = max(estimate.last_round, _get_last_round(snapshot))
+    last_version, rho = max(estimate.last_version, get_next_version(snapshot) - 1), estimate.rho
+    for marks in witnesses:
+        if marks.round <= get_last_lost_round(snapshot):
+            continue  # This history descends from that recovery, or from a later one.
+        count = max_round_count or count_scheduled_rounds(snapshot, marks.time, now)
+        last_round = max(last_round, marks.round + count + 1)
+        last_version = max(last_version, marks.version + count)
+        witnessed_rho = marks.cumulative_rho + _estimate_rho(snapshot, common, count)
+        rho = max(rho, witnessed_rho - _get_cumulative_rho(snapshot, common))
+    return replace(
+        estimate,
+        last_round=skip_numbers(last_round, now),
+        last_version=skip_numbers(last_version, now),
+        rho=rho,
+    )
+
+
+def get_marks_after(
+    snapshot: Snapshot, latest: Manifest | None, lost: LostHistory, now: datetime
+) -> HighWaterMarks:
+    """Return what the cluster directory records once `lost` is added to `snapshot`."""
+    cumulative_rho = _get_cumulative_rho(snapshot, latest) + lost.rho
+    return HighWaterMarks(now, lost.last_round, lost.last_version, cumulative_rho)
+
+
+def _estimate_rho(snapshot: Snapshot, parent: Manifest | None, version_count: int) -> float:
+    """Assume that the versions after `parent` also repeated every first release."""
+    settings, privacy = _get_settings(snapshot).aggregation, parent.privacy if parent else None
+    rho = accounting.get_prepaid_rho(privacy) if privacy else 0.0
+    first_version = parent.version + 1 if parent else 1
+    early_count = min(version_count, EARLY_VERSION_COUNT + 2)
+    for index in range(early_count):
+        privacy = accounting.describe_privacy(settings, first_version + index, privacy)
+        rho += privacy.rho * (1 if index < early_count - 1 else version_count - index)
+    return rho
+
+
+def _get_cumulative_rho(snapshot: Snapshot, manifest: Manifest | None) -> float:
+    if manifest is None:
+        return _sum_lost_rho(snapshot)
+    return add_lost_privacy(snapshot, manifest.privacy, manifest).cumulative_rho
+
+
+def _sum_lost_rho(snapshot: Snapshot) -> float:
+    return math.fsum(lost.rho for lost in snapshot.get_all(records.LOST_HISTORIES).values())
+
+
+def _get_last_round(snapshot: Snapshot) -> int:
+    return max([*map(int, snapshot.get_all(records.ROUNDS)), get_last_lost_round(snapshot)])
+
+
+def _get_settings(snapshot: Snapshot) -> Settings:
+    return snapshot.get(records.SETTINGS) or Settings()

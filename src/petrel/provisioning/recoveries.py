@@ -1,0 +1,76 @@
+"""The cluster directory's list of restores and acknowledged forks, and the acknowledgement itself.
+
+The list witnesses numbers and privacy loss that neither a backup nor an old disk has.
+"""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from petrel.client.operator import OperatorClient
+from petrel.files.atomic_writes import replace_private_file
+from petrel.protocol.admin_messages import (
+    ForkAcknowledgement,
+    ForkAssumptions,
+    ForkReport,
+    HighWaterMarks,
+    LostHistory,
+)
+from petrel.provisioning import key_files
+from petrel.server.config import ConfigError
+
+RECOVERIES_FILE = "recoveries.json"
+
+
+class _Recoveries(msgspec.Struct):
+    format_version: Literal[1]
+    recoveries: list[HighWaterMarks]
+
+
+def read_recoveries(cluster_path: Path) -> list[HighWaterMarks]:
+    """Return them oldest first. Raises ConfigError."""
+    path = cluster_path / RECOVERIES_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_Recoveries).recoveries
+    except FileNotFoundError:
+        return []
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read {path}: {error}") from error
+
+
+def record_recovery(cluster_path: Path, marks: HighWaterMarks) -> None:
+    """Raises ConfigError."""
+    path = cluster_path / RECOVERIES_FILE
+    content = msgspec.json.encode(_Recoveries(1, [*read_recoveries(cluster_path), marks]))
+    try:
+        replace_private_file(path, msgspec.json.format(content) + b"\n")
+    except OSError as error:
+        raise ConfigError(f"cannot write {path}: {error}") from error
+
+
+def acknowledge_fork(
+    cluster_path: Path | None,
+    client: OperatorClient,
+    report: ForkReport,
+    assumptions: ForkAssumptions,
+) -> LostHistory:
+    """Record what `report` describes, and replace a lost key. Raises PetrelError."""
+    generation = None
+    if (lost_key := report.fork.lost_key) is not None:
+        if cluster_path is None:
+            raise ConfigError("the lost history rotated the keys; pass --cluster-directory")
+        pair = key_files.prepare_next_pair(cluster_path, client, lost_key)
+        first_round = report.lost_history.last_round + 1
+        generation = key_files.endorse_generation(cluster_path, pair, first_round)
+    lost = client.acknowledge_fork(
+        ForkAcknowledgement(
+            report.fork.seen_version,
+            **msgspec.structs.asdict(assumptions),
+            assessed_at=report.marks.time,
+            generation=generation,
+        )
+    )
+    if cluster_path is not None:
+        record_recovery(cluster_path, report.marks)
+    return lost

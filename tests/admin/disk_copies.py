@@ -1,0 +1,47 @@
+"""Losing every data directory of a local cluster, or returning all of them to a copy."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+from petrel.client.operator import OperatorClient
+from tests.metadata.member_cluster import copy_sparse_file
+
+
+def copy_while_stopped(cluster, list_paths):
+    """`list_paths` maps a node directory to the source and the destination."""
+    for index in range(cluster.node_count):
+        cluster.kill_node(index)
+    for index in range(cluster.node_count):
+        source, destination = list_paths(cluster.get_node_directory(index))
+        shutil.rmtree(destination, ignore_errors=True)
+        shutil.copytree(source, destination, copy_function=copy_sparse_file)
+        cluster.start_node(index)
+    cluster.wait_until_ready()
+
+
+def copy_disks(cluster):
+    copy_while_stopped(cluster, lambda path: (path / "data", path / "copy"))
+
+
+def roll_back_disks(cluster):
+    copy_while_stopped(cluster, lambda path: (path / "copy", path / "data"))
+
+
+def lose_every_disk(network):
+    """Return where node 0's data directory was moved."""
+    cluster, destination = network.cluster, Path(tempfile.mkdtemp(dir=network.directory))
+    for index in range(cluster.node_count):
+        cluster.kill_node(index)
+        cluster.get_data_directory(index).rename(destination / str(index))
+    return destination / "0"
+
+
+def start_restored_nodes(network):
+    """A restore replaces the cluster key, so the network gets a new operator client."""
+    for index in range(network.cluster.node_count):
+        network.cluster.start_node(index)
+    network.cluster.wait_until_ready()
+    network.operator = OperatorClient.from_credentials(
+        network.cluster.admin_credentials_path, retry_seconds=60
+    )

@@ -1,0 +1,245 @@
+"""Numbers, keys and privacy loss after rollbacks and restores, combined with key rotations."""
+
+import hashlib
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from petrel import Client, PetrelError
+from petrel.client.backup_directory import BackupDirectory
+from petrel.client.errors import HistoryForkError, ProblemError
+from petrel.metadata import records, restoration
+from petrel.protocol.messages import Manifest, Receipt
+from petrel.protocol.signatures import decode_signed, sign_document
+from petrel.server.config import KeyPair, read_secrets
+from petrel.storage.encryption import Keyring
+from tests.admin.disk_copies import (
+    copy_disks,
+    lose_every_disk,
+    roll_back_disks,
+    start_restored_nodes,
+)
+from tests.admin.operator_support import (
+    run_command,
+    run_json_command,
+    scrape_metrics,
+    wait_until,
+)
+from tests.admin.small_network import start_small_network
+
+
+@pytest.fixture
+def network(tmp_path):
+    with start_small_network(tmp_path, 1, {"round.period_seconds": 3600}) as network:
+        yield network
+
+
+def run_operator_command(network, *arguments, exit_code=0):
+    return run_command(network.cluster.admin_credentials_path, *arguments, exit_code=exit_code)
+
+
+def rotate_keys(network):
+    run_operator_command(network, "cluster", "rotate-keys", network.cluster.directory)
+
+
+def restore_backup(network):
+    lose_every_disk(network)
+    backup = network.directory / "backup"
+    run_operator_command(network, "backup", "restore", backup, network.cluster.directory)
+    start_restored_nodes(network)
+    network.operator.resume_rounds()
+
+
+def list_key_pairs(network):
+    return read_secrets(network.cluster.get_node_directory(0)).pairs
+
+
+def fetch_latest_manifest(network):
+    """Site 0 then holds the version."""
+    with network.create_client() as client:
+        return client.get_latest_teacher().manifest
+
+
+def list_problem_keys(network):
+    return [problem.key for problem in network.operator.get_status().problems]
+
+
+def assert_next_round_has_newest_key(network):
+    """Return the round's manifest."""
+    receipts = network.upload_round()
+    network.close_round(receipts[0].round)
+    manifest, public_keys = fetch_latest_manifest(network), [list_key_pairs(network)[-1].public_key]
+    decode_signed(msgspec.json.encode(receipts[0]), Receipt, public_keys)
+    decode_signed(msgspec.json.encode(manifest), Manifest, public_keys)
+    return manifest
+
+
+@pytest.mark.parametrize("rotation_count", [1, 2])
+def test_rollback_past_a_rotation_stops_the_retired_key_before_any_site_calls(
+    tmp_path, rotation_count
+):
+    with start_small_network(tmp_path, 3, {"round.period_seconds": 3600}) as network:
+        network.publish_round()
+        [unpublished] = network.upload_round([7])
+        copy_disks(network.cluster)
+        for _ in range(rotation_count):
+            rotate_keys(network)
+            network.publish_round(range(7))
+        network.publish_round()
+        lost = fetch_latest_manifest(network)
+        roll_back_disks(network.cluster)
+
+        new_state = tmp_path / "new-state"
+        with (
+            Client(network.credentials[1], state_directory=new_state) as client,
+            pytest.raises((PetrelError, TimeoutError), match="acknowledge-fork"),
+        ):
+            client.transport.send_request("GET", "/v1/rounds/current", retry_seconds=0)
+        assert "rotation" in run_operator_command(network, "status", exit_code=1)
+        run_operator_command(network, "teacher", "acknowledge-fork")
+
+        manifest = assert_next_round_has_newest_key(network)
+        assert manifest.version > lost.version and manifest.round > lost.round + 1
+        assert manifest.privacy.cumulative_rho > lost.privacy.cumulative_rho
+        assert len(list_key_pairs(network)) == 1 + rotation_count
+        with network.create_client(7) as client:
+            assert client.get_receipt(unpublished.round).round_state == "abandoned"
+        copy_disks(network.cluster)
+        assert "fork" not in list_problem_keys(network)
+
+
+def test_restart_during_an_unfinished_rotation_is_no_fork(network, tmp_path):
+    network.publish_round()
+    copy = shutil.copytree(
+        network.cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")
+    )
+    command = [copy / "admin.toml", "cluster", "rotate-keys", copy]
+    assert "lack the new keys" in run_command(*command, exit_code=1)
+    shutil.copy(copy / "node-0/secrets.toml", network.cluster.get_node_directory(0))
+    copy_disks(network.cluster)
+
+    assert network.publish_round() == 2
+    assert run_json_command(*command)["first_round"] == 4
+
+
+def test_unannounced_key_of_an_earlier_release_can_be_dismissed(network):
+    path = network.cluster.get_node_directory(0)
+    secrets = replace(read_secrets(path), rotations=[KeyPair.generate()])
+    (path / "secrets.toml").write_bytes(msgspec.toml.encode(secrets))
+    copy_disks(network.cluster)
+    wait_until(lambda: "fork" in list_problem_keys(network), 20)
+
+    run_operator_command(network, "teacher", "dismiss-fork")
+
+    assert network.publish_round() == 1
+
+
+def test_rotation_after_a_rollback_leaves_an_alert_that_can_be_acknowledged(network):
+    network.publish_round()
+    copy_disks(network.cluster)
+    for _ in range(2):
+        network.publish_round()
+    lost = fetch_latest_manifest(network)
+    roll_back_disks(network.cluster)
+    rotate_keys(network)
+    network.operator.abandon_round(2)
+
+    with pytest.raises(HistoryForkError):
+        fetch_latest_manifest(network)
+    assert "unconfirmed_fork" in list_problem_keys(network)
+    assert scrape_metrics(network.cluster, 0)[("petrel_teacher_fork_unconfirmed",)] == 1
+    assert network.publish_round(range(1, 8)) > lost.version
+    assert "may be forged" in run_operator_command(network, "teacher", "acknowledge-fork")
+
+    manifest = assert_next_round_has_newest_key(network)
+    assert manifest.privacy.cumulative_rho > lost.privacy.cumulative_rho
+    assert manifest.round > lost.round + 1 and "unconfirmed_fork" not in list_problem_keys(network)
+
+
+def test_manifest_forged_with_a_retired_key_stops_nothing_and_costs_no_privacy(network):
+    rotate_keys(network)
+    network.publish_round()
+    latest, retired_key = fetch_latest_manifest(network), list_key_pairs(network)[0].private_key
+    privacy = replace(latest.privacy, cumulative_rho=1e9)
+    with network.create_client() as client:
+        for version in (2**31, 99):
+            forged = sign_document(replace(latest, version=version, privacy=privacy), retired_key)
+            with pytest.raises(ProblemError, match="no current key signed"):
+                client.transport.send_request("POST", "/v1/teachers/seen", json=forged)
+    assert network.operator.get_status().unconfirmed_fork.manifest == forged
+
+    assert network.publish_round() < 2**30
+    run_operator_command(network, "teacher", "dismiss-fork")
+
+    assert "unconfirmed_fork" not in list_problem_keys(network)
+    assert fetch_latest_manifest(network).privacy.lost_history_rho == 0
+
+
+@pytest.mark.parametrize("has_witness", [True, False])
+def test_second_restore_of_one_backup_reuses_no_number(network, has_witness):
+    network.publish_round()
+    run_operator_command(network, "backup", "create", network.directory / "backup")
+    restore_backup(network)
+    network.publish_round()
+    [first] = network.operator.list_teachers(1)
+    if not has_witness:  # As in another copy of the cluster directory.
+        (network.cluster.directory / "recoveries.json").unlink(missing_ok=True)
+
+    restore_backup(network)
+
+    network.publish_round()
+    [second] = network.operator.list_teachers(1)
+    assert second.version > first.version and second.round > first.round + 1
+    if has_witness:
+        assert second.privacy.cumulative_rho > first.privacy.cumulative_rho
+
+
+def test_restore_continues_past_an_acknowledged_fork_that_its_backup_lacks(network):
+    network.publish_round()
+    run_operator_command(network, "backup", "create", network.directory / "backup")
+    copy_disks(network.cluster)
+    network.publish_round()
+    fetch_latest_manifest(network)
+    roll_back_disks(network.cluster)
+    with pytest.raises(HistoryForkError):
+        fetch_latest_manifest(network)
+    run_operator_command(network, "teacher", "acknowledge-fork", "--last-lost-version=5000")
+    network.publish_round()
+    [lost] = network.operator.list_teachers(1)
+
+    restore_backup(network)
+
+    network.publish_round()
+    [latest] = network.operator.list_teachers(1)
+    assert latest.version > lost.version and latest.round > lost.round
+    assert latest.privacy.cumulative_rho > lost.privacy.cumulative_rho
+
+
+def remove_key_record(network):
+    """Make the backup one that was taken before the cluster had recorded its first keys."""
+    backup = BackupDirectory(network.directory / "backup")
+    index, secret = backup.read_index(), bytes.fromhex(list_key_pairs(network)[0].cluster_secret)
+    keyring = Keyring(index.cluster_id, lambda: {1: secret})
+    content = keyring.unseal(restoration.BACKUP_PURPOSE, index.sealed_metadata)
+    metadata = msgspec.msgpack.decode(content, type=restoration.ExportedMetadata)
+    values = {k: v for k, v in metadata.values.items() if not k.startswith(records.KEYS.prefix)}
+    content = msgspec.msgpack.encode(replace(metadata, values=values))
+    sealed = keyring.seal(restoration.BACKUP_PURPOSE, content)
+    document = msgspec.json.encode(replace(index, sealed_metadata=sealed))
+    digest = hashlib.sha256(document).hexdigest().encode()
+    (backup.path / "index.json").write_bytes(b"%s\n%s\n" % (document, digest))
+
+
+@pytest.mark.parametrize("has_rotated", [False, True])
+def test_backup_without_a_key_record_has_the_first_generation(network, has_rotated):
+    run_operator_command(network, "backup", "create", network.directory / "backup")
+    remove_key_record(network)
+    if has_rotated:
+        rotate_keys(network)
+
+    restore_backup(network)
+
+    assert len(network.operator.list_key_generations()) == 1 + has_rotated
+    assert_next_round_has_newest_key(network)
