@@ -17,7 +17,7 @@ SITE_COUNT, IMAGE_COUNT, COLLUDER_COUNT = 40, 4000, 6
 RULE_SETTINGS = {"aggregation.shard_cell_count": 500}
 SETTINGS = RULE_SETTINGS | {"round.period_seconds": 0}
 GATES = """
-import sys, time
+import os, shutil, sys, time
 from pathlib import Path
 
 if "node" in sys.orig_argv:
@@ -41,6 +41,19 @@ if "node" in sys.orig_argv:
 
     from petrel.server.publishing import scan_coordinator
     scan_coordinator.is_overdue = lambda *_: Path(__file__).with_name("overdue").exists()
+
+    measure_disk = shutil.disk_usage
+
+    def measure_small_disk(path):
+        limit_path = Path(__file__).with_name("max_file_count")
+        if not limit_path.exists():
+            return measure_disk(path)
+        [data_path] = (parent for parent in Path(path, "x").parents if parent.name == "data")
+        file_count = sum(len(names) for *_, names in os.walk(data_path / "fragments"))
+        total = int(limit_path.read_text())
+        return measure_disk(path)._replace(total=total, free=total - file_count)
+
+    shutil.disk_usage = measure_small_disk
 """
 
 
@@ -69,7 +82,7 @@ def generate_uploads(shift):
 
 def upload_round(sites, shift):
     """A round closes once every site has uploaded."""
-    for credentials, predictions in zip(sites, generate_uploads(shift), strict=True):
+    for credentials, predictions in zip(sites, generate_uploads(shift)[-len(sites) :], strict=True):
         upload_predictions(credentials, predictions)
 
 
@@ -149,6 +162,21 @@ def test_scan_that_stays_postponed_is_skipped_and_frees_its_uploads(tmp_path, cl
     directories = [cluster.get_data_directory(i) / f"fragments/{number}" for i in range(3)]
     wait_until(lambda: not any(path.exists() for path in directories))
     (tmp_path / "publication").unlink()
+
+
+def test_waiting_scan_gives_up_its_uploads_before_a_new_one_is_refused(tmp_path, cluster, sites):
+    """Each disk has room for one round and a half."""
+    number = block_later_scan(tmp_path, cluster, sites)
+    (tmp_path / "max_file_count").write_text(str(SITE_COUNT * 3 // 2))
+
+    upload_round(sites[:5], shift=0)
+    directories = [cluster.get_data_directory(i) / f"fragments/{number}" for i in range(3)]
+    wait_until(lambda: not any(path.exists() for path in directories), timeout=30)
+    upload_round(sites[5:], shift=0)
+
+    (tmp_path / "scan").unlink()
+    wait_until(lambda: cluster.operator.get_round(number + 1).teacher_version)
+    assert not any("stored data lost" in cluster.get_log_path(i).read_text() for i in range(3))
 
 
 @pytest.mark.parametrize("block_scan", [block_first_scan, block_later_scan])

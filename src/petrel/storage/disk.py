@@ -9,6 +9,8 @@ from pathlib import Path
 from petrel.protocol.errors import EXHAUSTION_ERRNOS, StorageFullError, UnavailableError
 
 MAX_RESERVE_BYTES = 2**30
+NEARLY_FULL_RESERVE_COUNT = 3
+"""A node takes longer to write two reserves of uploads than to notice and delete other files."""
 
 
 def raise_if_exhausted(error: OSError) -> None:
@@ -31,5 +33,16 @@ def translate_disk_errors() -> Iterator[None]:
 
 def get_usable_bytes(path: Path) -> int:
     """Return the free space less a reserve, which keeps uploads from starving etcd and teachers."""
+    free_bytes, reserve_bytes = _measure_space(path)
+    return max(0, free_bytes - reserve_bytes)
+
+
+def is_nearly_full(path: Path) -> bool:
+    """Return whether optional files must go, so that they are gone before an upload is refused."""
+    free_bytes, reserve_bytes = _measure_space(path)
+    return free_bytes < NEARLY_FULL_RESERVE_COUNT * reserve_bytes
+
+
+def _measure_space(path: Path) -> tuple[int, int]:
     usage = shutil.disk_usage(path)
-    return max(0, usage.free - min(MAX_RESERVE_BYTES, usage.total // 10))
+    return usage.free, min(MAX_RESERVE_BYTES, usage.total // 10)

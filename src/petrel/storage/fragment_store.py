@@ -16,7 +16,12 @@ from typing import NamedTuple
 import xxhash
 
 from petrel.files.directories import create_directory, open_descriptor, sync_directory
-from petrel.storage.disk import get_usable_bytes, raise_if_exhausted, translate_disk_errors
+from petrel.storage.disk import (
+    get_usable_bytes,
+    is_nearly_full,
+    raise_if_exhausted,
+    translate_disk_errors,
+)
 
 FORMAT_VERSION = 1
 RECORD_HEADER = struct.Struct("<QQ")
@@ -44,6 +49,11 @@ class FragmentStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         create_directory(directory)
+
+    def is_nearly_full(self) -> bool:
+        """Raises ApiError."""
+        with translate_disk_errors():
+            return is_nearly_full(self._directory)
 
     def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
         """Write without syncing, and adjacent records in one system call. Raises ApiError."""

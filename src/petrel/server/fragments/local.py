@@ -45,6 +45,9 @@ class LocalFragments:
             self._record_loss(name)
         return names
 
+    async def is_nearly_full(self) -> bool:
+        return await run_on_disk(self._store.is_nearly_full)
+
     async def delete_files(self, names: set[AttemptKey], open_round: int) -> None:
         self._complete_files -= names
         await run_on_disk(self._store.delete_files, names, open_round)

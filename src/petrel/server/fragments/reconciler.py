@@ -43,12 +43,18 @@ class FragmentReconciler:
         self._scrubbed_at = time.monotonic()
 
     async def delete_unneeded_files(self) -> None:
+        """A nearly full disk also gives up published rounds, which only the scan still reads."""
         names = await self._local.list_files()
         snapshot = self._store.snapshot
         needed = _select_needed_files(snapshot, names)
         if needed != names:
             snapshot = await self._store.read_snapshot()  # Must follow the listing.
             needed = _select_needed_files(snapshot, names)
+        published = {round_.number for round_ in list_rounds(snapshot) if round_.is_published}
+        optional = {name for name in needed if name.round_number in published}
+        if optional and await self._local.is_nearly_full():
+            logger.warning("fragments deleted before their scan", count=len(optional))
+            needed -= optional
         await self._local.delete_files(names - needed, get_newest_round(snapshot).number)
 
     async def repair_files(self) -> None:
