@@ -27,7 +27,7 @@ from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol import votes
 from petrel.protocol.codes import MAX_LOGIT, MIN_LOGIT, ONE_BITS, Codes, encode_by_finding
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE, VOTES_MAGIC, VOTES_MEDIA_TYPE
-from petrel.protocol.votes import RANGE_SIZE, Rows
+from petrel.protocol.votes import RANGE_SIZE, Rows, get_rounding_phase
 
 BodyFormat = Literal["float16", "codes", "votes", "sdk"]
 """`votes` sends the bytes of the SDK without its CPU time; `codes` has 8 bits."""
@@ -132,6 +132,7 @@ class RoundPredictions:
             noise += np.float32(round(math.sin(angle), 3)) * other_noise
         range_rows = np.unique(votes.list_range_indices(self._block_size) % self._period)
         self._pools = [_build_pool(p, truth, noise, range_rows, generator) for p in PROFILES]
+        self._vote_pools: dict[tuple[int, int], tuple[Rows, Rows]] = {}
         block_count = -(-image_count // self._block_size)
         self._first_windows = generator.integers(WINDOW_COUNT, size=block_count)
         self._window_strides = generator.integers(WINDOW_COUNT, size=block_count) | 1
@@ -157,7 +158,7 @@ class RoundPredictions:
 
     def iterate_slices(self, site_index: int, shard_image_count: int) -> Iterator[Rows]:
         """Yield what a cluster stores for one site, whatever the format of its body."""
-        ranges, pairs = self._vote_pools[get_profile_index(site_index)]
+        ranges, pairs = self._get_vote_pool(site_index)
         for rows in self._list_rows(site_index):
             if rows.stop - rows.start < self._block_size:
                 block = self._encode_last_block(site_index)
@@ -172,7 +173,7 @@ class RoundPredictions:
         in_full, in_last = np.split(image_indices, [image_indices.searchsorted(full_count)])
         block_indices, offsets = np.divmod(in_full, self._block_size)
         rows = self._get_first_rows(site_index)[block_indices] + offsets
-        ranges, pairs = self._vote_pools[get_profile_index(site_index)]
+        ranges, pairs = self._get_vote_pool(site_index)
         parts = [np.hstack([ranges, votes.get_votes(pairs, rows)])]
         if len(in_last):
             block = self._encode_last_block(site_index)
@@ -180,7 +181,7 @@ class RoundPredictions:
         return parts
 
     def _iterate_vote_chunks(self, site_index: int) -> Iterator[memoryview]:
-        ranges, pairs = self._vote_pools_by_image[get_profile_index(site_index)]
+        ranges, pairs = (rows.T for rows in self._get_vote_pool(site_index))
         yield memoryview(VOTES_MAGIC + b"\x01" * self.finding_count)
         for rows in self._list_rows(site_index):
             if rows.stop - rows.start < self._block_size:
@@ -193,16 +194,18 @@ class RoundPredictions:
         """A shorter block has other range images."""
         first_row = self._get_first_rows(site_index)[-1]
         rows = slice(first_row, first_row + self.image_count % self._block_size)
-        return FOUR_BIT_FORMAT.encode_block(self._pools[get_profile_index(site_index)][rows].T)
+        block = self._pools[get_profile_index(site_index)][rows].T
+        return FOUR_BIT_FORMAT.encode_block(block, get_rounding_phase(site_index))
 
-    @cached_property
-    def _vote_pools(self) -> list[tuple[Rows, Rows]]:
-        """The ranges and the pairs of each pool, [finding, byte]."""
-        return [_encode_pool(pool, self._block_size) for pool in self._pools]
-
-    @cached_property
-    def _vote_pools_by_image(self) -> list[tuple[Rows, Rows]]:
-        return [(ranges.T.copy(), pairs.T.copy()) for ranges, pairs in self._vote_pools]
+    def _get_vote_pool(self, site_index: int) -> tuple[Rows, Rows]:
+        """Return the ranges and the pairs [finding, byte] of a site's pool, in a body's order."""
+        key = profile_index, phase = get_profile_index(site_index), get_rounding_phase(site_index)
+        if key not in self._vote_pools:
+            pool = self._pools[profile_index].reshape(-1, self._block_size, self.finding_count)
+            blocks = FOUR_BIT_FORMAT.encode_blocks(list(pool.swapaxes(1, 2)), phase)
+            pairs = np.hstack([block[:, RANGE_SIZE:] for block in blocks])
+            self._vote_pools[key] = blocks[0][:, :RANGE_SIZE].copy("F"), pairs.copy("F")
+        return self._vote_pools[key]
 
     @cached_property
     def _code_pools_by_image(self) -> list[Codes]:
@@ -247,14 +250,6 @@ def _build_pool(
     fixed_rows = np.roll(range_rows, 0 if profile.signal_scale > 0 else 6)
     periods[:, fixed_rows[:4]], periods[:, fixed_rows[4:6]] = low, high
     return np.asarray(pool, np.float16)
-
-
-def _encode_pool(pool: NDArray[np.float16], block_size: int) -> tuple[Rows, Rows]:
-    blocks = [
-        FOUR_BIT_FORMAT.encode_block(pool[start : start + block_size].T)
-        for start in range(0, len(pool), block_size)
-    ]
-    return blocks[0][:, :RANGE_SIZE], np.hstack([block[:, RANGE_SIZE:] for block in blocks])
 
 
 def _build_npy_header(image_count: int, finding_count: int) -> bytes:

@@ -10,6 +10,10 @@ from petrel.protocol import votes
 from petrel.protocol.codes import NAN_CODE, decode_codes
 
 
+def compute_order_statistics(probabilities):
+    return votes._compute_ranges(probabilities, 0)
+
+
 def compute_stable_ranges(probabilities):
     """Round the distance between the outer octiles down to two bits, and their midpoint to a grid
     of that unit. The first score offsets the grid, so that sites have different levels."""
@@ -46,7 +50,7 @@ if __name__ == "__main__":
         scores, others = np.hsplit(decode_codes(codes[(codes != NAN_CODE).mean(axis=1) > 0.5]), 2)
         medians = np.nanmedian(scores, axis=1, keepdims=True)
         extremes = [np.broadcast_to(value, scores.shape) for value in (0, medians, 1)]
-        for compute_ranges in (votes._compute_ranges, compute_stable_ranges):
+        for compute_ranges in (compute_order_statistics, compute_stable_ranges):
             any_share = measure_moved_share(compute_ranges, scores, extremes)
             own_share = measure_moved_share(compute_ranges, scores, [others])
             print(

@@ -98,21 +98,29 @@ def test_restarted_job_continues_the_upload(credentials, interceptor, small_chun
     assert list_offsets(interceptor) == list(range(0, BODY_SIZE, 500))
 
 
-def test_upload_that_an_8_bit_client_left_unresolved_counts_once(
-    network, credentials, interceptor, monkeypatch
+@pytest.mark.parametrize(
+    "body",
+    [
+        build_codes_body(encode_by_finding(PREDICTIONS)),
+        build_votes_body(PREDICTIONS.astype(np.float16).T, rounding_phase=0),
+    ],
+    ids=["0.1.0", "0.2.0"],
+)
+def test_upload_that_an_earlier_release_left_unresolved_counts_once(
+    network, credentials, interceptor, monkeypatch, body
 ):
+    with Client(credentials) as client:
+        if client.get_site().rounding_phase == 0:
+            credentials = network.add_site()
     round_number = network.get_round_number()
     fail_from_first_patch(interceptor, should_forward=True)
     with monkeypatch.context() as patch, pytest.raises(OutcomeUnknownError):
-        patch.setattr(upload, "build_body", lambda loaded, _: build_codes_body(loaded.codes))
+        patch.setattr(upload, "build_body", lambda *_: body)
         Client(interceptor.route(credentials), retry_seconds=0).upload_predictions(PREDICTIONS)
     with Client(credentials) as client:
         receipt = client.upload_predictions(PREDICTIONS)
     assert receipt.round == round_number
-    assert (
-        receipt.sha256
-        == hashlib.sha256(build_codes_body(encode_by_finding(PREDICTIONS))).hexdigest()
-    )
+    assert receipt.sha256 == hashlib.sha256(body).hexdigest()
 
 
 def test_lost_receipt_is_unknown_and_a_retry_in_the_next_round_counts_once(

@@ -19,7 +19,8 @@ from petrel.protocol.upload_body import (
     build_codes_body,
     build_votes_body,
 )
-from petrel.protocol.votes import RANGE_SIZE, encode_block
+from petrel.protocol.votes import PHASE_COUNT, RANGE_SIZE, encode_block, get_rounding_phase
+from petrel.simulation.enrolment import parse_site_index
 
 MARKER_VALUES = np.random.default_rng(0).uniform(0.01, 0.9, 24).astype(np.float16)
 """Every upload starts with these in finding 0; no disk may hold them as plaintext."""
@@ -59,10 +60,12 @@ def generate_predictions(body_id: str, shape: tuple[int, int]):
 
 def get_plaintext_markers() -> list[bytes]:
     """Return the byte strings that an unencrypted slice of any upload would contain."""
-    votes = encode_block(FIRST_BLOCK[None])[0, RANGE_SIZE:][: len(MARKER_VALUES) // 2]
+    phases = np.array([get_rounding_phase(index) for index in range(PHASE_COUNT)])
+    rows = encode_block(np.tile(FIRST_BLOCK, (PHASE_COUNT, 1)), phases)
+    votes = rows[:, RANGE_SIZE:][:, : len(MARKER_VALUES) // 2]
     return [
         array.tobytes()
-        for array in (votes, encode_by_finding(MARKER_VALUES[:, None]), MARKER_VALUES)
+        for array in (*votes, encode_by_finding(MARKER_VALUES[:, None]), MARKER_VALUES)
     ]
 
 
@@ -89,7 +92,7 @@ class Upload:
         if self.body_format == "codes":
             return build_codes_body(encode_by_finding(predictions))
         if self.body_format == "votes":
-            return build_votes_body(predictions.T)
+            return build_votes_body(predictions.T, get_rounding_phase(parse_site_index(self.site)))
         stream = io.BytesIO()
         np.save(stream, predictions.astype(self.body_format))
         return stream.getvalue()

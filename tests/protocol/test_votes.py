@@ -24,6 +24,7 @@ from petrel.protocol.upload_body import (
 from petrel.server.upload.body_reader import BodyReader
 
 SHAPE = (2101, 4)
+PHASES = np.array([votes.get_rounding_phase(index) for index in range(votes.PHASE_COUNT)])
 NPY_MEDIA_TYPE = "application/octet-stream"
 
 
@@ -42,11 +43,13 @@ def decode_block(rows, image_count):
 
 
 def quantize_scores(scores):
-    return decode_block(votes.encode_block(scores.astype(np.float16)[None]), len(scores))[0]
+    """Return the logits [phase, image] of the votes."""
+    rows = votes.encode_block(np.tile(scores.astype(np.float16), (len(PHASES), 1)), PHASES)
+    return decode_block(rows, len(scores))
 
 
-def read_slices(body, media_type, geometry):
-    reader, slices = BodyReader(geometry, media_type, None), []
+def read_slices(body, media_type, geometry, phase=0):
+    reader, slices = BodyReader(geometry, media_type, None, phase), []
     for start in range(0, len(body), 777):
         reader.add_chunk(body[start : start + 777])
         while reader.has_shards(1):
@@ -77,12 +80,16 @@ def test_positions_round_to_the_8_bit_codes():
     assert np.array_equal(codes, encode_by_finding(values[:, None])[0])
 
 
-def test_body_is_stable_across_releases_and_platforms():
+@pytest.mark.parametrize(
+    ("phase", "digest"),
+    [(0, "f8e2dfe1abedff3e"), (-4, "c18997b83d3d7423"), (13, "14d712cbed866961")],
+)
+def test_body_is_stable_across_releases_and_platforms(phase, digest):
     patterns = np.arange(3 * 5000, dtype=np.uint16).reshape(3, -1) * 7919 % (ONE_BITS + 99)
     patterns[1] = 0x3800 + patterns[1] % 9
     patterns[patterns > ONE_BITS] = 0x7E00
-    body = build_votes_body(patterns.view(np.float16))
-    assert hashlib.sha256(body).hexdigest()[:16] == "f8e2dfe1abedff3e"
+    body = build_votes_body(patterns.view(np.float16), phase)
+    assert hashlib.sha256(body).hexdigest()[:16] == digest
 
 
 @pytest.mark.parametrize("image_count", [1, 2, 511, 512, 1301])
@@ -100,13 +107,31 @@ def test_kernel_equals_the_reference(image_count, order):
 def test_error_is_a_small_share_of_any_site_s_deviation(deviation):
     scores = expit(np.random.default_rng(0).normal(-2, deviation, 8192))
     errors = quantize_scores(scores) - logit(scores)
-    assert errors.std() < 0.2 * deviation and abs(errors.mean()) < 0.03 * deviation
+    assert errors.std(axis=1).max() < 0.2 * deviation
+    assert np.abs(errors.mean(axis=1)).max() < 0.03 * deviation
+
+
+@pytest.mark.parametrize("deviation", [0.1, 1, 1.8])
+def test_rounding_errors_of_sites_with_equal_scores_average_out_within_the_range(deviation):
+    scores = expit(np.random.default_rng(0).normal(-4, deviation, 8192))
+    is_in_range = np.abs(logit(scores) + 4) < 2 * deviation
+    errors = (quantize_scores(scores) - logit(scores))[:, is_in_range]
+    assert errors.mean(axis=0).std() < 0.25 * errors[0].std()
+
+
+@pytest.mark.parametrize("values", [(0, 1), (0, 0.001), (0.9, 1), (0.3, 0.3), (np.nan, np.nan)])
+def test_every_phase_gives_a_valid_range_at_the_limits(values):
+    rows = votes.encode_block(np.tile(np.float16(values), (len(PHASES), 128)), PHASES)
+    starts, stops = votes.get_ranges(rows).T
+    assert len(set(stops - starts)) == 1
+    assert (starts <= stops).all() and (stops <= votes.MAX_POSITION).all()
+    assert (rows == votes.build_abstained_row(256)).all() == np.isnan(values[0])
 
 
 def test_scores_between_0_500_and_0_504_stay_ranked_beside_outliers():
     scores = 0.5 + 0.004 * np.random.default_rng(0).random(8192)
     scores[:2] = 0, 1
-    assert spearmanr(quantize_scores(scores), scores).statistic > 0.98
+    assert all(spearmanr(row, scores).statistic > 0.98 for row in quantize_scores(scores))
 
 
 def test_rare_extreme_scores_survive_although_no_range_image_has_one():
@@ -114,18 +139,18 @@ def test_rare_extreme_scores_survive_although_no_range_image_has_one():
     rare_indices = np.setdiff1d(np.arange(40), votes.list_range_indices(8192))
     scores[rare_indices] = 0.9
     logits = quantize_scores(scores)
-    assert (logits[rare_indices] > -1).all()
-    assert np.allclose(np.delete(logits, rare_indices), logit(0.001), atol=0.01)
+    assert (logits[:, rare_indices] > -1).all()
+    assert np.allclose(np.delete(logits, rare_indices, axis=1), logit(0.001), atol=0.01)
 
 
 def test_score_outside_the_range_images_changes_no_other_vote():
     values = generate_probabilities((1024, 3)).T
-    expected = decode_block(votes.encode_block(values), 1024)
+    expected = decode_block(votes.encode_block(values, PHASES[:3]), 1024)
     for index in np.setdiff1d(np.arange(1024), votes.list_range_indices(1024))[::7]:
         for value in (0, 1, np.nan):
             changed = values.copy()
             changed[:, index] = value
-            actual = decode_block(votes.encode_block(changed), 1024)
+            actual = decode_block(votes.encode_block(changed, PHASES[:3]), 1024)
             actual[:, index] = expected[:, index]
             assert np.array_equal(actual, expected, equal_nan=True)
 
@@ -138,21 +163,21 @@ def test_range_image_score_between_the_others_outliers_changes_no_other_vote(dev
         others = np.sort(scores[range_indices[range_indices != index]])
         changed = np.tile(scores, (3, 1))
         changed[:, index] = others[[3, 64, -2]]
-        logits = np.delete(decode_block(votes.encode_block(changed), 1024), index, axis=1)
+        logits = np.delete(decode_block(votes.encode_block(changed, 7), 1024), index, axis=1)
         assert (logits == logits[0]).all()
 
 
-@pytest.mark.parametrize("shard_image_count", [2, 64, 256])
-def test_every_body_type_gives_the_same_slices(shard_image_count):
+@pytest.mark.parametrize(("shard_image_count", "phase"), [(2, 0), (64, -5), (256, 14)])
+def test_every_body_type_gives_the_same_slices(shard_image_count, phase):
     probabilities, geometry = generate_probabilities(), Geometry(*SHAPE, shard_image_count, 16)
-    body = build_votes_body(probabilities.T)
+    body = build_votes_body(probabilities.T, phase)
     reader, expected = read_slices(body, VOTES_MEDIA_TYPE, geometry)
     for other_body, media_type in [
         (save_array(probabilities), NPY_MEDIA_TYPE),
         (save_array(probabilities.astype(">f4")), NPY_MEDIA_TYPE),
         (build_codes_body(encode_by_finding(probabilities)), CODES_MEDIA_TYPE),
     ]:
-        _, slices = read_slices(other_body, media_type, geometry)
+        _, slices = read_slices(other_body, media_type, geometry, phase)
         assert all(map(np.array_equal, slices, expected))
     restored = body[: len(VOTES_MAGIC) + SHAPE[1]]
     for index, rows in enumerate(expected):

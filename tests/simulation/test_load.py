@@ -23,6 +23,7 @@ from petrel.protocol.admin_messages import RoundInputsReport
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, decode_codes, encode_by_finding
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.upload_body import build_votes_body
+from petrel.protocol.votes import get_rounding_phase
 from petrel.server.upload.body_reader import BodyReader
 
 SECRET = bytes(range(32))
@@ -42,7 +43,9 @@ def predictions():
 @pytest.mark.parametrize("step", [512, 2048])
 def test_body_decodes_to_the_votes_that_the_check_uses(predictions, body_format, step):
     body = predictions.build_body(3, body_format)
-    reader = BodyReader(Geometry(20_001, 20, step, 16), body.media_type, body.size)
+    reader = BodyReader(
+        Geometry(20_001, 20, step, 16), body.media_type, body.size, get_rounding_phase(3)
+    )
     reader.add_chunk(b"".join(body.chunks))
     slices = [reader.read_shard() for _ in range(0, 20_001, step)]
     for actual, expected in zip(slices, predictions.iterate_slices(3, step), strict=True):
@@ -57,7 +60,8 @@ def test_body_decodes_to_the_votes_that_the_check_uses(predictions, body_format,
 def test_votes_body_equals_the_sdk_s_for_every_profile(predictions):
     for site_index in range(20):
         body = b"".join(predictions.build_body(site_index, "votes").chunks)
-        assert body == build_votes_body(predictions.build_array(site_index).T)
+        phase = get_rounding_phase(site_index)
+        assert body == build_votes_body(predictions.build_array(site_index).T, phase)
 
 
 def test_bodies_differ_between_sites_and_rounds(predictions):

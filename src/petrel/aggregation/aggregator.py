@@ -23,10 +23,10 @@ from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16,
 from petrel.protocol.errors import ApiError
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
-from petrel.protocol.votes import Probabilities, Rows, get_block_image_count
+from petrel.protocol.votes import Probabilities, Rows, get_block_image_count, get_rounding_phase
 
 MIN_SECRET_BYTES = 16
-SITES_PER_BATCH = 32
+BATCH_CELL_COUNT = 2**22
 
 
 class Aggregator:
@@ -64,6 +64,8 @@ class Aggregator:
         if code_table_version not in VOTE_FORMATS:
             raise ValueError(f"code_table_version is {code_table_version!r}; expected 1 or 2")
         self.code_table_version = code_table_version
+        self.rounding_phases: dict[int, int] = {}
+        """Overrides by site index. A site that uploads with the SDK of release 0.2.0 has 0."""
         self.version = 0
         """The number of teachers so far."""
         self.round_number = 0
@@ -132,8 +134,11 @@ class Aggregator:
         site_indices = sorted(map(int, predictions))
         inputs = self._build_inputs(site_indices, round_number, exclusions)
         shape = self._state.shape
-        uploads = (_convert_predictions(i, predictions[i], shape).T[None] for i in site_indices)
-        self._run_round(inputs, uploads, exclusions is not None)
+        batches = (
+            np.stack([_convert_predictions(i, predictions[i], shape).T for i in site_indices[rows]])
+            for rows in self._list_batches(len(site_indices))
+        )
+        self._run_round(inputs, batches, exclusions is not None)
         return self.get_labels(include_provisional)
 
     def combine_codes(
@@ -153,8 +158,7 @@ class Aggregator:
                 f"votes is {votes.dtype} with shape {votes.shape}; expected uint8 {expected_shape}"
             )
         inputs = self._build_inputs(site_indices, round_number, exclusions)
-        starts = range(0, len(votes), SITES_PER_BATCH)
-        batches = (votes[start : start + SITES_PER_BATCH] for start in starts)
+        batches = (votes[rows] for rows in self._list_batches(len(votes)))
         self._run_round(inputs, batches, exclusions is not None)
         return self.get_labels(include_provisional)
 
@@ -162,14 +166,21 @@ class Aggregator:
         """Return the last teacher [image, finding]."""
         return decode_codes(get_teacher_codes(self._state, include_provisional))
 
-    def _encode_slices(self, values: Probabilities | Codes) -> list[Rows]:
+    def _list_batches(self, site_count: int) -> list[slice]:
+        """Small uploads are encoded together, which saves most of the NumPy calls."""
+        step = max(BATCH_CELL_COUNT // self._state.size, 1)
+        return [slice(start, start + step) for start in range(0, site_count, step)]
+
+    def _encode_slices(self, values: Probabilities | Codes, site_indices: list[int]) -> list[Rows]:
         """Return what a cluster stores of `values` [site, finding, image], by shard."""
         vote_format = VOTE_FORMATS[self.code_table_version]
         cutter = SliceCutter(vote_format, len(self._state), len(self._list_shards()[0]))
         step = get_block_image_count(*self._state.shape)
+        site_phases = [self.rounding_phases.get(i, get_rounding_phase(i)) for i in site_indices]
+        phases = np.repeat(site_phases, values.shape[1])
         for start in range(0, len(self._state), step):
             block = values[..., start : start + step]
-            rows = vote_format.encode_block(block.reshape(-1, block.shape[-1]))
+            rows = vote_format.encode_block(block.reshape(-1, block.shape[-1]), phases)
             cutter.add_block(rows.reshape(*block.shape[:2], -1), block.shape[-1])
         return list(cutter.slices)
 
@@ -181,10 +192,10 @@ class Aggregator:
     def _run_round(
         self, inputs: RoundInputs, batches: Iterable[Probabilities | Codes], is_replay: bool
     ) -> None:
-        """`batches` hold the uploads [site, finding, image] of consecutive sites."""
-        slices = [
-            np.concatenate(parts) for parts in zip(*map(self._encode_slices, batches), strict=True)
-        ]
+        """`batches` hold the uploads [site, finding, image] of each of `_list_batches`."""
+        sites = (inputs.site_indices[rows] for rows in self._list_batches(len(inputs.site_indices)))
+        encoded = map(self._encode_slices, batches, sites)
+        slices = [np.concatenate(parts) for parts in zip(*encoded, strict=True)]
         # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
         with threadpool_limits(1, user_api="blas"):
             self._combine_slices(inputs, slices, is_replay)

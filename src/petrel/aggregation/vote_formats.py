@@ -26,7 +26,7 @@ from petrel.protocol.codes import (
     decode_codes,
     encode_by_finding,
 )
-from petrel.protocol.votes import RANGE_SIZE, Probabilities, Rows, Thresholds
+from petrel.protocol.votes import RANGE_SIZE, Phases, Probabilities, Rows, Thresholds
 
 Indices = NDArray[np.int64]
 SAMPLE_HEADER_SIZE = 8
@@ -47,8 +47,8 @@ class VoteFormat(ABC):
         )
         return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
 
-    def encode_block(self, values: Probabilities | Codes) -> Rows:
-        return self.encode_blocks([values])[0]
+    def encode_block(self, values: Probabilities | Codes, phases: Phases = 0) -> Rows:
+        return self.encode_blocks([values], phases)[0]
 
     @abstractmethod
     def get_shard_image_count(
@@ -62,7 +62,7 @@ class VoteFormat(ABC):
     def get_sample_row_size(self, image_count: int) -> int: ...
 
     @abstractmethod
-    def encode_blocks(self, blocks: Sequence[Probabilities | Codes]) -> list[Rows]:
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
         """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
 
     @abstractmethod
@@ -118,8 +118,8 @@ class FourBitFormat(VoteFormat):
     def get_sample_row_size(self, image_count: int) -> int:
         return SAMPLE_HEADER_SIZE + image_count
 
-    def encode_blocks(self, blocks: Sequence[Probabilities | Codes]) -> list[Rows]:
-        return votes.encode_blocks(list(map(_convert_to_probabilities, blocks)), pack_votes)
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
+        return votes.encode_blocks(list(map(_convert_to_probabilities, blocks)), phases, pack_votes)
 
     def convert_block(self, rows: Rows, image_count: int) -> Rows:
         return rows
@@ -177,7 +177,7 @@ class EightBitFormat(VoteFormat):
     def get_sample_row_size(self, image_count: int) -> int:
         return image_count
 
-    def encode_blocks(self, blocks: Sequence[Probabilities | Codes]) -> list[Rows]:
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
         return [
             values.view(np.uint8) if values.dtype == np.uint8 else encode_by_finding(values.T)
             for values in blocks

@@ -37,8 +37,8 @@ def select_body(
 ) -> tuple[str, bytes]:
     """Return a proxy set's ID and the body on it: 4-bit votes on `proxy_set_id`, as a rule.
 
-    An unresolved upload of these predictions keeps its set, and its 8-bit codes if an earlier
-    release sent it. Its record is named after its body. Another body would get a new idempotency
+    An unresolved upload of these predictions keeps its set, and the encoding of an earlier release
+    that sent it. Its record is named after its body. Another body would get a new idempotency
     key, and could count a second time.
     """
     pending_digests, pending_set_ids = set(), set()
@@ -51,18 +51,20 @@ def select_body(
                 pending_set_ids.add(record.proxy_set)
         pending_digests.add(path.name)
     for pending_set_id in sorted(pending_set_ids - {proxy_set_id}):
-        body = build_body(convert_predictions(pending_set_id), pending_digests)
+        body = build_body(convert_predictions(pending_set_id), site, pending_digests)
         if hashlib.sha256(body).hexdigest() in pending_digests:
             return pending_set_id, body
-    return proxy_set_id, build_body(convert_predictions(proxy_set_id), pending_digests)
+    return proxy_set_id, build_body(convert_predictions(proxy_set_id), site, pending_digests)
 
 
-def build_body(predictions: Predictions, pending_digests: set[str]) -> bytes:
+def build_body(predictions: Predictions, site: SiteInfo, pending_digests: set[str]) -> bytes:
     if pending_digests:
-        body = build_codes_body(predictions.codes)
-        if hashlib.sha256(body).hexdigest() in pending_digests:
-            return body
-    return build_votes_body(predictions.probabilities)
+        # Release 0.1.0 sent 8-bit codes, and release 0.2.0 had no rounding phase.
+        codes, probabilities = predictions.codes, predictions.probabilities
+        for body in (build_codes_body(codes), build_votes_body(probabilities, rounding_phase=0)):
+            if hashlib.sha256(body).hexdigest() in pending_digests:
+                return body
+    return build_votes_body(predictions.probabilities, site.rounding_phase)
 
 
 def upload_body(

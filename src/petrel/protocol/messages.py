@@ -52,13 +52,15 @@ class RoundInfo(msgspec.Struct, frozen=True):
 class SiteInfo(msgspec.Struct, frozen=True):
     """The caller's enrolment. Votes on findings outside `findings` are ignored.
 
-    `proxy_set` is the `id` of the set that the site last accepted.
+    `proxy_set` is the `id` of the set that the site last accepted. `rounding_phase` shifts the
+    ranges of the site's 4-bit votes, and never changes.
     """
 
     site: str
     cluster_id: str
     findings: list[str]
     proxy_set: str | None = None
+    rounding_phase: int = 0
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

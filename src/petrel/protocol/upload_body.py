@@ -92,14 +92,14 @@ def build_codes_body(codes: Codes) -> bytes:
     return b"".join([CODES_MAGIC, is_contained.tobytes(), codes[is_contained].T.tobytes()])
 
 
-def build_votes_body(probabilities: Probabilities) -> bytes:
+def build_votes_body(probabilities: Probabilities, rounding_phase: int = 0) -> bytes:
     """Serialize valid `probabilities` [finding, image] as VOTES_MEDIA_TYPE."""
     is_contained = ~votes.find_abstained_rows(probabilities)
     parts = [VOTES_MAGIC, is_contained.tobytes()]
     step = votes.get_block_image_count(*probabilities.shape[::-1])
     for start in range(0, probabilities.shape[1], step):
         block = probabilities[is_contained, start : start + step]
-        parts.append(votes.encode_block(block).T.tobytes())
+        parts.append(votes.encode_block(block, rounding_phase).T.tobytes())
     return b"".join(parts)
 
 

@@ -4,8 +4,11 @@ A *row* is one finding's votes on consecutive images of a block: RANGE_SIZE byte
 then one byte per pair of images, the first in the low bits. A range is two *positions*: logits in
 units of 1/256 of an 8-bit code.
 
-Invariant: a block's range depends only on its *range images*. Any other score therefore determines
-exactly one vote, which the privacy bounds require (journal/vote-encoding.md).
+Each site shifts its ranges by its *rounding phase*. Sites that agree would otherwise have the same
+levels, and rounding errors that no average removes (journal/rounding-phases.md).
+
+Invariant: a site's range depends only on the block's *range images*. Any other score therefore
+determines exactly one vote, which the privacy bounds require (journal/vote-encoding.md).
 
 Every step is an integer or a single IEEE operation, so all platforms produce the same bytes.
 """
@@ -21,6 +24,8 @@ from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, ONE_BITS
 Rows = NDArray[np.uint8]
 Probabilities = NDArray[np.float16]
 Thresholds = NDArray[np.int16]
+Phases = int | NDArray[np.int64]
+"""One rounding phase, or one for each row."""
 VotePacker = Callable[[Probabilities, Thresholds], Rows]
 
 ABSTENTION = 15
@@ -35,6 +40,14 @@ MIN_WIDE_RANGE = 9 * POSITIONS_PER_CODE
 """From this width on, votes depend only on 8-bit codes, so bodies of either precision agree."""
 LEVEL_OFFSETS = np.array([-3.5, -1.25, *range(10), 10.25, 12, 15, np.nan], np.float32) / 9
 """From the start of the range, in its widths. Ten levels span it, and five hold the tails."""
+PHASE_COUNT = 20
+PHASES_PER_WIDTH = 90
+"""A phase shifts a range by a tenth of the step between two of its levels."""
+
+
+def get_rounding_phase(site_index: int) -> int:
+    """Return -5 to 14. Site 0 has phase 0, and any few consecutive sites have distant phases."""
+    return (7 * site_index + 5) % PHASE_COUNT - 5
 
 
 def get_block_image_count(image_count: int, finding_count: int) -> int:
@@ -77,15 +90,17 @@ def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     return np.asarray(pairs | pairs >> 4, np.uint8)
 
 
-def encode_block(probabilities: Probabilities, pack: VotePacker = pack_votes) -> Rows:
+def encode_block(probabilities: Probabilities, phases: Phases = 0) -> Rows:
     """Return the rows of one block's `probabilities` [row, image], each in [0, 1] or NaN."""
-    return encode_blocks([probabilities], pack)[0]
+    return encode_blocks([probabilities], phases, pack_votes)[0]
 
 
-def encode_blocks(blocks: Sequence[Probabilities], pack: VotePacker = pack_votes) -> list[Rows]:
+def encode_blocks(blocks: Sequence[Probabilities], phases: Phases, pack: VotePacker) -> list[Rows]:
     """Like `encode_block`, for blocks of one shape, which share the many small NumPy calls."""
     indices = list_range_indices(blocks[0].shape[1])
-    ranges = _compute_ranges(np.concatenate([block[:, indices] for block in blocks]))
+    row_phases = np.broadcast_to(phases, len(blocks[0]))
+    range_scores = np.concatenate([block[:, indices] for block in blocks])
+    ranges = _compute_ranges(range_scores, np.tile(row_phases, len(blocks))[:, None])
     shape = (len(blocks), len(blocks[0]))
     thresholds = _compute_thresholds(ranges).reshape(*shape, ABSTENTION)
     headers = ranges.view(np.uint8).reshape(*shape, RANGE_SIZE)
@@ -159,7 +174,7 @@ def _get_first_patterns() -> Thresholds:
     return _get_positions().searchsorted(np.arange(MAX_POSITION + 2)).astype(np.int16)
 
 
-def _compute_ranges(probabilities: Probabilities) -> NDArray[np.uint16]:
+def _compute_ranges(probabilities: Probabilities, phases: NDArray[np.int64]) -> NDArray[np.uint16]:
     """Leave out the lowest 3 and the highest 1 of 128 scores, so that outliers widen no range."""
     patterns = np.sort((probabilities.view(np.int16) & 0x7FFF).astype(np.int32, order="C"))
     counts = (patterns <= ONE_BITS).sum(axis=1, keepdims=True)
@@ -167,7 +182,15 @@ def _compute_ranges(probabilities: Probabilities) -> NDArray[np.uint16]:
     ranges = _get_positions().take(patterns[np.arange(len(ranks))[:, None], ranks], mode="clip")
     rounded = _round_to_codes(ranges)
     ranges = np.where(rounded[:, 1:] - rounded[:, :1] >= MIN_WIDE_RANGE, rounded, ranges)
-    return np.where(counts > 0, ranges, DEFAULT_RANGE).astype("<u2")
+    return np.where(counts > 0, _shift_ranges(ranges, phases), DEFAULT_RANGE).astype("<u2")
+
+
+def _shift_ranges(ranges: NDArray[np.int32], phases: NDArray[np.int64]) -> NDArray[np.int32]:
+    """A range keeps its width and stays within the limits. A wide one stays on 8-bit codes."""
+    starts, stops = ranges[:, :1], ranges[:, 1:]
+    shifts = ((stops - starts) * phases // PHASES_PER_WIDTH).astype(np.int32)
+    shifts = np.where(stops - starts >= MIN_WIDE_RANGE, _round_to_codes(shifts), shifts)
+    return np.asarray(ranges + shifts.clip(-starts, MAX_POSITION - stops))
 
 
 def _compute_level_positions(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:

@@ -13,6 +13,7 @@ from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotFoundError
 from petrel.protocol.messages import ProxySetInfo, SiteInfo
+from petrel.protocol.votes import get_rounding_phase
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.access import ALL_ROLES, SITES, Caller
 from petrel.server.http.files import RANGE_HEADER, describe_file_responses, send_file
@@ -73,12 +74,13 @@ class ProxySetHandlers:
 
     @route("GET", "/v1/site", SITES)
     async def get_site(self, caller: Caller) -> SiteInfo:
-        """The caller's name, approved findings and accepted proxy set."""
-        roster = self.store.snapshot.get_all(records.SITES)[caller.name].roster
+        """The caller's name, approved findings, accepted proxy set and rounding phase."""
+        site = self.store.snapshot.get_all(records.SITES)[caller.name]
         findings = self.proxy_sets.list_findings_by_key()
-        approved = findings if roster is None else [findings[key] for key in roster]
+        approved = findings if site.roster is None else [findings[key] for key in site.roster]
         accepted = self.proxy_sets.get_accepted_set(caller.name)
-        return SiteInfo(caller.name, self.cluster_id, approved, accepted.id)
+        phase = get_rounding_phase(site.index)
+        return SiteInfo(caller.name, self.cluster_id, approved, accepted.id, phase)
 
     def _select_current_set(self, request: web.Request, caller: Caller) -> ProxySet:
         """Refuse the 0.1.0 SDK a set that its site has not accepted.

@@ -19,11 +19,14 @@ MAX_STEP_BLOCK_COUNT = 8
 class BodyReader:
     """Methods raise ApiError for an invalid body. `length` is None until the size is known."""
 
-    def __init__(self, geometry: Geometry, media_type: str, length: int | None) -> None:
+    def __init__(
+        self, geometry: Geometry, media_type: str, length: int | None, rounding_phase: int = 0
+    ) -> None:
         self.next_shard_index = 0
         self._geometry = geometry
         self._media_type = media_type
         self._length = length
+        self.rounding_phase = rounding_phase
         self._header: BodyHeader | None = None
         self._chunks: deque[memoryview] = deque()
         self._unread_size = 0
@@ -120,7 +123,7 @@ class BodyReader:
             ):
                 _, data, images = self._take_block()
                 blocks.append(header.decode_values(data, images))
-            encoded = vote_format.encode_blocks(blocks)
+            encoded = vote_format.encode_blocks(blocks, self.rounding_phase)
         for rows in encoded:
             self._cutter.add_block(rows, image_count)
 

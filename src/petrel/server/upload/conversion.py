@@ -41,7 +41,7 @@ class ConvertingPipeline(Pipeline):
         vote_hasher: blake3,
         mapping: CellMapping,
     ) -> None:
-        reader = BodyReader(plan.geometry, "", None)
+        reader = BodyReader(plan.geometry, "", None, source_reader.rounding_phase)
         super().__init__(resources, plan, sample_indices, upload, reader, vote_hasher)
         self._source_reader = source_reader
         self._mapping = mapping

@@ -28,6 +28,7 @@ from petrel.protocol.errors import (
 )
 from petrel.protocol.messages import PROXY_SET_HEADER, Receipt
 from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, get_max_body_size
+from petrel.protocol.votes import get_rounding_phase
 from petrel.server.blobs.receipts import Receipts, encrypt_receipt
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.fragments.reader import FragmentReader
@@ -256,7 +257,7 @@ class Gateway:
             plan,
             await self._planner.load_sample_indices(round_),
             self._planner.describe_attempt(round_, site.index, attempt),
-            BodyReader(geometry, body.media_type, body.length),
+            BodyReader(geometry, body.media_type, body.length, get_rounding_phase(site.index)),
             create_vote_hasher(self._keyring.get_secret(round_.number)),
         )
         if proxy_set.id == plan.proxy_set.id:
