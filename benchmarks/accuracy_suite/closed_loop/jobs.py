@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from accuracy_suite.cache import hash_rule_source, load_or_compute
 from accuracy_suite.closed_loop.scenarios import Scenario
-from accuracy_suite.closed_loop.simulation import ClosedLoop, History
+from accuracy_suite.closed_loop.simulation import History, run_closed_loop
 
 SIMULATION_VERSION = 1
 """Raise it with any change to the populations, the training or the metrics."""
@@ -40,7 +40,7 @@ def _load_history(scenario: Scenario, seed: int, rule_name: str, settings: dict)
     identity = repr((SIMULATION_VERSION, scenario, seed, version, settings))
     return load_or_compute(
         f"closed-loop/{hashlib.sha256(identity.encode()).hexdigest()}.pickle",
-        lambda: ClosedLoop(scenario, seed, rule_name, settings).run_rounds(),
+        lambda: run_closed_loop(scenario, seed, rule_name, settings),
     )
 
 
