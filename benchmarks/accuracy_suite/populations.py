@@ -73,8 +73,8 @@ class ScanTask:
 
     feature_count = len(scans.BACKBONES) * scans.COMPONENT_COUNT
 
-    def __init__(self, rng, prevalences):
-        self._features = scans.load_features()
+    def __init__(self, rng, prevalences, source="garments"):
+        self._features = scans.load_features(source)
         self._labels, self._scanner_indices = scans.generate_labels()
         self._finding_indices = np.abs(np.log(prevalences[:, None] / scans.PREVALENCES)).argmin(1)
 
