@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from petrel import Client
 from petrel.protocol.upload_body import build_votes_body
 from tests.client.network import create_predictions, wait_for_process
 
@@ -44,7 +45,9 @@ def create_repository(directory):
 
 
 @pytest.mark.parametrize("create_requirement", [build_wheel, create_repository])
-def test_installed_client_completes_a_round(network, shell, tmp_path, create_requirement):
+def test_installed_client_completes_a_round(
+    network, credentials, shell, tmp_path, create_requirement
+):
     environment = tmp_path / "venv"
     run_command(sys.executable, "-m", "venv", "--without-pip", environment)
     install = [sys.executable, "-m", "pip", "--python", environment, "install", "--quiet"]
@@ -63,7 +66,8 @@ def test_installed_client_completes_a_round(network, shell, tmp_path, create_req
     assert run_petrel("proxy-set", "export", "--output=template.csv").returncode == 0
     np.save(tmp_path / "predictions.npy", PREDICTIONS)
     receipt = json.loads(run_petrel("upload", "predictions.npy", "--json").stdout)
-    body = build_votes_body(PREDICTIONS.astype(np.float16).T)
+    with Client(credentials) as client:
+        body = build_votes_body(PREDICTIONS.astype(np.float16).T, client.get_site().rounding_phase)
     assert receipt["sha256"] == hashlib.sha256(body).hexdigest()
     expected = network.publish_round()
     download = run_petrel("download", "--output=t.npy", f"--wait-for-round={receipt['round']}")
