@@ -22,7 +22,7 @@ from accuracy_suite.closed_loop.goals import BASELINES
 from accuracy_suite.closed_loop.jobs import Rule, measure_history
 from accuracy_suite.closed_loop.scenarios import SCENARIOS
 from accuracy_suite.goals import Measurements
-from accuracy_suite.populations import BENCHMARK_DESIGNS
+from accuracy_suite.populations import BENCHMARK_DESIGNS, BenchmarkPopulation
 from accuracy_suite.runs import Contender, Run, load_oracle, measure_run, measure_student_gain
 from accuracy_suite.scaling import measure_statistics
 from accuracy_suite.trials import Scenario
@@ -125,7 +125,9 @@ def report_closed_loop(
 
 @main.command("open-loop", context_settings={"show_default": True})
 @click.option("--quick", "is_quick", is_flag=True, help="By default, 4 populations and 7 attacks.")
-@click.option("--population", "names", type=click.Choice(BENCHMARK_DESIGNS), multiple=True)
+@click.option(
+    "--population", "names", type=click.Choice(BenchmarkPopulation.designs), multiple=True
+)
 @click.option("--group", "groups", type=click.Choice(plan.GROUPS), multiple=True)
 @click.option("--attack", "patterns", multiple=True, help="A name or a glob.")
 @click.option("--seed", type=click.IntRange(0), default=0)

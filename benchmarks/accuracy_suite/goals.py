@@ -66,6 +66,11 @@ def _compare_with_oracle(metric, attacks, group, tier, data: Measurements, rule:
     return data.compute_gaps(rule, metric, attacks, group, tier)
 
 
+def _compare_early_rounds(data: Measurements, rule: str) -> Figures:
+    aurocs = data.results["rosters", rule]["none"].trusted["auroc"]
+    return {"none": data.oracle["auroc"].mean() - aurocs[2:4].mean()}
+
+
 def _compare_shifts(delay: int, is_paired: bool, data: Measurements, rule: str) -> Figures:
     medians = data.compute_shifts("median", delay)
     return {
@@ -151,6 +156,7 @@ GOALS = [
         partial(_compare_with_baselines, "auroc"),
     ),
     Goal("The same, average precision", 0.01, partial(_compare_with_baselines, PRECISION)),
+    Goal("No attack, rounds 3 and 4: AUROC below the oracle", 0.017, _compare_early_rounds),
     Goal("Worst attack: AUROC below the oracle", 0.008, _define_gap()),
     Goal("The same, average precision", 0.025, _define_gap(PRECISION)),
     Goal(

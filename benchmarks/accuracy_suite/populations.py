@@ -1,10 +1,11 @@
-"""The populations of `petrel simulate`, three more that only benchmarks use, and poisoned sites."""
+"""The populations of `petrel simulate`, more that only benchmarks use, and poisoned sites."""
 
 from functools import cached_property, partial
 
 import numpy as np
 
 from accuracy_suite import scans
+from accuracy_suite.long_tailed import LONG_TAILED_DESIGNS, draw_sites
 from petrel.simulation.populations import DESIGNS, Design, Family, Population
 from petrel.simulation.tasks import LogisticTask
 
@@ -133,7 +134,15 @@ BENCHMARK_DESIGNS = DESIGNS | {
 
 
 class BenchmarkPopulation(Population):
-    designs = BENCHMARK_DESIGNS
+    designs = BENCHMARK_DESIGNS | LONG_TAILED_DESIGNS
+
+    def __init__(self, *arguments, **keywords) -> None:
+        super().__init__(*arguments, **keywords)
+        if self.name in LONG_TAILED_DESIGNS:
+            self.prevalences = np.geomspace(0.15, 0.004, self.finding_count)
+            self.task = self.design.create_task(self.create_rng("task"), self.prevalences)
+            rng = self.create_rng("long tail")
+            self.row_counts, self.rosters = draw_sites(rng, self.design, *self.rosters.shape)
 
     @cached_property
     def test_set(self):

@@ -48,10 +48,16 @@ def create_petrel(trial: Trial, settings: dict, reference_positive_count: int) -
             labels,
             aggregator.get_labels(include_provisional=True),
             aggregator.statistics.weights,
-            list(aggregator.limited_until),
+            list_limited_pairs(aggregator),
         )
 
     return combine
+
+
+def list_limited_pairs(aggregator: aggregation.Aggregator) -> list[tuple[int, int]]:
+    """Return (site index, finding index) pairs. Release 0.2.0 has another name for them."""
+    name = "limited_until" if hasattr(aggregator, "limited_until") else "excluded_until"
+    return list(getattr(aggregator, name))
 
 
 def create_baselines(trial: Trial) -> dict[str, Rule]:

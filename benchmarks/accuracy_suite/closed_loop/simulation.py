@@ -10,6 +10,7 @@ from accuracy_suite.baselines import TRIMMED_FRACTIONS
 from accuracy_suite.closed_loop.heads import compute_probabilities
 from accuracy_suite.closed_loop.populations import IMAGE_COUNT, POPULATIONS
 from accuracy_suite.closed_loop.scenarios import EVENT_ROUND, Push, Scenario
+from accuracy_suite.rules import list_limited_pairs
 from petrel.aggregation import (
     AggregationSettings,
     Aggregator,
@@ -30,8 +31,6 @@ def run_closed_loop(scenario: Scenario, seed: int, rule_name: str, settings: dic
     network = Network(scenario, seed, secret)
     settings = choose_network_settings(network.site_count) | settings
     aggregator = Aggregator(network.site_count, IMAGE_COUNT, 1, settings=settings, secret=secret)
-    # Release 0.2.0 has another name for the sites whose group is limited.
-    limits_name = "limited_until" if hasattr(aggregator, "limited_until") else "excluded_until"
     history = defaultdict(list, student_auroc=[network.score_students()])
     for _ in range(scenario.round_count):
         votes = network.start_round()
@@ -42,7 +41,7 @@ def run_closed_loop(scenario: Scenario, seed: int, rule_name: str, settings: dic
             teacher = _compute_trimmed_mean(votes, TRIMMED_FRACTIONS[rule_name])
         for name, value in network.finish_round(teacher).items():
             history[name].append(value)
-        history["limited_site_count"].append(len(getattr(aggregator, limits_name)))
+        history["limited_site_count"].append(len(list_limited_pairs(aggregator)))
     history["student_auroc"].append(network.score_students())
     return {name: np.array(values, float) for name, values in history.items()}
 
