@@ -262,6 +262,7 @@ class NodeReport(Struct, frozen=True):
     """The fields from `latest_version` on are null if the node did not answer.
 
     `is_diverged`: the node holds commits that the cluster lacks, and waits for an operator.
+    `branch_directory` has what the node wrote on a disk from before a change of the nodes.
     """
 
     index: int
@@ -275,6 +276,7 @@ class NodeReport(Struct, frozen=True):
     certificate_expires_at: datetime | None = None
     release: str | None = None
     is_diverged: bool | None = None
+    branch_directory: str | None = None
 
 
 class Fork(Struct, frozen=True):

@@ -12,6 +12,7 @@ from typing import Literal
 
 import msgspec
 import structlog
+from msgspec.structs import replace
 
 from petrel.files.atomic_writes import replace_atomically
 from petrel.files.directories import create_directory
@@ -39,6 +40,8 @@ class NodeList(msgspec.Struct, frozen=True):
     states: tuple[NodeState, ...]
     log_index: int = 0
     """An etcd log that is committed up to here has every completed change of the voters."""
+    recovery_ids: tuple[str, ...] | None = None
+    """The recoveries that such a log has passed. None until a serving node has recorded them."""
 
     def select_nodes(self, *states: NodeState) -> frozenset[int]:
         return frozenset(index for index, state in enumerate(self.states) if state in states)
@@ -62,9 +65,8 @@ class NodeList(msgspec.Struct, frozen=True):
         return len(self.select_nodes("active", "draining", "drained")) == 1
 
     def add_node(self, address: NodeAddress) -> "NodeList":
-        return NodeList(
-            self.version + 1, (*self.addresses, address), (*self.states, "joining"), self.log_index
-        )
+        addresses, states = (*self.addresses, address), (*self.states, "joining")
+        return replace(self, version=self.version + 1, addresses=addresses, states=states)
 
     def change_state(self, node_indices: Collection[int], state: NodeState) -> "NodeList":
         """Return the list after a step of NODE_TRANSITIONS; raise ValueError for any other."""
@@ -73,7 +75,7 @@ class NodeList(msgspec.Struct, frozen=True):
             if state not in NODE_TRANSITIONS[states[index]]:
                 raise ValueError(f"node {index} cannot change from {states[index]} to {state}")
             states[index] = state
-        return NodeList(self.version + 1, self.addresses, tuple(states), self.log_index)
+        return replace(self, version=self.version + 1, states=tuple(states))
 
 
 def create_node_list(
@@ -111,9 +113,12 @@ class NodeRegistry:
             await self._has_changed.wait()
 
     def _is_newer(self, node_list: NodeList) -> bool:
-        """An added node starts with version 0, and must not adopt a list from before it."""
-        has_every_node = len(node_list.states) >= len(self.node_list.states)
-        return node_list.version > self.node_list.version and has_every_node
+        """A list without some node is older, even if disks from that time raised its version.
+
+        An added node starts with version 0, which etcd has not committed.
+        """
+        own, other = ((len(each.states), each.version) for each in (self.node_list, node_list))
+        return node_list.version > 0 and other > own
 
     async def _store_list(self, node_list: NodeList) -> None:
         async with self._lock:

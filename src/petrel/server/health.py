@@ -19,6 +19,7 @@ from petrel.rpc.handshake import describe_pending_upgrade
 from petrel.rpc.methods import NodeStatus
 from petrel.rpc.peers import Peers
 from petrel.server.blobs.reconciler import BlobReconciler
+from petrel.server.branch_data import find_branch_directory
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.epoch import StorageEpoch
@@ -141,7 +142,7 @@ class NodeHealth:
             self.get_unready_reason() is None,
             self._usable_bytes,
             self._supervisor.has_slow_disk,
-            self._supervisor.is_diverged,
+            self.is_diverged or find_branch_directory(self._data_path) is not None,
             self._count_waiting_uploads(),
             self._peers.registry.node_list.version,
         )

@@ -3,8 +3,10 @@
 import asyncio
 import faulthandler
 import gc
+import os
 import resource
 import signal
+import sys
 from collections.abc import Coroutine
 from dataclasses import asdict
 from pathlib import Path
@@ -43,6 +45,7 @@ from petrel.metadata.rounds import has_upload_activity, list_backlog, list_round
 from petrel.protocol.errors import PetrelError
 from petrel.server import methods
 from petrel.server.allocator import configure_allocator, trim_heap
+from petrel.server.branch_data import has_marked_branch, move_branch_data
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.http.application import create_application
@@ -66,12 +69,16 @@ def run_node(node_directory: Path, data_directory: Path) -> None:
     threadpool_limits(1)
     faulthandler.enable()
     try:
-        uvloop.run(_serve(directory, data_directory))
+        move_branch_data(data_directory)
+        if uvloop.run(_serve(directory, data_directory)):
+            # A new process has none of the branch's records in memory.
+            os.execv(sys.executable, sys.orig_argv)
     except OSError as error:
         raise ConfigError(f"the node of {node_directory} cannot run: {error}") from error
 
 
-async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
+async def _serve(directory: NodeDirectory, data_directory: Path) -> bool:
+    """Return whether the node must restart, because its supervisor has found a branch."""
     config = directory.config
     address = config.nodes[config.node_index]
     services = Services(directory, data_directory)
@@ -111,6 +118,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> None:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         await services.etcd.close()
+    return not is_stopping.is_set() and has_marked_branch(data_directory)
 
 
 def register_peer_methods(services: Services) -> None:

@@ -10,6 +10,7 @@ from petrel.protocol.errors import ApiError
 from petrel.rpc.addresses import get_expiry
 from petrel.rpc.peers import Peers
 from petrel.server import methods
+from petrel.server.branch_data import find_branch_directory
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import PEER_CERTIFICATE_FILE, PUBLIC_CERTIFICATE_FILE, NodeDirectory
 from petrel.server.health import NodeHealth
@@ -52,6 +53,7 @@ class NodeReporter:
             min(self.certificate_expiries.values()),
             release=self._release,
             is_diverged=health.is_diverged,
+            branch_directory=str(find_branch_directory(self._data_path) or "") or None,
         )
 
     async def _fetch_report(self, index: int) -> NodeReport:

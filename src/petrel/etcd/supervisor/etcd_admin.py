@@ -34,6 +34,13 @@ class Barrier(NamedTuple):
 
     member_id: int
     term: int
+    cluster_id: int
+
+
+class RaftPosition(NamedTuple):
+    commit_index: int
+    term: int
+    cluster_id: int
 
 
 class EtcdAdmin:
@@ -69,10 +76,15 @@ class EtcdAdmin:
         Deleting an absent key stores nothing, and works even when etcd is over its quota.
         """
         header = (await self._client.call("kv/deleterange", {"key": BARRIER_KEY}))["header"]
-        return Barrier(int(header["member_id"]), int(header["raft_term"]))
+        return Barrier(*(int(header[name]) for name in ("member_id", "raft_term", "cluster_id")))
+
+    async def get_position(self) -> RaftPosition:
+        status = await self._client.call("maintenance/status", {})
+        values = status["raftIndex"], status["raftTerm"], status["header"]["cluster_id"]
+        return RaftPosition(*map(int, values))
 
     async def get_commit_index(self) -> int:
-        return int((await self._client.call("maintenance/status", {}))["raftIndex"])
+        return (await self.get_position()).commit_index
 
     async def list_members(self) -> list[Member]:
         """The list is the member's local one: as recent as its last linearizable request."""
@@ -83,6 +95,11 @@ class EtcdAdmin:
             Member(int(m["ID"]), node_indices.get(m["peerURLs"][0]), m.get("isLearner", False))
             for m in response["members"]
         ]
+
+    async def read_voter_ids(self) -> dict[str, int]:
+        """Return the IDs by peer URL. Unlike the client port, the peer port needs no quorum."""
+        members = await self._call_peer_port("/members", None, PROBE_TIMEOUT_SECONDS)
+        return {m["peerURLs"][0]: m["id"] for m in members or [] if not m.get("isLearner")}
 
     async def read_record(self) -> tuple[ReplacementRecord, int]:
         """Return the replacement record and its revision."""

@@ -7,11 +7,11 @@ from pathlib import Path
 
 import structlog
 
-from petrel.etcd.supervisor import timelines, wal
+from petrel.etcd.supervisor import branches, timelines, wal
 from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
 from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
 from petrel.etcd.supervisor.messages import ConfirmRecovery, RecoveryReport, StartMember
-from petrel.etcd.supervisor.start_rules import StartGate, has_current_voters
+from petrel.etcd.supervisor.start_rules import LogState, StartGate, has_current_voters
 from petrel.etcd.supervisor.timelines import History, LogEnd
 
 logger = structlog.get_logger()
@@ -32,6 +32,8 @@ class LocalMember:
         self.needs_replacement = False
         # Why the log holds commits that the cluster lacks. It is then never started or deleted.
         self.divergence = directory.read_divergence()
+        # The log is a branch, and the cluster has gone on without it. The node then restarts.
+        self.has_branch = False
         self.history = directory.read_history()
         self.last_report_time = float("-inf")
         self.recovery_count = 0
@@ -46,12 +48,14 @@ class LocalMember:
     def is_running(self) -> bool:
         return self.process is not None and not self.process.has_exited
 
+    @property
+    def is_excluded(self) -> bool:
+        """Whether the log must be neither started nor deleted."""
+        return self.divergence is not None or self.has_branch
+
     def has_usable_log(self) -> bool:
-        return (
-            self.corruption_reason is None
-            and self.divergence is None
-            and self.directory.has_voter_log()
-        )
+        is_intact = self.corruption_reason is None and not self.is_excluded
+        return is_intact and self.directory.has_voter_log()
 
     def get_timeline(self) -> tuple[int, str]:
         """Return the number and the recovery ID of the newest known timeline."""
@@ -78,11 +82,11 @@ class LocalMember:
             if not self._is_barrier_valid(generation):
                 return False
             await self._compare_log(history, barrier_term)
-            if self.divergence is None:
+            if not self.is_excluded:
                 await self._store_history(history)
-            return self.divergence is None
+            return not self.is_excluded
 
-    async def restart_after_barrier(self, generation: int, min_term: int) -> None:
+    async def restart_after_barrier(self, generation: int, min_term: int, cluster_id: int) -> None:
         async with self._lock:
             if not self._is_barrier_valid(generation):
                 return
@@ -91,9 +95,11 @@ class LocalMember:
             if tail is None or not has_current_voters(tail.commit_index, node_list):
                 self.needs_replacement = True
                 return
-            if tail.state.current_term < min_term:
-                await asyncio.to_thread(wal.raise_term, tail, min_term)
-            await self._start_process()
+            # The term of a recovery that the cluster lacks must not spread to its members.
+            if timelines.get_timeline_number(tail.state.current_term) > self.get_timeline()[0]:
+                self.needs_replacement = True
+                return
+            await self._start_from_log(tail, min_term, cluster_id)
 
     async def discard_after_barrier(self, generation: int) -> bool:
         async with self._lock:
@@ -127,8 +133,13 @@ class LocalMember:
             self.gate = self.gate.join_recovery(recovery_id)
             tail = await self._read_usable_tail()
             self.last_report_time = time.monotonic()
-            log, commit_index = (tail.state, tail.commit_index) if tail else (None, 0)
-            return RecoveryReport(log, self.directory.can_bootstrap(), self.history, commit_index)
+            return RecoveryReport(
+                self._get_reported_log(tail),
+                self.directory.can_bootstrap(),
+                self.history,
+                tail.commit_index if tail else 0,
+                tail.cluster_id if tail else 0,
+            )
 
     async def confirm_recovery(self, request: ConfirmRecovery) -> bool:
         async with self._lock:
@@ -148,32 +159,57 @@ class LocalMember:
             if not self.gate.is_in_recovery(request.recovery_id):
                 return False
             tail = await self._read_usable_tail()
-            if (tail.state if tail else None) != request.log or self.divergence is not None:
+            if self._get_reported_log(tail) != request.log or self.is_excluded:
                 return False
             await self._store_history(request.history)
             if tail is not None:
                 tail = replace(tail, commit_index=max(tail.commit_index, request.commit_index))
-                await asyncio.to_thread(wal.raise_term, tail, request.term)
-                await self._start_process()
-            else:
-                await asyncio.to_thread(self.directory.discard_member)
-                await asyncio.to_thread(self.directory.write_marker, VoterMarker(None))
-                self.corruption_reason = None
-                await self._start_process(is_new_cluster=True)
+                await self._start_from_log(tail, request.term, request.cluster_id)
+                return True
+            await asyncio.to_thread(self.directory.discard_member)
+            cluster_id, member_id = request.cluster_id, request.member_id
+            if cluster_id is not None and member_id is not None:
+                await asyncio.to_thread(self.directory.create_member, cluster_id, member_id)
+            await asyncio.to_thread(self.directory.write_marker, VoterMarker(member_id))
+            self.corruption_reason = None
+            await self._start_process(is_new_cluster=request.log is None)
             return True
 
+    def _get_reported_log(self, tail: wal.LogTail | None) -> LogState | None:
+        if tail is not None:
+            return tail.state
+        return branches.BLANK_LOG if self.directory.may_start_blank() else None
+
+    async def _start_from_log(
+        self, tail: wal.LogTail, min_term: int, cluster_id: int | None
+    ) -> None:
+        try:
+            if cluster_id is not None:
+                await asyncio.to_thread(self.directory.write_cluster_id, cluster_id)
+        except wal.CorruptLogError as error:
+            self.record_damage(str(error))
+            return
+        if tail.state.current_term < min_term:
+            await asyncio.to_thread(wal.raise_term, tail, min_term)
+        await self._start_process()
+
     def _is_barrier_valid(self, generation: int) -> bool:
-        is_startable = not self.is_running and self.divergence is None
+        is_startable = not self.is_running and not self.is_excluded
         return is_startable and self.gate.is_barrier_valid(generation)
 
     async def _compare_log(self, history: History, cluster_term: int) -> None:
-        """Record a divergence, also of a readable log whose database is damaged."""
+        """Record a branch or a divergence, also of a readable log whose database is damaged."""
         tail = await self._read_log_tail()
         if tail is None:
             return
-        node_index = self._options.node_index
+        node_index, node_list = self._options.node_index, self._options.registry.node_list
+        if branches.is_branched_log(tail.state, self.history, node_list):
+            await asyncio.to_thread(self.directory.mark_branch)
+            self.has_branch = True
+            return
         log = LogEnd(tail.state.last_term, tail.state.last_index, tail.commit_index)
-        if timelines.was_declared_lost(node_index, log, history):
+        may_be_branch = branches.has_unknown_origin(tail.state, self.history, node_list)
+        if may_be_branch or timelines.was_declared_lost(node_index, log, history):
             self.needs_replacement = True
         if reason := timelines.find_divergence(
             node_index, log, self.history, history, cluster_term

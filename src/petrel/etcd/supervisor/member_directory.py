@@ -6,6 +6,8 @@ etcd/voter.json    present only if member/ belongs to a voter, or to a new node 
 etcd/nodes.json    the newest node list that the node knows, once that has changed
 etcd/history.json  the timelines that the node knows
 etcd/diverged      present only if member/ holds commits that the cluster lacks; it has the reason
+etcd/branch        present only if member/ holds a branch, which the node's next start moves away
+etcd/blank         present from that move until the node's next member has applied a commit
 etcd/probe         synced at intervals, to time the disk
 etcd/member/       etcd's own files
 """
@@ -21,13 +23,17 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from petrel.etcd.supervisor import wal
+from petrel.etcd.supervisor import cluster_ids, wal
 from petrel.etcd.supervisor.resource_errors import is_resource_error
 from petrel.etcd.supervisor.timelines import History
 from petrel.files.atomic_writes import replace_atomically
 from petrel.files.directories import sync_directory
 from petrel.files.locks import try_lock
 from petrel.protocol.errors import PetrelError
+
+BRANCH_FILE = "branch"
+BLANK_FILE = "blank"
+LOG_FILES = ("voter.json", "history.json", "member")
 
 Content = TypeVar("Content")
 
@@ -99,6 +105,13 @@ class MemberDirectory:
     def write_divergence(self, reason: str) -> None:
         self._write_file(self._divergence_path, reason.encode())
 
+    def mark_branch(self) -> None:
+        self._write_file(self.path / BRANCH_FILE, b"")
+
+    def may_start_blank(self) -> bool:
+        """Return whether a recovery may use the node's vote although it has no log."""
+        return (self.path / BLANK_FILE).exists()
+
     def has_voter_log(self) -> bool:
         return self._marker_path.exists() and bool(wal.list_segments(self._wal_directory))
 
@@ -127,6 +140,7 @@ class MemberDirectory:
         """Mark the member as a voter and use up the bootstrap token. Idempotent."""
         if self.read_marker() != VoterMarker(member_id):
             self.write_marker(VoterMarker(member_id))
+        (self.path / BLANK_FILE).unlink(missing_ok=True)
         for token_path in self._list_tokens():
             token_path.unlink()
             sync_directory(token_path.parent)
@@ -137,6 +151,10 @@ class MemberDirectory:
 
     def create_member(self, cluster_id: int, member_id: int) -> None:
         wal.create_empty_log(self._wal_directory, cluster_id, member_id)
+
+    def write_cluster_id(self, cluster_id: int) -> None:
+        """Raises CorruptLogError."""
+        cluster_ids.write_cluster_id(self._wal_directory, cluster_id)
 
     def discard_member(self) -> None:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)

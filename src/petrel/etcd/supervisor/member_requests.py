@@ -5,12 +5,14 @@ from typing import NamedTuple
 import structlog
 from msgspec.structs import replace
 
+from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.messages import SupervisorPeers
 from petrel.etcd.supervisor.replacement_rules import Action, Step
 from petrel.etcd.supervisor.voter_rules import ClusterView
 from petrel.rpc.methods import Empty
+from petrel.rpc.node_list import NodeList
 
 logger = structlog.get_logger()
 
@@ -41,6 +43,14 @@ async def read_cluster(admin: EtcdAdmin, peers: SupervisorPeers) -> Reading:
     return Reading(view, (record_revision, list_revision))
 
 
+async def add_recovery_ids(node_list: NodeList, peers: SupervisorPeers, term: int) -> NodeList:
+    """`term` is that of a member that has committed the entry at the list's `log_index`."""
+    history = await peers.fetch_history(peers.node_index, term)
+    if history is None:
+        raise EtcdError(f"no node has the history that leads to term {term}")
+    return replace(node_list, recovery_ids=tuple(each.recovery_id for each in history.values()))
+
+
 async def send_step(admin: EtcdAdmin, peers: SupervisorPeers, reading: Reading, step: Step) -> bool:
     """Send any request but ADD_LEARNER. Return whether it was a FINISH that took effect."""
     if step.action is not Action.PROMOTE:
@@ -48,7 +58,9 @@ async def send_step(admin: EtcdAdmin, peers: SupervisorPeers, reading: Reading, 
     if step.record is not None:
         node_list = step.node_list
         if node_list and step.action is Action.FINISH:
-            node_list = replace(node_list, log_index=await admin.get_commit_index())
+            position = await admin.get_position()
+            node_list = replace(node_list, log_index=position.commit_index)
+            node_list = await add_recovery_ids(node_list, peers, position.term)
         is_written = await admin.swap_record(reading.revisions, step.record, node_list)
         if is_written and node_list:
             await peers.registry.adopt_list(node_list)

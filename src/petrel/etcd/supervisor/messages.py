@@ -37,6 +37,7 @@ class RecoveryReport(msgspec.Struct):
     can_bootstrap: bool
     history: History
     commit_index: int
+    cluster_id: int
 
 
 class ConfirmRecovery(msgspec.Struct):
@@ -55,7 +56,8 @@ class ConfirmRecovery(msgspec.Struct):
 class StartMember(msgspec.Struct):
     """Start from the reported `log` at `term`; without a log, as a founding member.
 
-    The entries of `log` up to `commit_index` are known to be committed.
+    The entries of `log` up to `commit_index` are known to be committed. `cluster_id` is None
+    in a first start. `member_id` is needed only with BLANK_LOG.
     """
 
     recovery_id: str
@@ -63,6 +65,8 @@ class StartMember(msgspec.Struct):
     term: int
     history: History
     commit_index: int
+    cluster_id: int | None
+    member_id: int | None = None
 
 
 class KeyHash(msgspec.Struct, frozen=True):

@@ -9,6 +9,7 @@ import structlog
 
 from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.branches import is_branch
 from petrel.etcd.supervisor.damage import is_damage_report
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
@@ -154,6 +155,9 @@ class MemberMonitor:
         """Stop the member of a removed node, and one whose history lacks a change of the voters."""
         registry = self._peers.registry
         while self._peers.node_index in (node_list := registry.node_list).present_nodes:
+            if is_branch(self._member.history, node_list):
+                logger.warning("etcd log branched", node_list_version=node_list.version)
+                break
             if node_list is not registry.first_list:
                 try:
                     stored, _ = await self._admin.read_node_list()

@@ -4,10 +4,14 @@ import asyncio
 import secrets
 import time
 from collections.abc import Callable, Set
+from contextlib import suppress
 
 import structlog
 
+from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.branches import BLANK_LOG, select_current_logs
+from petrel.etcd.supervisor.cluster_ids import draw_cluster_id
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import (
@@ -37,6 +41,8 @@ GRACE_PERIOD_SECONDS = 10.0
 RETRY_DELAY_SECONDS = 2.0
 MAX_BACKOFF_FACTOR = 8
 FIRST_MEMBER_POLL_COUNT = 100
+REPLAY_POLL_COUNT = 20
+REPLAY_POLL_SECONDS = 0.5
 NODE_LIST_DELAY_SECONDS = 1.0
 """Lets nodes that an old disk does not know reach it with their node list, before it recovers."""
 
@@ -97,6 +103,7 @@ class RecoveryCoordinator:
         self._peers = peers
         self._get_admin = get_admin
         self._possible_since: float | None = None
+        self._lacks_changed_log = False
 
     def reset_timer(self) -> None:
         self._possible_since = None
@@ -128,6 +135,8 @@ class RecoveryCoordinator:
         is_first = rank == 0 or waited_seconds > (1 + rank) * GRACE_PERIOD_SECONDS * backoff_factor
         if is_first and now > self._member.last_report_time + RETRY_DELAY_SECONDS * backoff_factor:
             await self._recover(node_list, list(statuses), lost_nodes)
+        if self._lacks_changed_log:
+            return MemberStatus(MemberState.WAITING_FOR_CHANGED_LOG, str(sorted(voters)))
         return MemberStatus(MemberState.COMPARING_LOGS)
 
     async def _recover(
@@ -138,13 +147,21 @@ class RecoveryCoordinator:
         reports = await peers.collect_replies(node_indices, messages.JOIN_RECOVERY, recovery_id)
         if len(reports) < len(node_indices):
             return
-        logs = {index: reports[index].log for index in sorted(reports)}
-        ranking = rank_logs(logs)
+        logs = select_current_logs(
+            {index: reports[index].log for index in sorted(reports)},
+            {index: report.history for index, report in reports.items()},
+            node_list,
+        )
+        self._lacks_changed_log = logs is None
+        if logs is None:
+            return
+        ranking = [index for index in rank_logs(logs) if logs[index] != BLANK_LOG]
         base = (logs[ranking[0]] if ranking else None) or LogState(0, 0, 0)
         history = select_history((reports[i].history for i in ranking), base.last_term) or {}
         confirmation = ConfirmRecovery(recovery_id, history, base.last_term, node_list.version)
         is_first_start = {i for i in reports if reports[i].can_bootstrap} == voters
-        plan = plan_recovery(voters, logs, lost_nodes, pending_node)
+        plan = plan_recovery(voters, logs, lost_nodes, pending_node) if ranking else None
+        cluster_id = draw_cluster_id(reports[ranking[0]].cluster_id, recovery_id) if plan else None
         if plan is None and is_first_start:
             term = max(log.current_term if log else 0 for log in logs.values()) + 1
             plan = RecoveryPlan(tuple(logs), term)
@@ -161,20 +178,18 @@ class RecoveryCoordinator:
             return
         logger.info("etcd recovery", logs=list(logs.items()), starting_nodes=plan.node_indices)
 
-        commit_indices = share_commit_index(reports, pending_node)
+        commit_indices = share_commit_index({i: reports[i] for i in ranking}, pending_node)
 
-        async def start_member(index: int) -> None:
-            await peers.send_request(
-                index,
-                messages.START_MEMBER,
-                StartMember(
-                    recovery_id, logs[index], plan.term, history, commit_indices.get(index, 0)
-                ),
+        async def start_member(index: int, member_id: int | None = None) -> None:
+            commit_index = commit_indices.get(index, 0)
+            request = StartMember(
+                recovery_id, logs[index], plan.term, history, commit_index, cluster_id, member_id
             )
+            await peers.send_request(index, messages.START_MEMBER, request)
 
-        pending_indices = sorted(
-            plan.node_indices, key=lambda i: node_list.addresses[i].etcd_peer_url
-        )
+        urls = {index: node_list.addresses[index].etcd_peer_url for index in plan.node_indices}
+        blank_indices = {index for index in urls if logs[index] == BLANK_LOG}
+        pending_indices = sorted(urls.keys() - blank_indices, key=urls.__getitem__)
         if is_first_start:
             # A founding member asks its peers, in URL order, until one answers, and loses a
             # second on each that is also starting. With 27 nodes that would take 27 seconds.
@@ -185,3 +200,20 @@ class RecoveryCoordinator:
                     break
                 await asyncio.sleep(0.02)
         await asyncio.gather(*map(start_member, pending_indices))
+        if blank_indices:
+            voter_ids = await self._read_voter_ids(ranking[0])
+            for index in blank_indices:
+                if member_id := voter_ids.get(urls[index]):
+                    await start_member(index, member_id)
+
+    async def _read_voter_ids(self, node_index: int) -> dict[str, int]:
+        """Wait until the started member has replayed its log. A wrong ID costs another recovery."""
+        previous_ids: dict[str, int] = {}
+        for _ in range(REPLAY_POLL_COUNT):
+            await asyncio.sleep(REPLAY_POLL_SECONDS)
+            with suppress(EtcdError):
+                voter_ids = await self._get_admin(node_index).read_voter_ids()
+                if voter_ids and voter_ids == previous_ids:
+                    break
+                previous_ids = voter_ids
+        return previous_ids

@@ -27,9 +27,15 @@ class Replacement:
     """One attempt. The next attempt of any node removes a stale learner and record."""
 
     def __init__(
-        self, member: LocalMember, peers: SupervisorPeers, own_admin: EtcdAdmin, generation: int
+        self,
+        member: LocalMember,
+        peers: SupervisorPeers,
+        own_admin: EtcdAdmin,
+        generation: int,
+        cluster_id: int,
     ) -> None:
-        """`generation` is that of the barrier after which the data was discarded."""
+        """`generation` and `cluster_id` are those of the barrier that preceded the discarding."""
+        self._cluster_id = cluster_id
         self._member = member
         self._peers = peers
         self._own_admin = own_admin
@@ -67,6 +73,8 @@ class Replacement:
     async def _run_step(self, admin: EtcdAdmin) -> bool:
         """Return whether more steps follow."""
         node_index = self._peers.node_index
+        if (await admin.get_position()).cluster_id != self._cluster_id:
+            return False
         reading = await read_cluster(admin, self._peers)
         step = plan_join_step(reading.view, node_index, self._member_id)
         if step.action is Action.ABORT:

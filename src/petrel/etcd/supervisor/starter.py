@@ -4,7 +4,9 @@ import time
 from collections.abc import Callable
 from dataclasses import replace
 
+from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.branches import is_branch
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import SupervisorStatus
@@ -78,15 +80,20 @@ class MemberStarter:
     ) -> None:
         self._damage_retry_time = None
         admin = self._get_admin(peer_index)
-        term = (await admin.commit_barrier()).term
+        _, term, cluster_id = await admin.commit_barrier()
         registry = self._peers.registry
-        await registry.adopt_list((await admin.read_node_list())[0])
+        stored_list, _ = await admin.read_node_list()
+        await registry.adopt_list(stored_list)
+        if len(stored_list.states) < len(registry.node_list.states):
+            raise EtcdError(f"node {peer_index} has data from before a node was added")
         if (pending_node := registry.node_list.pending_node) is not None:
             self._set_status(MemberStatus(MemberState.WAITING_FOR_CHANGE, str(pending_node)))
             return
         if self._peers.node_index not in registry.node_list.present_nodes:
             return
         history = await self._peers.fetch_history(peer_index, term)
+        if history is not None and is_branch(history, registry.node_list):
+            raise EtcdError(f"node {peer_index} has data from before a change of the nodes")
         if history is None or not await member.adopt_history(generation, history, term):
             return
         marker = member.directory.read_marker()
@@ -97,7 +104,7 @@ class MemberStarter:
                     min_term = get_restart_term(
                         term, await admin.get_commit_index(), await self._peers.may_have_candidate()
                     )
-                    await member.restart_after_barrier(generation, min_term)
+                    await member.restart_after_barrier(generation, min_term, cluster_id)
                     return
         if not await member.discard_after_barrier(generation):
             return
@@ -109,7 +116,7 @@ class MemberStarter:
         self.is_replacing = True
         try:
             own_admin = self._get_admin(self._peers.node_index)
-            replacement = Replacement(member, self._peers, own_admin, generation)
+            replacement = Replacement(member, self._peers, own_admin, generation, cluster_id)
             await replacement.run(self._find_serving_peer)
         finally:
             self.is_replacing = False

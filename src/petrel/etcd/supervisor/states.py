@@ -19,6 +19,10 @@ class MemberState(Enum):
     WAITING_FOR_ELECTION = "The other etcd members are electing a leader"
     WAITING_FOR_BARRIER = "The etcd member waits for a write by the others: {}"
     WAITING_FOR_CHANGE = "The etcd member waits until node {} has joined or left"
+    WAITING_FOR_CHANGED_LOG = (
+        "No node has data from after the last change of the nodes {}; see 'Disks from before a "
+        "change of the nodes' in docs/recovery.md"
+    )
     COMPARING_LOGS = "The nodes are comparing their etcd logs"
     JOINING = "The node is joining the etcd cluster as a new member"
     STARTING = "The etcd member is starting"

@@ -159,6 +159,7 @@ class MemberSupervisor:
     async def run(self) -> None:
         """Supervise the member until cancelled, and stop it then.
 
+        Returns only if the log is a branch: the node must then restart without its data.
         Raises EtcdBinaryError or MemberDirectoryError at the start.
         """
         binary = await asyncio.to_thread(find_etcd_binary, self._etcd_binary)
@@ -170,9 +171,11 @@ class MemberSupervisor:
             try:
                 async with asyncio.TaskGroup() as group:
                     probe = partial(self._slow_disk.run, self._get_admin(self._peers.node_index))
-                    group.create_task(retry_after_resource_errors(probe))
-                    group.create_task(self._changer.run())
+                    helpers = retry_after_resource_errors(probe), self._changer.run()
+                    tasks = list(map(group.create_task, helpers))
                     await retry_after_resource_errors(partial(self._supervise, member))
+                    for task in tasks:
+                        task.cancel()
             finally:
                 self._member = self._monitor = None
                 await member.close()
@@ -184,7 +187,7 @@ class MemberSupervisor:
             member, self._peers, self._get_admin, self._set_status
         )
         monitored_process = None
-        while member.divergence is None and not self.is_removed:
+        while not member.is_excluded and not self.is_removed:
             if member.process is not None and member.process is not monitored_process:
                 monitored_process = member.process
                 starter.record_exit(await self._monitor_process(member, monitored_process))
@@ -201,7 +204,8 @@ class MemberSupervisor:
         if self.is_removed:
             await member.close()
             self._set_status(self.get_status())
-        await asyncio.Event().wait()
+        if not member.has_branch:
+            await asyncio.Event().wait()
 
     async def _monitor_process(self, member: LocalMember, process: EtcdProcess) -> bool:
         """Return, once the process has ended, whether it had verified its data."""
@@ -256,7 +260,7 @@ class MemberSupervisor:
 
     async def _describe_member(self, member: LocalMember, _: Empty) -> SupervisorStatus:
         return SupervisorStatus(
-            has_log=member.has_usable_log(),
+            has_log=member.has_usable_log() or self._directory.may_start_blank(),
             can_bootstrap=self._directory.can_bootstrap(),
             is_running=member.is_running,
             has_leader=self.has_leader,

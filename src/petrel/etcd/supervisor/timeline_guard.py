@@ -12,6 +12,7 @@ from contextlib import suppress
 import structlog
 
 from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.branches import is_branch
 from petrel.etcd.supervisor.messages import SupervisorPeers
 from petrel.placement.membership import get_fault_tolerance
 from petrel.rpc.methods import Empty
@@ -66,7 +67,8 @@ class TimelineGuard:
             node_indices, messages.GET_STATUS, Empty()
         ) as replies:
             async for node_index, status in replies:
-                if status.is_serving and status.timeline > self._timeline:
+                is_newer = status.is_serving and status.timeline > self._timeline
+                if is_newer and await self._has_current_history(node_index):
                     logger.warning("etcd timeline outdated", newer_node_index=node_index)
                     return True
                 missing_count -= status.timeline == self._timeline
@@ -75,3 +77,7 @@ class TimelineGuard:
         if had_leader and missing_count <= 0:
             self._confirmed_at = time.monotonic()
         return False
+
+    async def _has_current_history(self, node_index: int) -> bool:
+        history = await self._peers.send_request(node_index, messages.GET_HISTORY, Empty())
+        return history is not None and not is_branch(history, self._peers.registry.node_list)

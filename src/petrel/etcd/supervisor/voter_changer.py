@@ -5,17 +5,24 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import structlog
+from msgspec.structs import replace
 
 from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
-from petrel.etcd.supervisor.member_requests import read_cluster, send_step
+from petrel.etcd.supervisor.member_requests import add_recovery_ids, read_cluster, send_step
 from petrel.etcd.supervisor.messages import SupervisorPeers
 from petrel.etcd.supervisor.replacement_rules import Action
 from petrel.etcd.supervisor.voter_rules import plan_voter_step
+from petrel.rpc.node_list import NodeList
 
 POLL_INTERVAL_SECONDS = 0.5
 
 logger = structlog.get_logger()
+
+
+def _lacks_recovery_ids(node_list: NodeList) -> bool:
+    """Release 0.2.0 stored lists without them."""
+    return node_list.log_index > 0 and node_list.recovery_ids is None
 
 
 class VoterChanger:
@@ -37,7 +44,8 @@ class VoterChanger:
         while True:
             node_list = registry.node_list
             changing_nodes = node_list.select_nodes("promoting", "drained", "demoting")
-            if not changing_nodes or self._peers.node_index in changing_nodes:
+            is_due = changing_nodes or _lacks_recovery_ids(node_list)
+            if not is_due or self._peers.node_index in changing_nodes:
                 await registry.wait_for_change(node_list)
                 continue
             try:
@@ -55,6 +63,12 @@ class VoterChanger:
         node_index = self._peers.node_index
         admin = self._get_admin(node_index)
         reading = await read_cluster(admin, self._peers)
+        if _lacks_recovery_ids(node_list := reading.view.node_list):
+            node_list = replace(node_list, version=node_list.version + 1)
+            term = (await admin.get_position()).term
+            node_list = await add_recovery_ids(node_list, self._peers, term)
+            await admin.swap_record(reading.revisions, reading.view.record, node_list)
+            return True
         step = plan_voter_step(reading.view, node_index)
         if step.action in (Action.WAIT, Action.ABORT):
             return False

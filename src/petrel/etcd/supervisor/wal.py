@@ -41,6 +41,7 @@ class LogTail:
 
     state: LogState
     commit_index: int
+    cluster_id: int
     path: Path
     end_offset: int
     crc: int
@@ -58,22 +59,23 @@ def read_log_tail(wal_directory: Path) -> LogTail | None:
     """Return None if the log has no entry. Raises CorruptLogError."""
     hard_state: dict[int, int] = {}
     snapshots = [(0, 0)]
-    tail = None
+    tail, cluster_id = None, 0
     for path in reversed(list_segments(wal_directory)):
         last_data: dict[int, bytes] = {}
         end = (path, 0, 0)
-        for record_type, data, end_offset, crc in _read_records(path):
+        for record_type, data, end_offset, crc in read_records(path):
             last_data[record_type] = data
             end = (path, end_offset, crc)
             if record_type == RecordType.SNAPSHOT:
-                snapshot, _ = _decode_message(data)
+                snapshot, _ = decode_message(data)
                 snapshots.append((snapshot.get(2, 0), snapshot.get(1, 0)))
         if RecordType.CRC not in last_data:
             raise CorruptLogError(f"{path} has no header")
         tail = tail or end
-        hard_state = hard_state or _decode_message(last_data.get(RecordType.HARD_STATE, b""))[0]
+        cluster_id = decode_message(last_data.get(RecordType.METADATA, b""))[0].get(2, cluster_id)
+        hard_state = hard_state or decode_message(last_data.get(RecordType.HARD_STATE, b""))[0]
         # An entry replaces all entries from its index on, so the last one written ends the log.
-        entry, _ = _decode_message(last_data.get(RecordType.ENTRY, b""))
+        entry, _ = decode_message(last_data.get(RecordType.ENTRY, b""))
         if entry:
             break
     if tail is None:
@@ -86,7 +88,7 @@ def read_log_tail(wal_directory: Path) -> LogTail | None:
     if last_index == 0:
         return None
     state = LogState(last_term, last_index, max(last_term, hard_state.get(1, 0)))
-    return LogTail(state, commit_index, *tail)
+    return LogTail(state, commit_index, cluster_id, *tail)
 
 
 def raise_term(tail: LogTail, term: int) -> None:
@@ -126,15 +128,15 @@ def create_empty_log(wal_directory: Path, cluster_id: int, member_id: int) -> No
 
 def _encode_frame(record_type: RecordType, fields: tuple[int, ...], crc: int) -> tuple[bytes, int]:
     """Return the frame of a message with integer `fields` numbered from 1, and the CRC after it."""
-    data = _encode_message(fields)
+    data = encode_message(fields)
     crc = google_crc32c.extend(crc, data)
-    record = _encode_message((record_type, crc)) + bytes([0x1A, len(data)]) + data
+    record = encode_message((record_type, crc)) + bytes([0x1A, len(data)]) + data
     padding_size = -len(record) % 8
     header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
     return header.to_bytes(FRAME_HEADER_BYTES, "little") + record + bytes(padding_size), crc
 
 
-def _read_records(path: Path) -> Iterator[tuple[int, bytes, int, int]]:
+def read_records(path: Path) -> Iterator[tuple[int, bytes, int, int]]:
     """Yield (type, data, end offset, CRC) up to the end of the log or an interrupted write."""
     file_size = path.stat().st_size
     offset = crc = 0
@@ -147,7 +149,7 @@ def _read_records(path: Path) -> Iterator[tuple[int, bytes, int, int]]:
                 return
             frame = file.read(frame_size)
             try:
-                fields, data = _decode_message(frame[:record_size])
+                fields, data = decode_message(frame[:record_size])
                 crc = fields[2] if fields[1] == RecordType.CRC else google_crc32c.extend(crc, data)
                 is_intact = crc == fields[2]
             except (IndexError, KeyError):
@@ -165,7 +167,7 @@ def _has_unwritten_sector(frame: bytes, offset: int) -> bool:
     return any(not any(frame[max(0, start) : start + SECTOR_BYTES]) for start in starts)
 
 
-def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
+def decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
     """Return a protobuf message's integer fields by number, and its only bytes field."""
     fields = {}
     data = b""
@@ -188,13 +190,13 @@ def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
     return fields, data
 
 
-def _encode_message(fields: tuple[int, ...]) -> bytes:
-    return b"".join(bytes([n << 3]) + _encode_varint(value) for n, value in enumerate(fields, 1))
+def encode_message(fields: tuple[int, ...]) -> bytes:
+    return b"".join(bytes([n << 3]) + encode_varint(value) for n, value in enumerate(fields, 1))
 
 
-def _encode_varint(value: int) -> bytes:
+def encode_varint(value: int) -> bytes:
     return (
         bytes([value])
         if value < 0x80
-        else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)
+        else bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
     )

@@ -15,6 +15,7 @@ CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
 
 def find_node_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
     yield from _find_divergence(status.nodes)
+    yield from _find_branches(status.nodes)
     yield from _find_failures(status.nodes, status.fault_tolerance)
     yield from _find_low_disks(status.nodes)
     yield from _find_expiring_certificates(status.nodes, status.server_time)
@@ -49,6 +50,22 @@ def _find_divergence(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
                 "mv /var/lib/petrel/data /var/lib/petrel/diverged",
                 "systemctl start petrel",
             ],
+        )
+
+
+def _find_branches(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if branched := [node for node in nodes if node.branch_directory]:
+        yield ClusterProblem(
+            "branch",
+            "critical",
+            f"A disk from before a change of the nodes ran on {_format_nodes(branched)}",
+            [
+                "The cluster has kept all of its data. A client that never saw that change may "
+                "hold a receipt or a teacher that only such a disk has.",
+                *(f"Node {n.index} has moved that data to {n.branch_directory}." for n in branched),
+            ],
+            "Read 'Disks from before a change of the nodes' in docs/recovery.md. Deleting those "
+            "directories clears this problem.",
         )
 
 
