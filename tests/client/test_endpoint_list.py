@@ -10,11 +10,15 @@ from petrel.client.transport import Transport
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.node_messages import EndpointList
 from petrel.protocol.signatures import sign_document
+from petrel.provisioning.certificates import Authority
 from petrel.server.config import KeyPair
 
 KEYS, OTHER_KEYS = KeyPair("00" * 32, "01" * 32), KeyPair("00" * 32, "02" * 32)
+AUTHORITY = Authority.create("Petrel cluster public authority")
 OLD, RELAY, NEW = (f"https://{name}.test" for name in ("old", "relay", "new"))
-CREDENTIALS = Credentials([OLD, RELAY], "token", "", [KEYS.public_key])
+CREDENTIALS = Credentials(
+    [OLD, RELAY], "token", AUTHORITY.certified_key.certificate.decode(), [KEYS.public_key]
+)
 MOVED = EndpointList("cluster", 3, [NEW], [OLD])
 
 
@@ -51,3 +55,18 @@ def test_list_with_another_signature_is_ignored(create_transport):
     transport = create_transport()
     transport.announce_list(MOVED, OTHER_KEYS)
     assert sorted(list_urls(transport)) == sorted(list_urls(create_transport())) == [OLD, RELAY]
+
+
+def test_list_of_another_cluster_is_ignored(create_transport):
+    transport = create_transport()
+    transport.announce_list(replace(MOVED, cluster_id="other"), KEYS)
+    assert sorted(list_urls(transport)) == sorted(list_urls(create_transport())) == [OLD, RELAY]
+
+
+def test_list_needs_the_newest_known_key(create_transport):
+    successor = AUTHORITY.endorse_key(10, OTHER_KEYS.public_key)
+    create_transport().verifier.add_successors([successor])
+    transport = create_transport()
+    transport.announce_list(EndpointList("cluster", 2**62, [OLD], [RELAY, NEW]), KEYS)
+    transport.announce_list(replace(MOVED, round=10), OTHER_KEYS)
+    assert sorted(list_urls(create_transport())) == [NEW, RELAY]

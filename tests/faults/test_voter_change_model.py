@@ -7,6 +7,10 @@ An *epoch* begins with each change of etcd's voters, and with the node list that
 log is the number of its last epoch, or COMPLETE if it has every commit. A recovery, and a barrier
 with its restart, are one step each: test_start_rules_model.py checks the gate that makes them so.
 A running member may be arbitrarily slow, which also covers a crash.
+
+The search has every state with at most f faulty disks among the current voters. The voters of an
+earlier list may then exceed its own f, and recover a *branch*. Its members have their own cluster
+ID, so they count as stopped, and its log outranks every other.
 """
 
 from functools import cache, partial
@@ -16,6 +20,7 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
+from petrel.etcd.supervisor.branches import BLANK_LOG, select_current_logs
 from petrel.etcd.supervisor.replacement_rules import Action
 from petrel.etcd.supervisor.start_rules import (
     LogState,
@@ -23,13 +28,16 @@ from petrel.etcd.supervisor.start_rules import (
     has_current_voters,
     plan_recovery,
 )
+from petrel.etcd.supervisor.timelines import Timeline, get_first_term
 from petrel.etcd.supervisor.voter_rules import plan_join_step, plan_voter_step
 from petrel.placement.membership import get_fault_tolerance
 from petrel.rpc.node_list import NodeList
 from tests.metadata.member_list import create_member_list
 from tests.metadata.state_search import InvariantError, explore_states, replace_item
 
-COMPLETE = 99
+BLANK, COMPLETE = -1, 99
+BRANCH = 100
+"""A branch that continues epoch e is the log BRANCH + e."""
 
 
 class Node(NamedTuple):
@@ -68,7 +76,8 @@ def list_stages(states):
         if step != unsynced_step and node_list.pending_node is not None:
             stages[-1] = last._replace(needs_sync=True)
         if step.action is Action.FINISH:
-            step = step._replace(node_list=replace(step.node_list, log_index=last.epoch + 1))
+            finished_list = replace(step.node_list, log_index=last.epoch + 1, recovery_ids=())
+            step = step._replace(node_list=finished_list)
         etcd = etcd.apply_step(actor, step, actor)
         voters = frozenset(member.node_index for member in etcd.voters)
         if (etcd.node_list, voters) != last[:2]:
@@ -88,18 +97,30 @@ def can_be_elected(index, voters, nodes):
     return index in votes and len(votes) >= get_quorum_size(len(voters))
 
 
+def is_within_tolerance(node_lists, current_list, nodes):
+    faulty_nodes = {index for index, node in enumerate(nodes) if node.is_faulty}
+    removed_nodes = {i for i in faulty_nodes - current_list.voters if nodes[i].is_running}
+    return all(
+        len(faulty_nodes & (voters | removed_nodes)) <= get_fault_tolerance(len(voters))
+        for node_list in node_lists
+        for voters in list_voter_sets(node_list)
+    )
+
+
 class ChangeModel:
     """A state is (stage index, whether a quorum has synced its list, nodes).
 
     The nodes that stay active come first, and are interchangeable, so a state keeps them sorted.
     """
 
-    def __init__(self, states, plan=plan_recovery, may_restart=has_current_voters):
+    def __init__(
+        self, states, plan=plan_recovery, may_restart=has_current_voters, select=select_current_logs
+    ):
         self.stages = list_stages(states)
         self.node_lists = sorted({s.node_list for s in self.stages}, key=lambda each: each.version)
         self.active_count = states.count("active")
         self.may_restart = may_restart
-        self.list_plans = cache(partial(list_plans, plan))
+        self.list_plans = cache(partial(list_plans, plan, select))
         # A log whose last entry is a change may not have applied it.
         self.voter_sets = {stage.epoch: {stage.voters} for stage in self.stages}
         for previous, stage in pairwise(self.stages):
@@ -125,16 +146,25 @@ class ChangeModel:
                     yield action, (stage_index, is_synced, nodes)
 
     def is_within_promise(self, current_list, nodes):
-        """The fault model of docs/changes.md. No state within it is skipped."""
-        faulty_nodes = {index for index, node in enumerate(nodes) if node.is_faulty}
-        removed_nodes = {i for i in faulty_nodes - current_list.voters if nodes[i].is_running}
-        return not faulty_nodes or all(
-            len(faulty_nodes & (voters | removed_nodes)) <= get_fault_tolerance(len(voters))
-            for node_list in self.list_promised_lists(current_list, nodes)
+        """At most f disks are faulty, where a new list counts once any node has stored it.
+
+        The disk of a removed node is left out if no earlier list can recover because of it.
+        """
+        faulty_count = sum(node.is_faulty for node in nodes)
+        stored_version = max(1, *(node.list_version for node in nodes))
+        return all(
+            faulty_count <= get_fault_tolerance(len(voters))
+            for node_list in self.node_lists[stored_version - 1 : current_list.version]
             for voters in list_voter_sets(node_list)
+        ) or is_within_tolerance(
+            self.list_unrefuted_lists(current_list, nodes), current_list, nodes
         )
 
-    def list_promised_lists(self, current_list, nodes):
+    def list_recoverable_lists(self, current_list, nodes):
+        """Each voter confirms that it has the recovery's list; it may have just received it."""
+        return self.list_unrefuted_lists(current_list, nodes)
+
+    def list_unrefuted_lists(self, current_list, nodes):
         """Return the current list, and each earlier one that none of its nodes knows to be old."""
         return [
             node_list
@@ -144,10 +174,6 @@ class ChangeModel:
             )
         ]
 
-    def list_recoverable_lists(self, current_list, nodes):
-        """Each voter confirms that it has the recovery's list; it may have just received it."""
-        return ChangeModel.list_promised_lists(self, current_list, nodes)
-
     def check_elections(self, nodes):
         for index, node in enumerate(nodes):
             for voters in self.voter_sets.get(node.log, ()) if node.is_running else ():
@@ -156,8 +182,11 @@ class ChangeModel:
 
     def check_recovery_succeeds(self, stage, nodes):
         """Once all nodes answer and know the current list, the starters can elect a leader."""
-        for starters in self.list_plans(stage.node_list, tuple(n.log for n in nodes)) or [()]:
-            started = [Node(n.log, i in starters, 0) for i, n in enumerate(nodes)]
+        plans = self.list_plans(stage.node_list, tuple(node.log for node in nodes))
+        for starters, logs in plans or [((), ())]:
+            if any(logs[index] >= BRANCH for index in starters):
+                raise InvariantError(f"the recovery of {nodes} continues a branch")
+            started = [Node(log, index in starters, 0) for index, log in enumerate(logs)]
             if not any(can_be_elected(index, stage.voters, started) for index in starters):
                 raise InvariantError(f"the recovery of {nodes} elects no leader")
 
@@ -176,7 +205,8 @@ class ChangeModel:
             yield ("commit", quorum), (stage_index, is_synced, committed)
             for index in stage.voters.difference(quorum) if node_list.pending_node is None else ():
                 log, _, _, is_faulty = committed[index]
-                is_replaced = log is None or not self.may_restart(log, node_list)
+                is_replaced = log in (None, BLANK) or log >= BRANCH
+                is_replaced = is_replaced or not self.may_restart(log, node_list)
                 node = Node(stage.epoch if is_replaced else log, True, node_list.version, is_faulty)
                 restarted = replace_item(committed, index, node)
                 yield ("restart", index), (stage_index, is_synced, restarted)
@@ -190,15 +220,52 @@ class ChangeModel:
         return is_synced or not stage.needs_sync
 
     def list_recoveries(self, stage_index, is_synced, nodes):
-        logs = tuple(node.log for node in nodes)
-        for node_list in self.list_recoverable_lists(self.stages[stage_index].node_list, nodes):
-            voters = list_voter_sets(node_list)[0]
-            for starters in self.list_plans(node_list, logs):
-                started = tuple(
-                    Node(n.log, i in starters, node_list.version, n.is_faulty) if i in voters else n
-                    for i, n in enumerate(nodes)
+        current_list = self.stages[stage_index].node_list
+        for node_list in self.list_recoverable_lists(current_list, nodes):
+            voters, version = list_voter_sets(node_list)[0], node_list.version
+            for starters, logs in self.list_plans(node_list, tuple(node.log for node in nodes)):
+                reported = tuple(
+                    Node(logs[i], False, version, node.is_faulty) if i in voters else node
+                    for i, node in enumerate(nodes)
                 )
-                yield ("recover", node_list.version, starters), (stage_index, is_synced, started)
+                # Only the starters have the new cluster ID. A blank one replays the first voters.
+                started = tuple(
+                    node._replace(log=max(node.log, 0), is_running=True)
+                    if i in starters
+                    else node._replace(is_running=False)
+                    for i, node in enumerate(reported)
+                )
+                base = max(logs[index] for index in starters)
+                if not self.has_leader(stage_index, started):
+                    yield ("stop", version), (stage_index, is_synced, reported)
+                elif base == COMPLETE:
+                    yield ("recover", version, starters), (stage_index, is_synced, started)
+                else:
+                    self.check_branch_is_undetectable(node_list, current_list, nodes)
+                    # The other voters may join the branch through a barrier.
+                    for members in (starters, voters):
+                        branched = tuple(
+                            node._replace(log=BRANCH + base % BRANCH) if i in members else node
+                            for i, node in enumerate(reported)
+                        )
+                        yield ("branch", version, members), (stage_index, is_synced, branched)
+
+    def has_leader(self, stage_index, nodes):
+        voter_sets = self.voter_sets | {COMPLETE: self.voter_sets[self.stages[stage_index].epoch]}
+        return any(
+            can_be_elected(index, voters, nodes)
+            for index, node in enumerate(nodes)
+            if node.is_running
+            for voters in voter_sets[node.log % BRANCH]
+        )
+
+    def check_branch_is_undetectable(self, node_list, current_list, nodes):
+        """A branch needs more faults than its list tolerates, and includes no complete log."""
+        voters = list_voter_sets(node_list)[0]
+        has_complete_log = any(nodes[index].log == COMPLETE for index in voters)
+        faults = [node._replace(is_faulty=node.is_faulty or is_branched(node)) for node in nodes]
+        if has_complete_log or is_within_tolerance([node_list], current_list, faults):
+            raise InvariantError(f"the recovery of list {node_list.version} loses a commit")
 
     def list_disk_changes(self, stage_index, is_synced, nodes):
         """Yield each sync of the list, and each erased or restored disk.
@@ -223,19 +290,37 @@ class ChangeModel:
             copies = {
                 old.epoch: min(old.node_list.version, node.list_version)
                 for old in reversed(self.stages[: stage_index + 1])
-                if old.epoch <= node.log and index in list_voter_sets(old.node_list)[0]
+                if old.epoch <= node.log % BRANCH and index in list_voter_sets(old.node_list)[0]
             }
             for log, list_version in [(None, 0), *copies.items()]:
                 restored = replace_item(nodes, index, Node(log, False, list_version, True))
                 yield ("restore", index, log), (stage_index, is_synced, restored)
 
 
-def list_plans(plan, node_list, logs):
-    """Return the starters for each tie-break."""
+def is_branched(node):
+    return node.log is not None and node.log >= BRANCH
+
+
+def describe_log(log):
+    """Return what a node with this log reports: its end, and its history."""
+    if log in (None, BLANK):
+        return log and BLANK_LOG, {}
+    if log < BRANCH:
+        return LogState(1, log, 1), {}
+    term = get_first_term(1)
+    return LogState(term, log, term), {1: Timeline("branch", 1, log - BRANCH, ())}
+
+
+def list_plans(plan, select, node_list, logs):
+    """Return the starters for each tie-break, and the logs after each found branch is moved."""
     voters = node_list.voters
-    reports = [(i, None if logs[i] is None else LogState(1, logs[i], 1)) for i in voters]
-    plans = {plan(voters, dict(r), set(), node_list.pending_node) for r in permutations(reports)}
-    return [each.node_indices for each in plans - {None}]
+    states, histories = ({i: describe_log(logs[i])[part] for i in voters} for part in (0, 1))
+    if (states := select(states, histories, node_list)) is None:
+        return []
+    logs = tuple(BLANK if states.get(i) == BLANK_LOG else log for i, log in enumerate(logs))
+    orders = permutations(states.items())
+    plans = {plan(voters, dict(order), set(), node_list.pending_node) for order in orders}
+    return [(each.node_indices, logs) for each in plans - {None}]
 
 
 ACTIVE, JOINING, DRAINED = ("active",), ("joining",), ("drained",)
@@ -258,6 +343,9 @@ def test_no_interleaving_loses_a_commit_or_blocks_a_recovery(change):
     print(f"{change}: {len(states)} states")
     assert {stage_index for stage_index, _, _ in states} == set(range(len(model.stages)))
     assert any(node.is_faulty and node.is_running for _, _, nodes in states for node in nodes)
+    if change in ("grow_1_to_3", "grow_3_to_5"):
+        branch_sizes = {sum(map(is_branched, nodes)) for _, _, nodes in states}
+        assert max(branch_sizes) == CHANGES[change].count("active")
 
 
 class ModelWithoutListSync(ChangeModel):
@@ -271,11 +359,14 @@ class ModelWithoutListComparison(ChangeModel):
         return [node_list for node_list in self.node_lists if node_list.version in versions]
 
 
-class ModelWithoutLimitOnEarlierLists(ChangeModel):
-    """Shows that the limit in docs/changes.md is real."""
+def select_every_log(logs, histories, node_list):
+    """The rule of release 0.2.0."""
+    return logs
 
-    def list_promised_lists(self, current_list, nodes):
-        return [current_list]
+
+def select_no_blank_log(logs, histories, node_list):
+    logs = select_current_logs(logs, histories, node_list)
+    return logs and {index: None if log == BLANK_LOG else log for index, log in logs.items()}
 
 
 def plan_as_if_voter(voters, logs, lost_nodes, pending_node):
@@ -294,7 +385,9 @@ DEFECTIVE_MODELS = {
     "pending_node_taken_for_voter": lambda: ChangeModel(ADD, plan=plan_as_if_voter),
     "pending_node_ignored": lambda: ChangeModel(ADD, plan=plan_as_if_no_voter),
     "restart_with_old_voters": lambda: ChangeModel(GROW, may_restart=lambda *_: True),
-    "no_limit_on_earlier_lists": lambda: ModelWithoutLimitOnEarlierLists(CHANGES["grow_1_to_3"]),
+    "branch_of_1_ranked": lambda: ChangeModel(CHANGES["grow_1_to_3"], select=select_every_log),
+    "branch_of_3_ranked": lambda: ChangeModel(GROW, select=select_every_log),
+    "branch_has_no_vote": lambda: ChangeModel(GROW, select=select_no_blank_log),
 }
 
 

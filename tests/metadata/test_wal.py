@@ -1,8 +1,10 @@
 """The log reader and writer, against logs that a real etcd wrote and reads."""
 
+import google_crc32c
 import pytest
 
 from petrel.etcd.supervisor import wal
+from petrel.etcd.supervisor.cluster_ids import draw_cluster_id, write_cluster_id
 from tests.metadata.member_cluster import MemberCluster
 
 
@@ -37,3 +39,29 @@ async def test_log_tail_matches_etcd_and_tells_torn_writes_from_damage(tmp_path)
         await cluster.check_receipts()
         status = await cluster.clients[0].call("maintenance/status", {})
         assert int(status["raftTerm"]) > 1000
+
+
+async def test_recovery_overwrites_the_cluster_id_that_etcd_reads(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        wal_directory = cluster.get_etcd_path(0) / "member" / "wal"
+        await cluster.write_receipts(0, 70, size=10**6)
+        await cluster.kill(0)
+        assert len(wal.list_segments(wal_directory)) == 2
+        old_id = wal.read_log_tail(wal_directory).cluster_id
+        with pytest.raises(wal.CorruptLogError, match="another etcd cluster"):
+            write_cluster_id(wal_directory, old_id ^ 1)
+        cluster.start(0)
+        await cluster.wait_until_serving()
+        status = await cluster.clients[0].call("maintenance/status", {})
+        await cluster.kill(0)
+        new_id = wal.read_log_tail(wal_directory).cluster_id
+        assert int(status["header"]["cluster_id"]) == new_id != old_id
+
+
+@pytest.mark.parametrize("bit_count", [1, 29, 49, 50, 56, 57, 63, 64])
+def test_drawn_cluster_id_keeps_the_length_and_the_crc(bit_count):
+    cluster_id = 2 ** (bit_count - 1)
+    new_ids = [draw_cluster_id(cluster_id, str(seed)) for seed in range(20)]
+    encodings = [wal.encode_varint(each) for each in (cluster_id, *new_ids)]
+    assert len({(len(each), google_crc32c.value(each)) for each in encodings}) == 1
+    assert bit_count < 49 or len({cluster_id, *new_ids}) == 21

@@ -39,7 +39,9 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
             f"some nodes are not ready or still have repairs after {wait_seconds} s\n"
             f"{_format_nodes(status.nodes)}"
         )
-    if diverged_nodes := [node.index for node in status.nodes if node.is_diverged or node.branch_directory]:
+    if diverged_nodes := [
+        node.index for node in status.nodes if node.is_diverged or node.branch_directory
+    ]:
         if click.get_current_context().params["as_json"]:
             print_json(status)
         raise click.ClickException(

@@ -107,6 +107,8 @@ class Endpoint:
         self.is_retired = False
         self.list_version = 0
         """The version of the endpoint list that the node last announced."""
+        self.known_list_version = 0
+        """The newest version that the client knows. A node with an older one refuses requests."""
         self._token = token
         self._last_used_at = 0.0
         self._pool = _create_pool(self.proxy_url, tls_context)
@@ -140,6 +142,7 @@ class Endpoint:
                 headers={
                     "Authorization": f"Bearer {self._token}",
                     "User-Agent": "petrel",
+                    ENDPOINTS_HEADER: str(self.known_list_version),
                     **(headers or {}),
                 },
                 body=body,

@@ -7,6 +7,7 @@ from petrel.client.errors import StateError
 from petrel.client.state import StateDirectory
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.node_messages import EndpointList
+from petrel.protocol.signing_keys import find_cluster_authority
 
 logger = logging.getLogger(__name__)
 
@@ -17,7 +18,10 @@ class EndpointStore:
     def __init__(self, credentials: Credentials, state: StateDirectory) -> None:
         self._credentials = credentials
         self._state = state
-        self._path = state.get_endpoint_list_path(credentials.ca_certificate)
+        self._authority = find_cluster_authority(credentials.ca_certificate)
+        self._path = state.get_endpoint_list_path(
+            credentials.ca_certificate or "".join(credentials.signing_public_keys)
+        )
         self._endpoint_list = self._read_list()
 
     @property
@@ -34,7 +38,7 @@ class EndpointStore:
 
     def record_list(self, endpoint_list: EndpointList) -> None:
         """Keep the list if it is newer. A failure to store it does not fail the request."""
-        if endpoint_list.version <= self.version:
+        if endpoint_list.version <= self.version or not self._is_own_cluster(endpoint_list):
             return
         self._endpoint_list = endpoint_list
         try:
@@ -45,7 +49,17 @@ class EndpointStore:
         except StateError as error:
             logger.warning("Cannot remember the cluster's new endpoints: %s", error)
 
+    def read_newest_document(self) -> bytes | None:
+        """Return the newest manifest seen of the list's cluster. Raises StateError."""
+        known = self._endpoint_list
+        document = self._state.read_newest_document(known.cluster_id) if known else None
+        return None if document is None else bytes(document)
+
+    def _is_own_cluster(self, endpoint_list: EndpointList) -> bool:
+        return self._authority is None or endpoint_list.cluster_id == self._authority.cluster_id
+
     def _read_list(self) -> EndpointList | None:
         with suppress(StateError):
-            return self._state.read_record(self._path, EndpointList)
+            stored = self._state.read_record(self._path, EndpointList)
+            return stored if stored and self._is_own_cluster(stored) else None
         return None

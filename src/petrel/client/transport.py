@@ -251,6 +251,8 @@ class Transport:
         self.demote_endpoint(endpoint)
         if isinstance(error, ProblemError):
             self.follow_endpoint_list(endpoint)
+            if error.code is ErrorCode.STALE_NODE:
+                self._present_newest_manifest(endpoint)
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self._sort_endpoints(lambda other: other is endpoint)
@@ -268,6 +270,15 @@ class Transport:
                 self._update_endpoints()
             self._is_following, endpoint.list_version = False, 0
 
+    def _present_newest_manifest(self, endpoint: Endpoint) -> None:
+        """A stale node that lacks the version stops its publication, and alerts its operator."""
+        with suppress(PetrelError):
+            if document := self.endpoint_store.read_newest_document():
+                headers = {"Content-Type": "application/json"}
+                self.send_once(
+                    endpoint, "POST", "/v1/teachers/seen", headers=headers, body=document
+                )
+
     def _update_endpoints(self) -> None:
         """A retired endpoint stays, as the last choice, because it may have a pending request."""
         credentials = replace(self.credentials, endpoints=self.endpoint_store.list_endpoints())
@@ -279,6 +290,7 @@ class Transport:
         self.endpoints = [*current, *previous.values()]
         for endpoint in self.endpoints:
             endpoint.is_retired = endpoint.url in previous
+            endpoint.known_list_version = self.endpoint_store.version
 
     def _sort_endpoints(self, is_later: Callable[[Endpoint], bool]) -> None:
         self.endpoints = sorted(self.endpoints, key=lambda each: (each.is_retired, is_later(each)))

@@ -4,20 +4,29 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from petrel.client.state import StateDirectory
 from petrel.protocol.credentials import Credentials
 from petrel.protocol.errors import VerificationError
+from petrel.protocol.messages import Manifest, RoundInfo
+from petrel.protocol.node_messages import EndpointList
 from petrel.protocol.signatures import Signed, decode_document, decode_signed
 from petrel.protocol.signing_keys import SigningKey, is_endorsed, select_public_keys
 
 
-class _KnownKeys(msgspec.Struct):
+class _KnownKeys(msgspec.Struct, frozen=True):
+    """A successor is identified by its first round."""
+
     successors: list[SigningKey] = []
+    newest_used_successor: int = 0
+    """The newest one that has signed a round, a receipt or a manifest."""
+    first_versions: dict[int, int] = {}
+    """The lowest teacher version seen with the signature of each successor."""
 
 
 class DocumentVerifier:
-    """Once it knows a successor, the earlier keys count only for earlier rounds."""
+    """Once it knows a successor, the earlier keys count only for what precedes that successor."""
 
     def __init__(
         self,
@@ -35,25 +44,75 @@ class DocumentVerifier:
     ) -> Signed:
         """Decode `body`, or raise VerificationError. An unknown key costs one request."""
         round_number = decode_document(body, document_type).round
+        document = None
         with suppress(VerificationError):
-            return decode_signed(body, document_type, self._select_keys(round_number))
-        self.add_successors(self._fetch_successors(retry_seconds))
-        return decode_signed(body, document_type, self._select_keys(round_number))
-
-    def _select_keys(self, round_number: int) -> list[str]:
-        first_keys, successors = self._credentials.signing_public_keys, self._load_successors()
-        return list(select_public_keys(first_keys, successors, round_number))
-
-    def _load_successors(self) -> list[SigningKey]:
-        if self._known is None and self._state is not None:
-            path = self._state.get_signing_keys_path(self._credentials.ca_certificate)
-            self._known = self._state.read_record(path, _KnownKeys) or _KnownKeys()
-        return self._known.successors if self._known else []
+            document = decode_signed(body, document_type, self._select_keys(round_number))
+        if document is None:
+            self.add_successors(self._fetch_successors(retry_seconds))
+            document = decode_signed(body, document_type, self._select_keys(round_number))
+        known = self._load_keys()
+        if round_number < (min_round := _get_min_round(document, known)):
+            raise VerificationError(
+                f"a retired key signed this {document_type.__name__}: its round is {round_number}; "
+                f"expected at least {min_round}"
+            )
+        self._store_keys(_record_use(document, known))
+        return document
 
     def add_successors(self, served: list[SigningKey]) -> None:
-        """Keep those that the credentials' authority has endorsed."""
-        authority, known = self._credentials.ca_certificate, self._load_successors()
-        added = [key for key in served if key not in known and is_endorsed(key, authority)]
-        self._known = _KnownKeys([*known, *added])
-        if added and self._state is not None:
-            self._state.write_record(self._state.get_signing_keys_path(authority), self._known)
+        """Keep those that the cluster's authority has endorsed."""
+        known = self._load_keys()
+        added = self._select_endorsed([key for key in served if key not in known.successors])
+        self._store_keys(replace(known, successors=[*known.successors, *added]))
+
+    def _select_keys(self, round_number: int) -> list[str]:
+        first_keys, successors = self._credentials.signing_public_keys, self._load_keys().successors
+        return list(select_public_keys(first_keys, successors, round_number))
+
+    def _select_endorsed(self, keys: list[SigningKey]) -> list[SigningKey]:
+        return [key for key in keys if is_endorsed(key, self._credentials.ca_certificate)]
+
+    def _load_keys(self) -> _KnownKeys:
+        if self._known is None:
+            stored = None
+            if self._state is not None:
+                path = self._state.get_signing_keys_path(self._credentials.ca_certificate)
+                stored = self._state.read_record(path, _KnownKeys)
+            stored = stored or _KnownKeys()
+            self._known = replace(stored, successors=self._select_endorsed(stored.successors))
+        return self._known
+
+    def _store_keys(self, known: _KnownKeys) -> None:
+        has_changed, self._known = known != self._known, known
+        if has_changed and self._state is not None:
+            path = self._state.get_signing_keys_path(self._credentials.ca_certificate)
+            self._state.write_record(path, known)
+
+
+def _get_min_round(document: Signed, known: _KnownKeys) -> int:
+    """Return the lowest round that the document can have, since a retired key chooses its own.
+
+    A receipt claims nothing beyond its round, so any round is possible.
+    """
+    newest_round = max((key.first_round for key in known.successors), default=0)
+    if isinstance(document, EndpointList):
+        return newest_round
+    if isinstance(document, RoundInfo):
+        # A rotation applies from the round after the open one.
+        return max(newest_round - 1, known.newest_used_successor)
+    if isinstance(document, Manifest):
+        first_versions = known.first_versions.items()
+        return max((key for key, first in first_versions if first <= document.version), default=0)
+    return 0
+
+
+def _record_use(document: Signed, known: _KnownKeys) -> _KnownKeys:
+    first_rounds = (key.first_round for key in known.successors)
+    successor = max((first for first in first_rounds if first <= document.round), default=0)
+    if successor == 0 or isinstance(document, EndpointList):
+        return known
+    known = replace(known, newest_used_successor=max(known.newest_used_successor, successor))
+    if isinstance(document, Manifest):
+        version = min(document.version, known.first_versions.get(successor, document.version))
+        known = replace(known, first_versions=known.first_versions | {successor: version})
+    return known

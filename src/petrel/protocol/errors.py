@@ -61,6 +61,7 @@ class ErrorCode(StrEnum):
     RATE_LIMITED = "rate_limited", 429
     INTERNAL_ERROR = "internal_error", 500
     UNAVAILABLE = "unavailable", 503
+    STALE_NODE = "stale_node", 503
     NOT_DURABLE = "not_durable", 503
     ATTEMPT_ABORTED = "attempt_aborted", 503
     BACKLOG_FULL = "backlog_full", 503

@@ -50,8 +50,8 @@ class MembershipReport(Struct, frozen=True):
 class EndpointList(Struct, frozen=True):
     """`version` increases with every change. `retired_endpoints` are those of removed nodes.
 
-    The signing key is that of `round`. A removed node serves only this document, so it includes
-    the `signing_keys` that succeed those of a credentials file.
+    The signing key is the newest, which is that of `round`. A removed node serves only this
+    document, so it includes the `signing_keys` that succeed those of a credentials file.
     """
 
     cluster_id: str

@@ -4,8 +4,10 @@ The site-facing certificate authority endorses each one. Sites already trust it 
 private key, so a leaked signing key cannot appoint a successor.
 """
 
+import re
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 from cryptography import x509
@@ -14,6 +16,12 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
 ALGORITHM = ec.ECDSA(hashes.SHA256())
+AUTHORITY_SUBJECT_PATTERN = re.compile(r"CN=Petrel (\S+) public authority")
+
+
+class ClusterAuthority(NamedTuple):
+    cluster_id: str
+    public_key: ec.EllipticCurvePublicKey
 
 
 class SigningKey(msgspec.Struct, frozen=True):
@@ -33,13 +41,22 @@ def endorse_key(
 
 def is_endorsed(key: SigningKey, ca_certificate: str) -> bool:
     """`ca_certificate` is the PEM text of a credentials file."""
-    message = _build_message(key.first_round, key.public_key)
-    for certificate in x509.load_pem_x509_certificates(ca_certificate.encode()):
-        if isinstance(authority_key := certificate.public_key(), ec.EllipticCurvePublicKey):
-            with suppress(InvalidSignature, ValueError):
-                authority_key.verify(bytes.fromhex(key.endorsement), message, ALGORITHM)
-                return True
+    if authority := find_cluster_authority(ca_certificate):
+        message = _build_message(key.first_round, key.public_key)
+        with suppress(InvalidSignature, ValueError):
+            authority.public_key.verify(bytes.fromhex(key.endorsement), message, ALGORITHM)
+            return True
     return False
+
+
+def find_cluster_authority(ca_certificate: str) -> ClusterAuthority | None:
+    """Return the cluster's own authority. The text's other certificates count only for TLS."""
+    with suppress(ValueError):
+        for certificate in x509.load_pem_x509_certificates(ca_certificate.encode()):
+            match = AUTHORITY_SUBJECT_PATTERN.fullmatch(certificate.subject.rfc4514_string())
+            if match and isinstance(key := certificate.public_key(), ec.EllipticCurvePublicKey):
+                return ClusterAuthority(match[1], key)
+    return None
 
 
 def select_public_keys(

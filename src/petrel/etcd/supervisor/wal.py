@@ -196,7 +196,5 @@ def encode_message(fields: tuple[int, ...]) -> bytes:
 
 def encode_varint(value: int) -> bytes:
     return (
-        bytes([value])
-        if value < 0x80
-        else bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
+        bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
     )

@@ -49,6 +49,7 @@ def create_application(services: Services) -> web.Application:
     endpoints = EndpointHandlers(
         services.directory.config.cluster_id, services.peers.registry, services.store, services.keys
     )
+    application.middlewares.append(endpoints.refuse_if_stale)
     application.on_response_prepare.append(endpoints.announce_version)
     router = Router(Authorizer(services.store), authority)
     groups = [*_create_handlers(services), endpoints]

@@ -1,16 +1,28 @@
 """The signed list of endpoints, through which clients follow a change of the nodes."""
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.rounds import list_rounds
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.node_messages import ENDPOINTS_HEADER, EndpointList
 from petrel.rpc.node_list import NodeList, NodeRegistry
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.http.access import PUBLIC
 from petrel.server.http.routes import route
+
+FORK_PATHS = (
+    "/v1/endpoints",
+    "/v1/signing-keys",
+    "/v1/teachers/seen",
+    "/v1/admin/status",
+    "/v1/admin/fork",
+    "/v1/admin/keys",
+)
+"""A stale node serves these too: after a rollback of all disks, they report and resolve it."""
+MAX_VERSION_DIGITS = 18
 
 
 def create_endpoint_list(cluster_id: str, node_list: NodeList) -> EndpointList:
@@ -43,8 +55,8 @@ class EndpointHandlers:
     async def get_endpoints(self) -> EndpointList:
         """The newest endpoints that this node knows. Even a removed node answers."""
         snapshot = self._store.snapshot
-        round_number = max((round_.number for round_ in list_rounds(snapshot)), default=1)
         keys = [generation.signing_key for generation in snapshot.get(records.KEYS) or []][1:]
+        round_number = max([1, *(key.first_round for key in keys)])
         document = replace(self._get_list(), round=round_number, signing_keys=keys)
         return self._keys.sign_document(document)
 
@@ -52,6 +64,22 @@ class EndpointHandlers:
         """Add the list's version to every response, once the nodes have changed."""
         if self._registry.node_list.version > 1:
             response.headers[ENDPOINTS_HEADER] = str(self._get_list().version)
+
+    @web.middleware
+    async def refuse_if_stale(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Refuse a client that knows a change of the nodes of which this node knows nothing."""
+        text = request.headers.get(ENDPOINTS_HEADER)
+        if text and request.path.startswith("/v1/") and not request.path.startswith(FORK_PATHS):
+            if not (text.isascii() and text.isdecimal() and len(text) <= MAX_VERSION_DIGITS):
+                raise InvalidInputError(f"{ENDPOINTS_HEADER} is {text[:40]!r}; expected an integer")
+            if int(text) > (version := self._get_list().version):
+                raise ApiError(
+                    ErrorCode.STALE_NODE,
+                    f"{ENDPOINTS_HEADER} is {text}, but this node has version {version}, so its "
+                    "disk may be from before a change of the nodes. If no other node answers, "
+                    "tell the operator",
+                )
+        return await handler(request)
 
     def _get_list(self) -> EndpointList:
         node_list = self._registry.node_list

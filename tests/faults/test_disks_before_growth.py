@@ -1,0 +1,178 @@
+"""The original nodes return with disks from before `node add`, and recover among themselves."""
+
+import asyncio
+import json
+import shutil
+from contextlib import ExitStack
+
+import msgspec
+import pytest
+
+from petrel.client.state import StateDirectory
+from petrel.client.transport import Transport
+from petrel.protocol.credentials import read_credentials
+from petrel.protocol.errors import PetrelError
+from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.progress import wait_until_resolved
+from tests.faults.history import Operation
+from tests.faults.injectors.partitions import isolate_nodes
+from tests.faults.local_run import run_scenario
+from tests.faults.node_changes import register_node, start_command
+from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
+from tests.faults.testbed.network import drop_packets
+from tests.faults.testbed.node import kill_nodes
+
+pytestmark = pytest.mark.isolated
+
+
+async def grow_cluster(run):
+    """Add two nodes after copying f of the new count of disks. Any other original node is down."""
+    original_nodes = list(run.nodes)
+    await complete_round(run, 1)
+    for node in original_nodes[:2]:
+        with node.pause():
+            node.disk.save_backup()
+    kill_nodes(original_nodes[2:])
+    for node in [await register_node(run) for _ in range(2)]:
+        node.start()
+
+    async def get_problem():
+        operation = await run.recorder.read_as_operator(0, "/v1/admin/nodes")
+        report = json.loads(operation.response) if operation.is_successful else {}
+        is_complete = report.get("fault_tolerance") == len(original_nodes) // 2 + 1
+        return None if is_complete and not report["pending_steps"] else str(report)
+
+    await wait_until_resolved(get_problem)
+    await complete_round(run, 2)
+    return original_nodes, run.nodes[len(original_nodes) :]
+
+
+async def start_branch(run, original_nodes, restart_count=1):
+    """Return once the original nodes serve their old history. No client asks them for it."""
+    kill_nodes([node for node in original_nodes if node.is_running])
+    for node in original_nodes[:2]:
+        node.disk.restore_backup()
+    for index in range(restart_count):
+        kill_nodes(original_nodes if index else [])
+        for node in original_nodes:
+            node.start()
+        await wait_until_ready(run.sender, [node.index for node in original_nodes])
+
+
+async def check_alert(run, branched_nodes):
+    process = await start_command(run, "status")
+    status = json.loads((await process.communicate())[0])
+    assert process.returncode == bool(branched_nodes)
+    assert not any(node["is_diverged"] for node in status["nodes"])
+    alerting_nodes = [node["index"] for node in status["nodes"] if node["branch_directory"]]
+    assert alerting_nodes == [node.index for node in branched_nodes]
+    assert "mv " not in json.dumps(status["problems"])
+
+
+def check_scenario(scenario, tmp_path, node_count):
+    report = run_scenario(scenario, tmp_path, node_count, MANUAL_ROUND_SETTINGS)
+    assert not report.violations, str(report)
+
+
+@pytest.mark.parametrize("restart_count", [1, 3])
+@pytest.mark.parametrize("silence", ["stopped", "partitioned"])
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_current_history_wins_and_the_alert_lasts(tmp_path, node_count, silence, restart_count):
+    """Of five nodes, three hold the branch, so the other two need one of their votes."""
+
+    async def scenario(run):
+        original_nodes, new_nodes = await grow_cluster(run)
+        with ExitStack() as stack:
+            if silence == "stopped":
+                kill_nodes(new_nodes)
+                for node in new_nodes:
+                    stack.callback(node.start)
+            else:
+                stack.enter_context(isolate_nodes(original_nodes, new_nodes))
+            await start_branch(run, original_nodes, restart_count)
+        await wait_until_rejoined(run, original_nodes)
+        await complete_round(run, 3)
+
+        kill_nodes(run.nodes)
+        for node in run.nodes:
+            node.start()
+        await wait_until_ready(run.sender)
+        await check_alert(run, original_nodes)
+        metrics = await run.recorder.read_as_operator(new_nodes[0].index, "/metrics")
+        assert 'petrel_node_diverged{node="0"} 1' in metrics.response
+        for node in original_nodes:
+            branches_path = node.disk.data_directory / "branches"
+            assert list(branches_path.glob("*/etcd/member/snap/db"))
+            shutil.rmtree(branches_path)
+        await check_alert(run, [])
+
+    check_scenario(scenario, tmp_path, node_count)
+
+
+async def wait_until_rejoined(run, nodes):
+    async def get_problem():
+        indices = [n.index for n in nodes if not (n.disk.data_directory / "branches").exists()]
+        return f"nodes {indices} still have the branch" if indices else None
+
+    await wait_until_resolved(get_problem)
+    await wait_until_ready(run.sender)
+
+
+def test_branch_reaches_no_current_member_through_the_etcd_ports(tmp_path):
+    """Only the port that would tell node 0 of the new nodes stays cut."""
+
+    async def scenario(run):
+        [old_node], new_nodes = await grow_cluster(run)
+        links = [
+            (source.index, target.index, range(port, port + 1))
+            for node in new_nodes
+            for source, target in ((old_node, node), (node, old_node))
+            for port in [target.address.peer_port]
+        ]
+        with drop_packets(links):
+            with isolate_nodes([old_node], new_nodes):
+                await start_branch(run, [old_node], 2)
+            run.deployment.removed_nodes.add(old_node.index)
+            # Longer than the retransmission timeout of the connections that the partition held.
+            await asyncio.sleep(20)
+            await complete_round(run, 3)
+            kill_nodes(new_nodes)
+        for node in new_nodes:
+            node.start()
+        await wait_until_rejoined(run, [old_node])
+        run.deployment.removed_nodes.clear()
+        await complete_round(run, 4)
+
+    check_scenario(scenario, tmp_path, 1)
+
+
+def test_client_that_knows_the_new_nodes_gets_nothing_from_the_branch(tmp_path):
+    async def scenario(run):
+        credentials = read_credentials(run.cluster_directory / "admin.toml")
+        credentials = msgspec.structs.replace(
+            credentials, token=run.deployment.site_tokens["site-0"]
+        )
+
+        def read_latest_version():
+            state = StateDirectory(tmp_path / "state")
+            with Transport(credentials, retry_seconds=1, state=state) as transport:
+                body = transport.send_request("GET", "/v1/teachers/latest").body
+                return json.loads(body)["version"], transport.endpoint_store.version
+
+        [old_node], new_nodes = await grow_cluster(run)
+        assert await asyncio.to_thread(read_latest_version) == (2, 3)
+        kill_nodes(new_nodes)
+        await start_branch(run, [old_node])
+        with pytest.raises(PetrelError, match="stale_node"):
+            await asyncio.to_thread(read_latest_version)
+        for method, path in (("PUT", "/v1/rounds/2/upload"), ("GET", "/v1/teachers/1/codes")):
+            operation = await run.recorder.send_request(
+                Operation("other", "site-0", 0, method, path), {"Petrel-Endpoints-Version": "3"}
+            )
+            assert (operation.status, operation.error_code) == (503, "stale_node")
+        for node in new_nodes:
+            node.start()
+        await wait_until_rejoined(run, [old_node])
+        assert await asyncio.to_thread(read_latest_version) == (2, 3)
+
+    check_scenario(scenario, tmp_path, 1)
