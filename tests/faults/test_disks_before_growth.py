@@ -14,11 +14,11 @@ from petrel.protocol.credentials import read_credentials
 from petrel.protocol.errors import PetrelError
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
+from tests.faults.clients.workload import Workload
 from tests.faults.history import Operation
 from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
 from tests.faults.node_changes import register_node, start_command
-from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
 from tests.faults.testbed.network import drop_packets
 from tests.faults.testbed.node import kill_nodes
 
@@ -28,7 +28,9 @@ pytestmark = pytest.mark.isolated
 async def grow_cluster(run):
     """Add two nodes after copying f of the new count of disks. Any other original node is down."""
     original_nodes = list(run.nodes)
-    await complete_round(run, 1)
+    run.recorder.endpoints_version = 0
+    Workload(run.sender).start()
+    await run.require_publication(1)
     for node in original_nodes[:2]:
         with node.pause():
             node.disk.save_backup()
@@ -43,12 +45,12 @@ async def grow_cluster(run):
         return None if is_complete and not report["pending_steps"] else str(report)
 
     await wait_until_resolved(get_problem)
-    await complete_round(run, 2)
+    await run.require_publication(run.progress.open_round + 1)
     return original_nodes, run.nodes[len(original_nodes) :]
 
 
 async def start_branch(run, original_nodes, restart_count=1):
-    """Return once the original nodes serve their old history. No client asks them for it."""
+    """Return once the original nodes are ready with their old history, while the sites go on."""
     kill_nodes([node for node in original_nodes if node.is_running])
     for node in original_nodes[:2]:
         node.disk.restore_backup()
@@ -70,7 +72,7 @@ async def check_alert(run, branched_nodes):
 
 
 def check_scenario(scenario, tmp_path, node_count):
-    report = run_scenario(scenario, tmp_path, node_count, MANUAL_ROUND_SETTINGS)
+    report = run_scenario(scenario, tmp_path, node_count)
     assert not report.violations, str(report)
 
 
@@ -91,7 +93,7 @@ def test_current_history_wins_and_the_alert_lasts(tmp_path, node_count, silence,
                 stack.enter_context(isolate_nodes(original_nodes, new_nodes))
             await start_branch(run, original_nodes, restart_count)
         await wait_until_rejoined(run, original_nodes)
-        await complete_round(run, 3)
+        await run.require_publication(run.progress.open_round + 1)
 
         kill_nodes(run.nodes)
         for node in run.nodes:
@@ -132,16 +134,14 @@ def test_branch_reaches_no_current_member_through_the_etcd_ports(tmp_path):
         with drop_packets(links):
             with isolate_nodes([old_node], new_nodes):
                 await start_branch(run, [old_node], 2)
-            run.deployment.removed_nodes.add(old_node.index)
             # Longer than the retransmission timeout of the connections that the partition held.
             await asyncio.sleep(20)
-            await complete_round(run, 3)
+            await run.require_publication(run.progress.open_round + 1)
             kill_nodes(new_nodes)
         for node in new_nodes:
             node.start()
         await wait_until_rejoined(run, [old_node])
-        run.deployment.removed_nodes.clear()
-        await complete_round(run, 4)
+        await run.require_publication(run.progress.open_round + 1)
 
     check_scenario(scenario, tmp_path, 1)
 
@@ -153,26 +153,25 @@ def test_client_that_knows_the_new_nodes_gets_nothing_from_the_branch(tmp_path):
             credentials, token=run.deployment.site_tokens["site-0"]
         )
 
-        def read_latest_version():
+        def read_latest_teacher():
             state = StateDirectory(tmp_path / "state")
             with Transport(credentials, retry_seconds=1, state=state) as transport:
-                body = transport.send_request("GET", "/v1/teachers/latest").body
-                return json.loads(body)["version"], transport.endpoint_store.version
+                return json.loads(transport.send_request("GET", "/v1/teachers/latest").body)
 
         [old_node], new_nodes = await grow_cluster(run)
-        assert await asyncio.to_thread(read_latest_version) == (2, 3)
+        version = (await asyncio.to_thread(read_latest_teacher))["version"]
         kill_nodes(new_nodes)
         await start_branch(run, [old_node])
         with pytest.raises(PetrelError, match="stale_node"):
-            await asyncio.to_thread(read_latest_version)
+            await asyncio.to_thread(read_latest_teacher)
         for method, path in (("PUT", "/v1/rounds/2/upload"), ("GET", "/v1/teachers/1/codes")):
             operation = await run.recorder.send_request(
-                Operation("other", "site-0", 0, method, path), {"Petrel-Endpoints-Version": "3"}
+                Operation("other", "site-0", 0, method, path)
             )
             assert (operation.status, operation.error_code) == (503, "stale_node")
         for node in new_nodes:
             node.start()
         await wait_until_rejoined(run, [old_node])
-        assert await asyncio.to_thread(read_latest_version) == (2, 3)
+        assert (await asyncio.to_thread(read_latest_teacher))["version"] >= version
 
     check_scenario(scenario, tmp_path, 1)

@@ -22,6 +22,7 @@ EXPECTED_ERROR_CODES = {
     "rate_limited",
     "round_closed",
     "round_not_open",
+    "stale_node",
     "too_few_uploads",
     "unavailable",
     "upload_not_found",

@@ -14,6 +14,7 @@ from tests.faults.history import History, Operation
 from tests.faults.predictions import Upload
 
 OPERATOR = "operator"
+ENDPOINTS_HEADER = "Petrel-Endpoints-Version"
 REQUEST_TIMEOUT_SECONDS = 30
 """Longer than a pause, so that the late responses of a resumed node are recorded."""
 
@@ -23,6 +24,8 @@ class Recorder:
         self.deployment = deployment
         self.history = history
         self.progress = Progress()
+        self.endpoints_version = None
+        """The highest one announced, which each request presents. None presents nothing."""
         self.ssl_context = ssl.create_default_context(cadata=deployment.ca_certificate)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self.ssl_context, limit=0),
@@ -38,6 +41,8 @@ class Recorder:
         url = self.deployment.endpoints[operation.node_index] + operation.path
         tokens = {OPERATOR: self.deployment.admin_token, **self.deployment.site_tokens}
         headers = {"Authorization": f"Bearer {tokens[operation.site]}", **(headers or {})}
+        if self.endpoints_version:
+            headers[ENDPOINTS_HEADER] = str(self.endpoints_version)
         operation.started_at = time.monotonic()
         try:
             async with self._session.request(
@@ -54,6 +59,9 @@ class Recorder:
 
     def _record_response(self, operation, response, body):
         operation.status = response.status
+        if self.endpoints_version is not None:
+            announced_version = int(response.headers.get(ENDPOINTS_HEADER, 0))
+            self.endpoints_version = max(self.endpoints_version, announced_version)
         operation.round_state = response.headers.get("Petrel-Round-State")
         if operation.kind == "download" and operation.is_successful:
             operation.response = self.history.add_file(body)
