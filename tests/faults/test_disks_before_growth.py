@@ -121,7 +121,7 @@ async def wait_until_rejoined(run, nodes):
 
 
 def test_branch_reaches_no_current_member_through_the_etcd_ports(tmp_path):
-    """Only the port that would tell node 0 of the new nodes stays cut."""
+    """Only the port that would tell node 0 of the new nodes is cut."""
 
     async def scenario(run):
         [old_node], new_nodes = await grow_cluster(run)
@@ -132,11 +132,8 @@ def test_branch_reaches_no_current_member_through_the_etcd_ports(tmp_path):
             for port in [target.address.peer_port]
         ]
         with drop_packets(links):
-            with isolate_nodes([old_node], new_nodes):
-                await start_branch(run, [old_node], 2)
-            # Longer than the retransmission timeout of the connections that the partition held.
-            await asyncio.sleep(20)
-            await run.require_publication(run.progress.open_round + 1)
+            await start_branch(run, [old_node], 2)
+            await run.require_publication(run.progress.open_round + 2)
             kill_nodes(new_nodes)
         for node in new_nodes:
             node.start()

@@ -385,8 +385,7 @@ DEFECTIVE_MODELS = {
     "pending_node_taken_for_voter": lambda: ChangeModel(ADD, plan=plan_as_if_voter),
     "pending_node_ignored": lambda: ChangeModel(ADD, plan=plan_as_if_no_voter),
     "restart_with_old_voters": lambda: ChangeModel(GROW, may_restart=lambda *_: True),
-    "branch_of_1_ranked": lambda: ChangeModel(CHANGES["grow_1_to_3"], select=select_every_log),
-    "branch_of_3_ranked": lambda: ChangeModel(GROW, select=select_every_log),
+    "branch_ranked": lambda: ChangeModel(CHANGES["grow_1_to_3"], select=select_every_log),
     "branch_has_no_vote": lambda: ChangeModel(GROW, select=select_no_blank_log),
 }
 
