@@ -3,11 +3,13 @@
 import asyncio
 import json
 import shutil
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import msgspec
 import pytest
 
+from petrel import Client
+from petrel.client.errors import HistoryForkError
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials
@@ -18,11 +20,20 @@ from tests.faults.clients.workload import Workload
 from tests.faults.history import Operation
 from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
-from tests.faults.node_changes import register_node, start_command
+from tests.faults.node_changes import register_node, run_command, start_command
 from tests.faults.testbed.network import drop_packets
 from tests.faults.testbed.node import kill_nodes
 
 pytestmark = pytest.mark.isolated
+
+
+class ScenarioFinishedError(Exception):
+    """Skips the final reads, which expect every version."""
+
+
+def get_site_credentials(run):
+    credentials = read_credentials(run.cluster_directory / "admin.toml")
+    return msgspec.structs.replace(credentials, token=run.deployment.site_tokens["site-0"])
 
 
 async def grow_cluster(run):
@@ -145,14 +156,9 @@ def test_branch_reaches_no_current_member_through_the_etcd_ports(tmp_path):
 
 def test_client_that_knows_the_new_nodes_gets_nothing_from_the_branch(tmp_path):
     async def scenario(run):
-        credentials = read_credentials(run.cluster_directory / "admin.toml")
-        credentials = msgspec.structs.replace(
-            credentials, token=run.deployment.site_tokens["site-0"]
-        )
-
         def read_latest_teacher():
             state = StateDirectory(tmp_path / "state")
-            with Transport(credentials, retry_seconds=1, state=state) as transport:
+            with Transport(get_site_credentials(run), retry_seconds=1, state=state) as transport:
                 return json.loads(transport.send_request("GET", "/v1/teachers/latest").body)
 
         [old_node], new_nodes = await grow_cluster(run)
@@ -172,3 +178,30 @@ def test_client_that_knows_the_new_nodes_gets_nothing_from_the_branch(tmp_path):
         assert (await asyncio.to_thread(read_latest_teacher))["version"] >= version
 
     check_scenario(scenario, tmp_path, 1)
+
+
+def test_acknowledged_return_to_the_old_disk_serves_clients_that_knew_the_new_nodes(tmp_path):
+    """The operator gives up the later rounds, so this checks the site, not the history."""
+
+    async def scenario(run):
+        def read_endpoints_version():
+            with Client(get_site_credentials(run), state_directory=tmp_path / "state") as client:
+                client.transport.retry_seconds = 1
+                client.get_current_round()
+                with suppress(HistoryForkError):
+                    client.get_latest_teacher()
+                return client.transport.endpoint_store.version
+
+        [old_node], new_nodes = await grow_cluster(run)
+        await run.sender.cancel_tasks()
+        assert await asyncio.to_thread(read_endpoints_version) == 3
+        kill_nodes(new_nodes)
+        await start_branch(run, [old_node])
+        with pytest.raises(PetrelError, match="stale_node"):
+            await asyncio.to_thread(read_endpoints_version)
+        await run_command(run, "teacher", "acknowledge-fork", "--yes")
+        assert await asyncio.to_thread(read_endpoints_version) > 3
+        raise ScenarioFinishedError
+
+    with pytest.raises(ScenarioFinishedError):
+        run_scenario(scenario, tmp_path, 1)

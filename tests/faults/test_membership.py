@@ -8,6 +8,7 @@ import random
 import resource
 import signal
 import subprocess
+import time
 
 import psutil
 import pytest
@@ -187,8 +188,14 @@ async def test_leader_with_a_slow_disk_hands_over(tmp_path, monkeypatch):
             SlowDiskDetector, "_time_sync", lambda self: float(self._probe_path == slow_path)
         )
         await cluster.wait_until(lambda: cluster.supervisors[slow_index].has_slow_disk)
-        while await find_leader_index() in (None, slow_index):
-            await asyncio.sleep(0.1)
+        assert [i for i, node in cluster.supervisors.items() if node.has_slow_disk] == [slow_index]
+        processes = [cluster.find_etcd_process(index) for index in cluster.indices]
+        deadline = time.monotonic() + 60
+        while await find_leader_index() in (None, slow_index) and time.monotonic() < deadline:
+            await cluster.write_receipts(slow_index, 1)
+        assert await find_leader_index() in set(cluster.indices) - {slow_index}
+        await cluster.check_receipts()
+        assert [cluster.find_etcd_process(index) for index in cluster.indices] == processes
         monkeypatch.setattr(SlowDiskDetector, "_time_sync", lambda self: 1.0)
         supervisors = cluster.supervisors.values()
         await cluster.wait_until(lambda: not any(node.has_slow_disk for node in supervisors))

@@ -51,6 +51,7 @@ class MemberCluster:
         self._context = self.certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self.clients = [EtcdClient(node.etcd_client_url, self._context) for node in self.nodes]
         self.supervisors = {}
+        self.registries = {}
         self.receipts = {}
         self._tasks = {}
         self._paused_indices = set()
@@ -95,10 +96,11 @@ class MemberCluster:
 
     def start(self, *indices):
         for index in indices:
+            self.registries[index] = self.create_registry(index)
             self.supervisors[index] = MemberSupervisor(
                 "test",
                 index,
-                self.create_registry(index),
+                self.registries[index],
                 "127.0.0.1",
                 self.certificates,
                 self.get_etcd_path(index).parent,
@@ -208,13 +210,18 @@ class MemberCluster:
 
             await retry_request(check_node)
 
-    async def list_members(self, index):
+    @contextlib.asynccontextmanager
+    async def open_admin(self, index):
         admin = EtcdAdmin(self.create_registry(index), index, self._context)
         try:
-            await retry_request(admin.commit_barrier)
-            return await retry_request(admin.list_members)
+            yield admin
         finally:
             await admin.close()
+
+    async def list_members(self, index):
+        async with self.open_admin(index) as admin:
+            await retry_request(admin.commit_barrier)
+            return await retry_request(admin.list_members)
 
     async def get_voter_ids(self, index):
         members = await self.list_members(index)

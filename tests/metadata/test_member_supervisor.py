@@ -8,8 +8,11 @@ from pathlib import Path
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from petrel.etcd.supervisor.etcd_binary import EtcdBinaryError, find_etcd_binary
+from petrel.etcd.supervisor.member_directory import MemberDirectory
+from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
 from petrel.protocol.errors import ApiError, ErrorCode
 from tests.metadata.member_cluster import MemberCluster
 
@@ -131,3 +134,19 @@ async def test_etcd_dies_when_its_parent_is_killed(tmp_path):
 def test_missing_configured_binary_is_an_error(tmp_path):
     with pytest.raises(EtcdBinaryError, match="is not an executable file"):
         find_etcd_binary(str(tmp_path / "etcd"))
+
+
+async def test_list_of_release_0_2_0_gets_the_recoveries_of_its_history(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        await cluster.kill(0)
+        cluster.start(0)
+        await cluster.wait_until_serving()
+        registry = cluster.registries[0]
+        old_list = replace(registry.node_list, version=2, log_index=1)
+        async with cluster.open_admin(0) as admin:
+            assert await admin.swap_record((0, 0), ReplacementRecord(), old_list)
+        await registry.adopt_list(old_list)
+        await cluster.wait_until(lambda: registry.node_list.version == 3)
+        history = MemberDirectory(cluster.get_etcd_path(0), tmp_path / "token").read_history()
+        assert registry.node_list.recovery_ids == (history[1].recovery_id,)
+        await cluster.write_receipts(0)

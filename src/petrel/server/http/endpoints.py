@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.high_water_marks import get_last_lost_round
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.node_messages import ENDPOINTS_HEADER, EndpointList
 from petrel.rpc.node_list import NodeList, NodeRegistry
@@ -25,8 +26,11 @@ FORK_PATHS = (
 MAX_VERSION_DIGITS = 18
 
 
-def create_endpoint_list(cluster_id: str, node_list: NodeList) -> EndpointList:
-    """A node is listed from `active` on and retired from `drained` on, and never goes back."""
+def create_endpoint_list(cluster_id: str, node_list: NodeList, base_version: int) -> EndpointList:
+    """A node is listed from `active` on and retired from `drained` on, and never goes back.
+
+    Only a restore or an acknowledged fork takes that back, and each raises `base_version`.
+    """
     listed_nodes = node_list.select_nodes("active", "draining")
     retired_nodes = node_list.select_nodes("drained", "demoting", "removed")
     endpoints, retired_endpoints = (
@@ -35,7 +39,7 @@ def create_endpoint_list(cluster_id: str, node_list: NodeList) -> EndpointList:
     )
     return EndpointList(
         cluster_id,
-        len(listed_nodes) + 2 * len(retired_nodes),
+        base_version + len(listed_nodes) + 2 * len(retired_nodes),
         endpoints,
         [endpoint for endpoint in retired_endpoints if endpoint not in endpoints],
     )
@@ -49,7 +53,7 @@ class EndpointHandlers:
         self._registry = registry
         self._store = store
         self._keys = keys
-        self._cached: tuple[NodeList, EndpointList] | None = None
+        self._cached: tuple[NodeList, int, EndpointList] | None = None
 
     @route("GET", "/v1/endpoints", PUBLIC)
     async def get_endpoints(self) -> EndpointList:
@@ -62,7 +66,7 @@ class EndpointHandlers:
 
     async def announce_version(self, _: web.Request, response: web.StreamResponse) -> None:
         """Add the list's version to every response, once the nodes have changed."""
-        if self._registry.node_list.version > 1:
+        if self._registry.node_list.version > 1 or get_last_lost_round(self._store.snapshot):
             response.headers[ENDPOINTS_HEADER] = str(self._get_list().version)
 
     @web.middleware
@@ -82,7 +86,7 @@ class EndpointHandlers:
         return await handler(request)
 
     def _get_list(self) -> EndpointList:
-        node_list = self._registry.node_list
-        if self._cached is None or self._cached[0] is not node_list:
-            self._cached = node_list, create_endpoint_list(self._cluster_id, node_list)
-        return self._cached[1]
+        node_list, base = self._registry.node_list, get_last_lost_round(self._store.snapshot)
+        if self._cached is None or self._cached[0] is not node_list or self._cached[1] != base:
+            self._cached = node_list, base, create_endpoint_list(self._cluster_id, node_list, base)
+        return self._cached[2]
