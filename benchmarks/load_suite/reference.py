@@ -40,6 +40,7 @@ class ReferenceFinding:
     window: tuple[int, int]
     step: int
     precision: int
+    outlier_step: int
     sample_noise: Callable[[int], Integers]
     """Takes the index of a pass, and returns one sample per image."""
 
@@ -95,9 +96,16 @@ class ReferenceFinding:
         total_weights = np.maximum(np.einsum("i,ij->j", self.weights, self.votes != NAN_CODE), 1)
         max_change = MAX_WEIGHT * sum(self.window)
         shifts = _divide_rounding(8 * released * max_change, sensitivities * total_weights)
-        moves = step * shifts.clip(-8 * sum(self.window), 8 * sum(self.window))
-        moves += min(step // 2, 64) * (8 * _divide_rounding(centers, 8) - centers)
-        return np.asarray(np.clip(centers + _divide_rounding(moves, 64), 0, 8 * MAX_CODE))
+        steps = np.full(len(centers), step)
+        if pass_index == 0:
+            radii = np.where(released < 0, *self.window)
+            faulty_pulls = self.fault_budget * sensitivities * radii // sum(self.window)
+            excesses = (np.abs(released) - faulty_pulls - 1792).clip(0, SIGMA)
+            steps += max(self.outlier_step - step, 0) * excesses // SIGMA
+        moves = steps * shifts.clip(-8 * sum(self.window), 8 * sum(self.window))
+        moves += np.minimum(steps // 2, 64) * (8 * _divide_rounding(centers, 8) - centers)
+        distances = np.sign(moves) * _divide_rounding(np.abs(moves), 64)
+        return np.asarray(np.clip(centers + distances, 0, 8 * MAX_CODE))
 
     def _release_pulls(
         self, centers: Integers, radii: tuple[int, int], precision: int, pass_index: int

@@ -144,7 +144,7 @@ def test_family_that_is_larger_than_the_fault_budget_keeps_its_weight():
 def test_less_skilled_sites_weigh_less_and_a_copy_of_the_consensus_gains_little():
     signal, logits = generate_logits(600, 2000)
     rng = np.random.default_rng(1)
-    logits[:100] += rng.normal(0, 2, (100, 2000))
+    logits[:100] += rng.normal(0, 4, (100, 2000))
     logits[100:110] = signal + rng.normal(0, 0.1, (10, 2000))
 
     statistics = analyze(create_inputs(600), encode_logits(logits))

@@ -5,12 +5,14 @@ and never reduces the fault budget, so the guarantee of `release` holds even if 
 """
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from math import sqrt
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation import tracking, weighting
+from petrel.aggregation.alignment import SiteVotes, align_centers
 from petrel.aggregation.calibration import Calibration, estimate_deviation, fit_calibration
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
@@ -25,7 +27,7 @@ from petrel.aggregation.reference_labels import (
 )
 from petrel.aggregation.release import Tile
 from petrel.aggregation.secret_weights import draw_secret_factors
-from petrel.aggregation.state import State, round_centers
+from petrel.aggregation.state import CENTER_BITS, State, round_centers
 from petrel.aggregation.statistics import (
     MAX_WEIGHT,
     SITE_DTYPE,
@@ -35,11 +37,14 @@ from petrel.aggregation.statistics import (
     SiteStatistics,
 )
 from petrel.aggregation.windows import SampledVotes, Window
-from petrel.protocol.codes import Codes
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_VOTE_SHARE = 1 / 8
 MIN_CORRELATION = 0.15
+RANGE_QUANTILES, RANGE_INTERVAL_COUNT = (0.023, 0.988), 9
+"""The evenly spaced levels of 4-bit votes span about these quantiles of a site's scores."""
+ROUNDING_MARGIN = 1.3
 
 
 @dataclass(frozen=True)
@@ -112,18 +117,7 @@ def analyze_finding(
     sites["group"][inputs.is_limited[:, 0] & (priors > 0)] = Group.CONCENTRATED
     sites["category"][:, 0] = categories
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
-    sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
-
-    tile = Tile(
-        inputs, SiteStatistics(sites, []), sample.votes[:, None], calibrated.tables[:, None]
-    )
-    parameters = tracking.choose_parameters(
-        tile,
-        sample.parent_state,
-        calibrated.centers,
-        calibrated.deviation,
-        get_update_precision(version),
-    )
+    parameters = _align_finding(inputs, version, sample, scores, sites, calibration, calibrated)
     return SiteStatistics(sites, [parameters]).to_bytes()
 
 
@@ -218,7 +212,7 @@ def _calibrate_sites(
 ) -> Calibration | None:
     """Return None if no vote may count."""
     fit, priors, _, rejected_weights = screening
-    if not priors.any():
+    if not (priors * scores.vote_shares).any():
         return None
     is_enabled = inputs.settings.enable_calibration
     calibration = fit_calibration(fit, priors, is_enabled)
@@ -257,6 +251,64 @@ def _apply_calibration(
     deviation = estimate_deviation(sampled, calibration.deviation)
     window = tracking.choose_window(inputs, len(voters.rows), deviation)
     return _CalibratedSample(tables, deviation, window, sampled.locate_centers(window))
+
+
+def _align_finding(
+    inputs: RoundInputs,
+    version: int,
+    sample: FindingSample,
+    scores: StandardScores,
+    sites: NDArray[Any],
+    calibration: Calibration,
+    calibrated: _CalibratedSample,
+) -> FindingParameters:
+    """Set the gains and offsets of the weighted `sites`, and choose the window and the steps."""
+    rows, levels = np.flatnonzero(sites["prior"]), sample.get_levels()
+    rounding = 0.0 if sample.levels is None else _estimate_rounding(calibrated.centers)
+    site_votes = SiteVotes(
+        sample.votes[rows],
+        levels[rows],
+        scores.compute_mean_probabilities()[rows],
+        calibration.consensus,
+        calibration.importances,
+        (rounding / CODES_PER_LOGIT) ** 2,
+    )
+    has_quorum = len(rows) >= inputs.trusted_vote_counts[0]
+    gains, offsets = calibration.gains, calibration.offsets
+
+    def build_tile() -> Tile:
+        sites["gain"][:, 0], sites["offset"][:, 0] = gains, offsets
+        statistics = SiteStatistics(sites, [])
+        tables = statistics.build_tables(levels[:, None])
+        return Tile(inputs, statistics, sample.votes[:, None], tables)
+
+    def align_votes(centers: Integers, window: Window) -> Integers:
+        nonlocal gains, offsets
+        centers = tracking.refine_centers(build_tile(), centers, window)
+        if not (has_quorum and inputs.settings.enable_calibration):
+            return centers
+        gain, offset = align_centers(
+            site_votes, centers, sample.parent_state, calibration.sharpening
+        )
+        gains, offsets = gain * gains, gain * offsets + offset
+        aligned = np.rint(gain * centers + offset * (1 << CENTER_BITS))
+        return np.asarray(aligned.clip(0, MAX_CODE << CENTER_BITS), np.int32)
+
+    centers = align_votes(calibrated.centers, calibrated.window)
+    move = tracking.measure_move(centers, sample.parent_state, calibrated.deviation)
+    window = tracking.widen_window(inputs, calibrated.window, calibrated.deviation, move)
+    if window != calibrated.window:
+        centers = align_votes(centers, window)
+    scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
+    precision = get_update_precision(version)
+    steps = tracking.choose_steps(build_tile(), centers, window, scatter, move, precision)
+    return FindingParameters(window, steps[0], precision, steps[1])
+
+
+def _estimate_rounding(centers: Integers) -> float:
+    """Return the standard deviation of a 4-bit vote's rounding error, in codes."""
+    lowest, highest = np.quantile(centers / (1 << CENTER_BITS), RANGE_QUANTILES)
+    return float((highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12))
 
 
 def _round_weights(secret: bytes, inputs: RoundInputs, weights: Doubles) -> Doubles:

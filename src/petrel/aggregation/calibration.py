@@ -13,6 +13,8 @@ from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, get_decoding_table
 
 MAX_SHARPENING = 1.6
+CONVERGED_CORRELATION = 0.9
+"""Sharpening ends at this correlation, so it cannot compound while the sites distill."""
 MAX_SCALE_RATIO = 2
 """A site keeps its scale within this factor of the median, because it reflects its skill."""
 MIN_TEACHER_DEVIATION_LOGITS = 0.3
@@ -31,8 +33,11 @@ class Calibration:
     offsets: Doubles
     deviation: float
     """The median site's distance from its regression line on the consensus, in calibrated codes."""
+    consensus: Doubles
     importances: Doubles
     """[image]: integers, proportional to p (1 - p) at the typical site's probability p."""
+    sharpening: float
+    """The factor in `gains` that undoes the shrinkage from combining."""
 
 
 def compute_quantile(values: Doubles, weights: NDArray[np.integer], share: float = 0.5) -> float:
@@ -48,24 +53,25 @@ def fit_calibration(
     """The targets are medians with `weights`. If not `is_enabled`, every logit keeps its value.
 
     The level is measured where logits matter most. Combining votes cancels their independent
-    errors, which shrinks the scale by the typical correlation; the target scale undoes that.
+    errors, which shrinks the scale by the typical correlation; sharpening undoes most of that.
     """
     scale = compute_quantile(fit.scales, weights)
     typical_logits = compute_quantile(fit.intercepts, weights) + scale * fit.consensus
     importances = _compute_importances(typical_logits)
     gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
+    correlation = max(compute_quantile(fit.correlations, weights), 1 / 8)
+    sharpening = min(max(CONVERGED_CORRELATION / correlation, 1), MAX_SHARPENING)
     if is_enabled:
         levels = fit.intercepts + fit.slopes * (importances @ fit.consensus / importances.sum())
-        correlation = max(compute_quantile(fit.correlations, weights), 1 / 8)
-        target_scale = scale * min(MAX_SHARPENING, 1 / correlation)
         min_scale = MIN_TEACHER_DEVIATION_LOGITS / max(fit.consensus.std(), 1) / correlation
         ratios = (fit.scales / scale).clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO)
-        gains = max(target_scale, min_scale) * ratios / fit.scales
+        gains = max(sharpening * scale, min_scale) * ratios / fit.scales
         offsets = compute_quantile(levels, weights) - gains * levels
     gains, offsets = gains * CODES_PER_LOGIT, (offsets - MIN_LOGIT) * CODES_PER_LOGIT
     unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))
     deviations = gains * fit.scales * fit.consensus.std() * unexplained
-    return Calibration(gains, offsets, compute_quantile(deviations, weights), importances)
+    deviation = compute_quantile(deviations, weights)
+    return Calibration(gains, offsets, deviation, fit.consensus, importances, sharpening)
 
 
 def estimate_deviation(sampled: SampledVotes, typical_deviation: float) -> float:

@@ -85,9 +85,9 @@ class StandardScores:
         centers = self.locate_consensus(self._votes, weights)
         consensus = centers.astype(np.float64) - (MEAN_SCORE << CENTER_BITS)
         powers = np.stack([consensus, consensus**2], axis=1)
-        abstained = _multiply_exactly(self._scores == NAN_CODE, powers)
+        abstained = multiply_exactly(self._scores == NAN_CODE, powers)
         means, squares = (powers.sum(axis=0) - abstained).T / self._divisors
-        products = _multiply_exactly(self._scores, consensus) - NAN_CODE * abstained[:, 0]
+        products = multiply_exactly(self._scores, consensus) - NAN_CODE * abstained[:, 0]
         deviations = np.sqrt(np.maximum(squares - means**2, 1))
         score_means, score_deviations = self._score_moments
         score_deviations = np.maximum(score_deviations, 1)
@@ -134,7 +134,7 @@ class StandardScores:
         return means, np.sqrt((shares * np.square(values - means[:, None])).sum(axis=1))
 
 
-def _multiply_exactly(matrix: NDArray[np.uint8 | np.bool_], integers: Doubles) -> Doubles:
+def multiply_exactly(matrix: NDArray[np.uint8 | np.bool_], integers: Doubles) -> Doubles:
     """Convert a few rows at a time, which keeps them in the cache."""
     starts = range(0, len(matrix), BLOCK_ROW_COUNT)
     return np.concatenate(

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 
 from petrel.protocol.aggregation_settings import AggregationSettings
 
-ALGORITHM_VERSION = 3
-COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3)
+ALGORITHM_VERSION = 4
+COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4)
 """Versions whose rounds this release can finish. It finishes all of them with its own rule."""
 BUDGET_CONFIDENCE = Fraction(99, 100)
 VOTES_PER_LIKELY_FAULT = Fraction(8, 3)

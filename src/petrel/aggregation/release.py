@@ -29,10 +29,11 @@ from petrel.aggregation.statistics import MAX_WEIGHT, FindingVoters, SiteStatist
 from petrel.aggregation.windows import Window
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import Codes
-from petrel.protocol.noise_schedule import FIRST_RELEASE_PRECISION
+from petrel.protocol.noise_schedule import FIRST_RELEASE_PRECISION, SIGMA
 from petrel.protocol.votes import ABSTENTION, get_votes
 
 GUARD_DIVISOR = 8
+OUTLIER_NOISE = SIGMA * 7 // 4
 
 
 @dataclass(frozen=True)
@@ -159,9 +160,10 @@ def combine_shard(
 
     is_retested = is_unverified & is_updated & (inputs.round_number % support.RETEST_PERIOD == 0)
     pulls = tile.substitute_support(pulls, centers, is_retested)
-    released, shifts = mechanism.add_noise(pulls, 0, [finding.precision for finding in findings])
+    precisions = [finding.precision for finding in findings]
+    released, shifts, sensitivities = mechanism.add_noise(pulls, 0, precisions)
     tiers += is_retested & (released >= support.RETEST_THRESHOLD)
-    steps = np.array([finding.step for finding in findings], np.int32)[:, None]
+    steps = _choose_steps(tile, released, sensitivities)
     is_moved = is_updated & ~is_retested
     centers = np.where(is_moved, windows.move_centers(centers, shifts, steps), centers)
     if is_first_release.any():
@@ -188,8 +190,10 @@ class _Mechanism:
 
     def add_noise(
         self, pulls: Pulls, pass_index: int, precisions: Sequence[int]
-    ) -> tuple[NDArray[np.int64], Integers]:
-        """Return the released integers, and the mean clipped distances that they estimate."""
+    ) -> tuple[NDArray[np.int64], Integers, NDArray[np.int64]]:
+        """Return the released integers, the mean clipped distances that they estimate, and their
+        sensitivities.
+        """
         image_count, finding_count = self.state_shape
         first_cell_index = self.first_image_index * finding_count
         samples = noise.sample_noise(
@@ -205,7 +209,25 @@ class _Mechanism:
             sensitivities * np.maximum(pulls.total_weights, 1),
         )
         widths = pulls.max_changes // MAX_WEIGHT << CENTER_BITS
-        return released, shifts.clip(-widths, widths).astype(np.int32)
+        return released, shifts.clip(-widths, widths).astype(np.int32), sensitivities
+
+
+def _choose_steps(
+    tile: Tile, released: NDArray[np.int64], sensitivities: NDArray[np.int64]
+) -> Integers:
+    """Return each cell's step. It rises to the outlier step where the `released` pull is an outlier.
+
+    The sample misses a change on few images. A cell's own pull shows it once it exceeds the most
+    that the fault budget can add, plus the noise.
+    """
+    steps, outlier_steps, lower_radii, upper_radii = np.array(
+        [(f.step, max(f.step, f.outlier_step), *f.window) for f in tile.statistics.findings]
+    ).T[..., None]
+    budgets = np.array(tile.inputs.fault_budgets)[:, None]
+    radii = np.where(released < 0, lower_radii, upper_radii)
+    faulty_pulls = sensitivities * budgets * radii // (lower_radii + upper_radii)
+    excesses = (np.abs(released) - faulty_pulls - OUTLIER_NOISE).clip(0, SIGMA)
+    return np.asarray(steps + (outlier_steps - steps) * excesses // SIGMA, np.int32)
 
 
 def _search_centers(tile: Tile, mechanism: _Mechanism, is_tested: Mask) -> tuple[Integers, Mask]:
@@ -224,16 +246,16 @@ def _search_centers(tile: Tile, mechanism: _Mechanism, is_tested: Mask) -> tuple
         pulls = tile.compute_pulls(centers, sign_windows, statistics.prior_voters)
         is_omitted = is_tested & (stride == windows.BISECTION_STRIDES[-1])
         pulls.sums[is_omitted] = 0
-        released, _ = mechanism.add_noise(pulls, next(pass_indices), precisions)
+        released, *_ = mechanism.add_noise(pulls, next(pass_indices), precisions)
         centers = np.where(is_omitted, centers, windows.bisect_centers(centers, released, stride))
     for step in windows.REFINEMENT_STEPS:
         pulls = tile.compute_pulls(centers, finding_windows, statistics.voters)
-        _, shifts = mechanism.add_noise(pulls, next(pass_indices), precisions)
+        _, shifts, _ = mechanism.add_noise(pulls, next(pass_indices), precisions)
         centers = windows.move_centers(centers, shifts, step)
     if not is_tested.any():
         return centers, is_tested
     pulls = tile.substitute_support(replace(pulls, sums=0 * pulls.sums), centers, is_tested)
-    released, _ = mechanism.add_noise(pulls, next(pass_indices), precisions)
+    released, *_ = mechanism.add_noise(pulls, next(pass_indices), precisions)
     return centers, is_tested & (released >= support.FIRST_TEST_THRESHOLD)
 
 

@@ -67,6 +67,8 @@ class FindingParameters(msgspec.Struct, frozen=True):
     step: int = 0
     precision: int = 1
     """The factor by which this round's updates have less noise."""
+    outlier_step: int = 0
+    """The step of a cell whose pull neither the noise nor faulty sites can explain."""
 
 
 class FindingVoters(NamedTuple):

@@ -1,7 +1,8 @@
-"""How a finding's centers follow its consensus: the window and the step of a round.
+"""How a finding's centers follow its votes: the window and the steps of a round.
 
-Both come from the secret sample. They grow with the distance between its consensus and its
-previous centers, so a real change is followed in a few rounds, and noise is averaged otherwise.
+A step's *gain* is the share of its distance from the resting point that a center covers in one
+round. It never exceeds 1, so no center overshoots. Sites that distill differ from the teacher by
+only the private share of their loss, so the teacher learns from them in proportion to the gain.
 """
 
 from math import sqrt
@@ -12,15 +13,9 @@ from petrel.aggregation.clipped_sums import ClippedSums, Integers, compute_clipp
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import Tile
-from petrel.aggregation.state import (
-    CENTER_BITS,
-    State,
-    get_centers,
-    round_centers,
-    select_released_cells,
-)
-from petrel.aggregation.statistics import FindingParameters
-from petrel.aggregation.windows import UNIT_STEP, Window, get_bounds
+from petrel.aggregation.state import CENTER_BITS, State, get_centers, round_centers
+from petrel.aggregation.statistics import MAX_WEIGHT
+from petrel.aggregation.windows import REFINEMENT_STEPS, UNIT_STEP, Window, get_bounds, move_centers
 from petrel.protocol.codes import CODES_PER_LOGIT
 from petrel.protocol.noise_schedule import SIGMA
 
@@ -29,62 +24,82 @@ MIN_WIDTH = 3
 FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
 """The share of the window below the center, by the likely share of faulty votes. Faulty votes at
 the upper bound outweigh all others once their share exceeds it."""
-FULL_STEP = UNIT_STEP * 5 // 2
-"""The step that reaches the resting point, since about 40% of the votes are in the window."""
-MIN_STEP = UNIT_STEP // 8
-"""Follows a change on images that the sample misses."""
-MAX_RESTING_STEP = UNIT_STEP * 9 // 16
-"""Keeps an attack on such images below half of its effect on a median, in the one round before the
-collusion scan stops it. The limit rises only with a move that faulty sites cannot cause."""
-INSIDE_SHARE = 0.45
-"""The usual share of the votes in the window. With more, the same step moves a center further."""
+CONVERGENCE_DEVIATIONS = (0.5 * CODES_PER_LOGIT, 0.8 * CODES_PER_LOGIT)
+"""Sites whose votes deviate by less than the first have converged, and by over the second not."""
 MAX_FAULTY_DISTANCE = 0.7
-"""How far faulty sites can move the consensus, mainly through its calibration, in deviations."""
-MAX_STEP = UNIT_STEP * 3 // 2
+"""How far faulty sites can move the consensus, in deviations."""
+MIN_GAIN = 1 / 16
+BASE_GAIN = 0.25
+"""Keeps an attack on few images below half of its effect on a median, in the one round before the
+collusion scan stops it."""
+MAX_NOISE_CODES, MAX_NOISE_PER_SCATTER, MAX_NOISE_PER_SCALE = 1.6, 0.45, 0.075
+"""The most noise that a resting step adds to a center. The limits keep the patch small, and the
+noise well below both the sites' own scatter and the differences between the images."""
+OUTLIER_NOISE_FACTOR = 2
+MIN_INSIDE_SHARE = 0.3
 
 
 def choose_window(inputs: RoundInputs, voter_count: int, deviation: float) -> Window:
     """`deviation` is the typical distance of a vote from its center, in codes."""
     max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
-    width = max(round(min(WIDTH_PER_DEVIATION * deviation, max_width)), MIN_WIDTH)
+    width = max(min(WIDTH_PER_DEVIATION * deviation, max_width), MIN_WIDTH)
     lower_share = np.interp(inputs.group_sizes[0] / voter_count, FAULTY_SHARES, LOWER_SHARES)
-    lower_radius = round(width * lower_share)
-    return Window(lower_radius, width - lower_radius)
+    lower_share = np.interp(deviation, CONVERGENCE_DEVIATIONS, (1 / 2, lower_share))
+    return Window(round(width * lower_share), round(width * (1 - lower_share)))
 
 
-def choose_parameters(
-    sample: Tile, parent_state: State, centers: Integers, deviation: float, precision: int
-) -> FindingParameters:
-    """`sample` has one finding; `parent_state` and its noiseless `centers` are [image].
+def refine_centers(sample: Tile, centers: Integers, window: Window) -> Integers:
+    """Return the resting points near `centers` [image], with the weights and the limits."""
+    for step in REFINEMENT_STEPS[:3]:
+        pulls = sample.compute_pulls(centers[None], [window], sample.statistics.voters)
+        shifts = (pulls.sums << CENTER_BITS) / pulls.total_weights.clip(min=1)
+        centers = move_centers(centers, np.rint(shifts[0]).astype(np.int32), step)
+    return centers
 
-    The step is the gain of a Kalman filter: the share of the noisy pulls that is not noise.
+
+def measure_move(centers: Integers, parent_state: State, deviation: float) -> float:
+    """Return how far the resting `centers` [image] are from the parent's, in codes, beyond the
+    distance that faulty sites can cause.
     """
-    inputs, voters = sample.inputs, sample.statistics.voters
-    voter_count = len(voters[0].counted.rows)
-    window = choose_window(inputs, voter_count, deviation)
-    parent_centers = get_centers(parent_state[None]).clip(min=0)
-    counts = sample.compute_pulls(parent_centers, [window], voters).vote_counts
-    is_updated, _ = select_released_cells(parent_state[None], sample.get_tiers(counts))
-    if not is_updated.any():
-        return FindingParameters(window, MAX_RESTING_STEP, precision)
-
-    squared_distance = np.square((centers - parent_centers)[is_updated] / (1 << CENTER_BITS)).mean()
-    window = choose_window(inputs, voter_count, sqrt(deviation**2 + squared_distance))
-    pulls = sample.compute_pulls(parent_centers, [window], voters)
-    signal_power = np.square((pulls.sums / pulls.max_changes)[is_updated]).mean()
-    sensitivities = get_sensitivities(inputs.settings, precision).take(counts, mode="clip")
-    noise_power = np.square(SIGMA / sensitivities[is_updated]).mean()
-    step = round(FULL_STEP * signal_power / (signal_power + noise_power))
-    excess = max(squared_distance / (deviation**2 + 1) - MAX_FAULTY_DISTANCE**2, 0)
-    resting_step = MAX_RESTING_STEP / max(
-        _compute_inside_share(sample, centers, window) / INSIDE_SHARE, 1
-    )
-    max_step = round(resting_step * (1 + 3 * excess))
-    return FindingParameters(window, min(max(step, MIN_STEP), max_step, MAX_STEP), precision)
+    distances = (centers - get_centers(parent_state))[parent_state != 0] / (1 << CENTER_BITS)
+    squared_distance = np.square(distances).sum() / max(len(distances), 1)
+    return sqrt(max(squared_distance - MAX_FAULTY_DISTANCE**2 * (deviation**2 + 1), 0))
 
 
-def _compute_inside_share(sample: Tile, centers: Integers, window: Window) -> float:
+def widen_window(inputs: RoundInputs, window: Window, deviation: float, move: float) -> Window:
+    """Return a window that also reaches votes that have moved by `move` codes."""
+    max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
+    growth = WIDTH_PER_DEVIATION * (sqrt(deviation**2 + 2 * move**2) - deviation)
+    margin = max(int(min(growth, max_width - window.width) / 2), 0)
+    return Window(window.lower_radius + margin, window.upper_radius + margin)
+
+
+def choose_steps(
+    sample: Tile, centers: Integers, window: Window, scatter: float, move: float, precision: int
+) -> tuple[int, int]:
+    """Return the finding's step, and the step of a cell whose pull is an outlier.
+
+    `sample` has one finding, with the resting `centers` [image]. `scatter` is the deviation of the
+    votes before they were rounded, in codes.
+    """
     votes, tables, voters = sample.votes[:, 0], sample.tables[:, 0], sample.statistics.voters[0]
     bounds = get_bounds(round_centers(centers), *window)
-    sums = ClippedSums(*compute_clipped_sums(votes, tables, voters.counted, *bounds).sum(axis=1))
-    return float(1 - (sums.below_counts + sums.above_counts) / sums.vote_counts)
+    sums = ClippedSums(*compute_clipped_sums(votes, tables, voters.counted, *bounds))
+    outside_share = (sums.below_counts + sums.above_counts).sum() / sums.vote_counts.sum()
+    full_step = 1 / max(1 - outside_share, MIN_INSIDE_SHARE)
+
+    sensitivities = get_sensitivities(sample.inputs.settings, precision).take(
+        sums.vote_counts, mode="clip"
+    )
+    noises = SIGMA * MAX_WEIGHT * window.width / (sensitivities * sums.total_weights.clip(min=1))
+    noise = full_step * np.median(noises[sums.vote_counts > 0])
+    max_noise = min(
+        np.interp(scatter, CONVERGENCE_DEVIATIONS, (MAX_NOISE_CODES, 0)),
+        MAX_NOISE_PER_SCATTER * scatter,
+    )
+    scale_gain = MAX_NOISE_PER_SCALE * centers.std() / (1 << CENTER_BITS) / noise
+    resting_gain = min(max(max_noise / (noise * precision), BASE_GAIN), scale_gain)
+    move_gain = move**2 / (move**2 + (MAX_FAULTY_DISTANCE * scatter) ** 2 + noise**2)
+    gain = min(max(resting_gain, move_gain, MIN_GAIN), 1)
+    outlier_gain = min(max(OUTLIER_NOISE_FACTOR * scale_gain, gain), 1)
+    return round(UNIT_STEP * gain * full_step), round(UNIT_STEP * outlier_gain * full_step)

@@ -21,7 +21,9 @@ FULL_SKILL_SHARE = 0.5
 FULL_GROUP_SHARE = 0.8
 MIN_GROUP_CAP = 0.4
 """Where groups hold over a fifth of the sites, a lower cap would restore the colluders too."""
-CORRELATION_RANGE = (0.05, 0.999)
+CORRELATION_RANGE = (0.05, 0.6)
+"""A higher correlation earns nothing: sites that distill reach it by copying the teacher, so a
+reward would remove whatever the teacher does not yet contain."""
 WIDE_RADIUS_WIDTHS = 3
 UNIFORM_IMPORTANCE = 2
 """Added to every image, in mean importances. Colluders need over 3% of the images to pass as a

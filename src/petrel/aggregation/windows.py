@@ -54,7 +54,7 @@ def move_centers(centers: Integers, shifts: Integers, steps: Integers | int) -> 
     """
     errors = (round_centers(centers) << CENTER_BITS) - centers
     moves = shifts * steps + errors * np.minimum(steps // 2, UNIT_STEP)
-    moved: Integers = centers + ((moves + UNIT_STEP // 2) >> STEP_BITS)
+    moved: Integers = centers + ((moves + UNIT_STEP // 2 - (moves < 0)) >> STEP_BITS)
     return moved.clip(0, MAX_CODE << CENTER_BITS, out=moved)
 
 
