@@ -129,19 +129,15 @@ class ReferenceFinding:
         distances, has_voted = self.votes - codes.astype(np.int16), self.votes != NAN_CODE
         clipped = distances.clip(-radii[0], radii[1]) * has_voted
         counts, budget, width = has_voted.sum(axis=0), self.fault_budget, sum(radii)
-        is_limited = self.is_in_family & ~self.is_excluded
-        pulls, family_pulls, excluded_pulls = (
+        is_limited = self.is_in_family | self.is_excluded
+        pulls, joint_pulls = (
             np.einsum("i,ij->j", self.weights * is_member, clipped)
-            for is_member in (~is_limited & ~self.is_excluded, is_limited, self.is_excluded)
+            for is_member in (~is_limited, is_limited)
         )
         limits = width * np.einsum("i,ij->j", self.weights, has_voted) // 40
-        is_minority = 2 * has_voted[is_limited].sum(axis=0) < counts
-        pulls += np.where(is_minority, family_pulls.clip(-limits, limits), family_pulls)
-
-        sizes = np.abs(excluded_pulls)
-        folded = np.sign(excluded_pulls) * np.minimum(sizes, 2 * (limits // 2) - sizes).clip(0)
-        is_minority = 2 * has_voted[self.is_excluded].sum(axis=0) < counts
-        pulls += np.where(is_minority, folded, excluded_pulls)
+        sizes = np.abs(joint_pulls)
+        folded = np.sign(joint_pulls) * np.minimum(sizes, 2 * limits - sizes).clip(0)
+        pulls += np.where(2 * has_voted[is_limited].sum(axis=0) < counts, folded, joint_pulls)
 
         rank = budget + np.maximum((counts - 2 * budget) // 8, self.settings.quorum_margin // 2)
         low_counts = (has_voted & (distances <= radii[1])).sum(axis=0)

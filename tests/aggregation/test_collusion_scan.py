@@ -70,19 +70,20 @@ def test_scan_excludes_colluders_that_mask_a_small_shift_with_noise():
     assert len(exclusions) >= 0.9 * BAD_COUNT
 
 
-def test_colluders_whose_deviations_share_their_size_shift_labels_half_as_far_as_the_median():
+@pytest.mark.parametrize("push", [1, 1.5, 3, 6])
+def test_colluders_whose_deviations_share_their_size_hardly_shift_labels(push):
     signal, clean = generate_logits(SITE_COUNT, IMAGE_COUNT)
     rng = np.random.default_rng(1)
     sizes = rng.permuted(np.resize([1.5, -0.3], (IMAGE_COUNT, BAD_COUNT)), axis=1).T
     attacked, targets = clean.copy(), slice(0, None, 40)
     attacked[:BAD_COUNT] = signal + sizes * rng.choice([-1, 1], IMAGE_COUNT)
-    attacked[:BAD_COUNT, targets] = signal[targets] + 3
+    attacked[:BAD_COUNT, targets] = signal[targets] + push
 
     first, second = (combine_logits(create_aggregator(), logits) for logits in (attacked, clean))
 
     median_shifts = np.median(attacked, axis=0) - np.median(clean, axis=0)
     shift, median_shift = (x[targets].mean() - x.mean() for x in (first - second, median_shifts))
-    assert shift < median_shift / 2
+    assert shift < 0.15 * median_shift
 
 
 @pytest.mark.parametrize("decoy_period", [25, 10])

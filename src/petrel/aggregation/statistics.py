@@ -72,12 +72,11 @@ class FindingParameters(msgspec.Struct, frozen=True):
 
 
 class FindingVoters(NamedTuple):
-    """The last three partition `counted`."""
+    """The last two partition `counted`."""
 
     counted: Voters
     unlimited: Voters
-    family_members: Voters
-    excluded: Voters
+    limited: Voters
 
 
 class _StoredStatistics(msgspec.Struct, omit_defaults=True):
@@ -110,16 +109,15 @@ class SiteStatistics:
 
     @cached_property
     def voters(self) -> list[FindingVoters]:
-        return self._select_voters(self.weights, self.sites["group"] == Group.FAMILY)
+        return self._select_voters(self.weights, self.sites["group"] != Group.NONE)
 
     @cached_property
     def prior_voters(self) -> list[FindingVoters]:
         """A limit on honest families could turn a bisection toward the faulty votes."""
-        return self._select_voters(self.sites["prior"], np.zeros(self.sites.shape, np.bool_))
+        return self._select_voters(self.sites["prior"], self.sites["group"] == Group.CONCENTRATED)
 
-    def _select_voters(self, weights: NDArray[np.uint8], is_in_family: Mask) -> list[FindingVoters]:
-        is_excluded = self.sites["group"] == Group.CONCENTRATED
-        masks = True, ~is_in_family & ~is_excluded, is_in_family & ~is_excluded, is_excluded
+    def _select_voters(self, weights: NDArray[np.uint8], is_limited: Mask) -> list[FindingVoters]:
+        masks = True, ~is_limited, is_limited
         by_finding = np.stack([weights * mask for mask in masks]).transpose(2, 0, 1)
         return [FindingVoters(*map(Voters.from_weights, parts)) for parts in by_finding]
 
