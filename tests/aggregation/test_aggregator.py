@@ -51,7 +51,9 @@ def test_default_noise_rarely_takes_a_label_at_its_quorum_away_from_the_honest_v
     labels = aggregator.combine_round(dict(enumerate(expit(logits[..., None]))))
 
     excesses = logit(labels[::50, 0].astype(float)) - logits[budget:quorum, ::50].max(axis=0)
-    bound = (2 * aggregator.statistics.findings[0].window.width + 2) / CODES_PER_LOGIT
+    # The support test decides the labels of the smallest roster, and its radius is 3 widths.
+    width_count = 3 if roster_size == 60 else 2
+    bound = (width_count * aggregator.statistics.findings[0].window.width + 2) / CODES_PER_LOGIT
     assert not np.isnan(aggregator.get_labels(include_provisional=True)).any()
     assert np.isnan(labels).mean() < 0.06
     assert (excesses > bound).mean() <= 0.02

@@ -295,8 +295,9 @@ def _align_finding(
         return np.asarray(aligned.clip(0, MAX_CODE << CENTER_BITS), np.int32)
 
     centers = align_votes(calibrated.centers, calibrated.window)
-    move = tracking.measure_move(centers, sample.parent_state, calibrated.deviation)
-    window = tracking.widen_window(inputs, calibrated.window, calibrated.deviation, move)
+    deviation = calibrated.deviation * gains[rows[0]] / calibration.gains[rows[0]]
+    move = tracking.measure_move(centers, sample.parent_state, deviation)
+    window = tracking.choose_window(inputs, len(rows), deviation, move)
     if window != calibrated.window:
         centers = align_votes(centers, window)
     scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))

@@ -215,7 +215,7 @@ class _Mechanism:
 def _choose_steps(
     tile: Tile, released: NDArray[np.int64], sensitivities: NDArray[np.int64]
 ) -> Integers:
-    """Return each cell's step. It rises to the outlier step where the `released` pull is an outlier.
+    """Return each cell's step. It rises to `outlier_step` where `released` is an outlier.
 
     The sample misses a change on few images. A cell's own pull shows it once it exceeds the most
     that the fault budget can add, plus the noise.

@@ -39,13 +39,19 @@ OUTLIER_NOISE_FACTOR = 2
 MIN_INSIDE_SHARE = 0.3
 
 
-def choose_window(inputs: RoundInputs, voter_count: int, deviation: float) -> Window:
-    """`deviation` is the typical distance of a vote from its center, in codes."""
+def choose_window(
+    inputs: RoundInputs, voter_count: int, deviation: float, move: float = 0
+) -> Window:
+    """`deviation` is the typical distance of a vote from its center, in codes. The window grows on
+    both sides to reach votes that have moved by `move` codes.
+    """
     max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
     width = max(min(WIDTH_PER_DEVIATION * deviation, max_width), MIN_WIDTH)
     lower_share = np.interp(inputs.group_sizes[0] / voter_count, FAULTY_SHARES, LOWER_SHARES)
     lower_share = np.interp(deviation, CONVERGENCE_DEVIATIONS, (1 / 2, lower_share))
-    return Window(round(width * lower_share), round(width * (1 - lower_share)))
+    full_width = min(WIDTH_PER_DEVIATION * sqrt(deviation**2 + 2 * move**2), max_width)
+    margin = max(full_width - width, 0) / 2
+    return Window(round(width * lower_share + margin), round(width * (1 - lower_share) + margin))
 
 
 def refine_centers(sample: Tile, centers: Integers, window: Window) -> Integers:
@@ -64,14 +70,6 @@ def measure_move(centers: Integers, parent_state: State, deviation: float) -> fl
     distances = (centers - get_centers(parent_state))[parent_state != 0] / (1 << CENTER_BITS)
     squared_distance = np.square(distances).sum() / max(len(distances), 1)
     return sqrt(max(squared_distance - MAX_FAULTY_DISTANCE**2 * (deviation**2 + 1), 0))
-
-
-def widen_window(inputs: RoundInputs, window: Window, deviation: float, move: float) -> Window:
-    """Return a window that also reaches votes that have moved by `move` codes."""
-    max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
-    growth = WIDTH_PER_DEVIATION * (sqrt(deviation**2 + 2 * move**2) - deviation)
-    margin = max(int(min(growth, max_width - window.width) / 2), 0)
-    return Window(window.lower_radius + margin, window.upper_radius + margin)
 
 
 def choose_steps(
