@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from petrel.protocol.admin_messages import Fork, SiteDetails
-from petrel.protocol.history_messages import CategorySpan, TeacherAlert
+from petrel.protocol.admin_messages import Fork, LimitedGroupReport, SiteDetails
+from petrel.protocol.history_messages import TeacherAlert
 from tests.admin.operator_support import wait_until
 from tests.dashboard.mock_cluster import FINDINGS, HOUR, NOW, MockCluster
 from tests.dashboard.pages import (
@@ -99,20 +99,19 @@ def test_each_round_state_has_its_own_text(page, cluster, changes, state, expect
     expect(page.locator("#round")).to_contain_text(expected_text)
 
 
-def test_sites_that_share_a_model_are_no_problem_and_excluded_ones_are(page, cluster):
+def test_shared_models_are_no_problem_and_a_limited_group_names_no_site(page, cluster):
     for name in cluster.names[:6]:
         cluster.categories[name] = ["correlated_group"] * len(FINDINGS)
-    cluster.categories["site-009"][2] = "excluded"
-    span = CategorySpan("Edema", "excluded", "down_weighted", 21, NOW)
-    cluster.site_histories["site-009"].spans.append(span)
+    groups = [LimitedGroupReport(9, 2000, 45), LimitedGroupReport(6, 10**6, None)]
+    cluster.status.findings[2] = replace(cluster.status.findings[2], limited_groups=groups)
     cluster.open_dashboard(page)
-    expect(page.locator("#problems .title")).to_have_text(["The collusion scan excluded 1 site"])
-    expect(get_problem(page, "excluded_sites")).to_contain_text("petrel site categories site-009")
-    expect(get_row(page, "sites", "site-000")).to_contain_text("a shared model; not a fault")
-    page.get_by_label("Sites to list").select_option("attention")
-    expect(page.locator("#sites tbody tr")).to_have_text(
-        [re.compile("site-009.*Excluded on some images since round 21Edema")]
+    expect(page.locator("#problems .title")).to_have_text(
+        ["The joint pull of 1 group of sites is limited"]
     )
+    expect(get_problem(page, "limited_groups")).to_contain_text(
+        "Edema: 9 sites move together on about 2,000 images"
+    )
+    expect(get_row(page, "sites", "site-000")).to_contain_text("a shared model; not a fault")
 
 
 def test_problems_are_ordered_by_severity_and_each_has_its_command(page, cluster):

@@ -148,8 +148,11 @@ def _format_findings(findings: list[FindingReport]) -> str:
             finding.roster_size,
             finding.fault_budget,
             finding.quorum,
+            sum(group.site_count for group in finding.limited_groups),
             finding.gap_detail or "",
         )
         for finding in findings
     ]
-    return format_table(["Finding", "Coverage", "Roster", "Fault budget", "Quorum", "Gap"], rows)
+    return format_table(
+        ["Finding", "Coverage", "Roster", "Fault budget", "Quorum", "Limited sites", "Gap"], rows
+    )

@@ -209,7 +209,7 @@ class AuditPage(Struct, frozen=True):
 class RoundInputsReport(Struct, frozen=True):
     """What determines a round's teacher besides the votes, the rosters and the cluster secret.
 
-    `exclusions` lists the (site index, finding index) pairs that the collusion scan excluded.
+    `exclusions` lists the (site index, finding index) pairs that the collusion scan limited.
     """
 
     settings: AggregationSettings
@@ -242,6 +242,19 @@ class RoundReport(Struct, frozen=True):
     remedy: str | None = None
 
 
+class LimitedGroupReport(Struct, frozen=True):
+    """Sites whose joint pull on a finding is limited, which is no verdict on them.
+
+    They move together on about `image_count` images; null if an earlier release found them. With
+    a `last_round`, the collusion scan found them. Without one, they are the latest version's
+    families, which share an error on every image.
+    """
+
+    site_count: int
+    image_count: int | None
+    last_round: int | None
+
+
 class FindingReport(Struct, frozen=True):
     """`coverage` is the published share of the finding's cells in the latest version.
 
@@ -256,6 +269,7 @@ class FindingReport(Struct, frozen=True):
     gap_reason: GapReason | None
     gap_detail: str | None
     gap_remedy: str | None = None
+    limited_groups: list[LimitedGroupReport] = []
 
 
 class NodeReport(Struct, frozen=True):

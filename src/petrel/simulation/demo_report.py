@@ -24,7 +24,7 @@ FAULT_DESCRIPTIONS = {
 def classify_treatment(categories: Sequence[str]) -> Treatment:
     """Summarize one site's categories over the findings that it is approved for."""
     approved = set(categories) - {"not_approved"}
-    counted = approved & {"eligible", "correlated_group", "excluded"}
+    counted = approved & {"eligible", "correlated_group"}
     if counted != approved:
         return "some_ignored" if counted else "all_ignored"
     return "all_counted" if counted == {"eligible"} else "down_weighted"

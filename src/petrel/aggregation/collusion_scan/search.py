@@ -96,10 +96,12 @@ class GroupSearch:
                 self._is_found[members] = True
 
     def _count_images(self, direction: Floats, sizes: Floats, min_size: float) -> int:
-        """Extrapolate from the sample if it has enough such images; the selection is bounded."""
+        """Extrapolate from the sample if the images clearly exceed the bounded selection."""
+        count = int((sizes > min_size).sum())
         is_sampled = np.abs(direction @ self._ordinary) > min_size
-        share = is_sampled.mean() * (is_sampled.sum() >= MIN_EXTRAPOLATED_COUNT)
-        return int(max((sizes > min_size).sum(), share * self._image_count))
+        estimate = int(is_sampled.mean() * self._image_count)
+        is_reliable = is_sampled.sum() >= MIN_EXTRAPOLATED_COUNT
+        return estimate if is_reliable and estimate > 2 * count else count
 
     def _refine_directions(self, evidence_count: int, chance_distance: float) -> Floats:
         """Start from the sample's groups and the highest-scoring images; return the best groups."""

@@ -8,11 +8,10 @@ from petrel.server.publishing.closed_round import read_statistics
 from petrel.storage.encryption import Keyring
 
 ELIGIBLE = "eligible"
-COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group", "excluded")
+COUNTED_CATEGORIES = (ELIGIBLE, "correlated_group")
 ABSTAINED = "abstained"
 NOT_APPROVED = "not_approved"
 NO_UPLOAD = "no_upload"
-EXCLUDED = "excluded"
 SUSPENDED = "suspended"
 
 
@@ -44,7 +43,6 @@ def categorize_sites(
     for site_index, mask_text in sorted(closure.roster_masks.items()):
         mask = int(mask_text, 16)
         row = uploader_categories.get(site_index) or [NO_UPLOAD] * len(closure.fault_budgets)
-        row = [EXCLUDED if category == "not_permitted" else category for category in row]
         if site_index in closure.suspended_indices:
             row = [SUSPENDED] * len(row)
         categories[site_index] = [

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from petrel.aggregation.statistics import Group
 from petrel.etcd.store import MetadataStore
@@ -11,7 +12,7 @@ from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import Closure
 from petrel.metadata.rounds import get_finding_keys
-from petrel.protocol.admin_messages import FindingReport
+from petrel.protocol.admin_messages import FindingReport, LimitedGroupReport
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.http.operator import reports
@@ -66,9 +67,24 @@ class PublicationReader:
         latest = get_latest_teacher(snapshot)
         if latest is None:
             return None
-        if self._cached is not None and self._cached.manifest == latest.manifest:
-            return self._cached
-        number = latest.manifest.round
+        if self._cached is None or self._cached.manifest != latest.manifest:
+            self._cached = await self._describe_version(snapshot, latest.manifest)
+        publication, number = self._cached, latest.manifest.round
+        # The round's scan ends after its publication, so its groups are not cached.
+        groups = unseal_groups(self._keyring, snapshot.get(records.EXCLUSIONS), number + 1)
+        keys = get_finding_keys(snapshot, snapshot.get_all(records.ROUNDS)[str(number)])
+        findings = []
+        for finding, key in zip(publication.findings, keys, strict=False):
+            found = [
+                LimitedGroupReport(len(group.site_indices), group.image_count, group.last_round)
+                for group in groups
+                if group.finding_key == key
+            ]
+            findings.append(replace(finding, limited_groups=found + finding.limited_groups))
+        return Publication(publication.manifest, findings, publication.sites)
+
+    async def _describe_version(self, snapshot: Snapshot, manifest: Manifest) -> Publication:
+        number = manifest.round
         round_, closure = (
             snapshot.get(records.ROUNDS, number),
             snapshot.get(records.CLOSURES, number),
@@ -76,13 +92,14 @@ class PublicationReader:
         assert round_ is not None and closure is not None, "the latest round is never archived"
         categories = await read_site_categories(snapshot, number, self._blobs, self._keyring)
         if not categories:
-            return Publication(latest.manifest, [], {})
+            return Publication(manifest, [], {})
         findings = self._proxy_sets.get_set(round_.proxy_set_number).findings
-        self._cached = Publication(
-            latest.manifest,
-            reports.describe_published_findings(
-                round_, findings, latest.manifest, closure, categories
-            ),
-            categories,
+        described = reports.describe_published_findings(
+            round_, findings, manifest, closure, categories
         )
-        return self._cached
+        statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
+        counts = (statistics.sites["group"] == Group.FAMILY).sum(axis=0)
+        for index in np.flatnonzero(counts):
+            families = LimitedGroupReport(int(counts[index]), manifest.image_count, None)
+            described[index] = replace(described[index], limited_groups=[families])
+        return Publication(manifest, described, categories)

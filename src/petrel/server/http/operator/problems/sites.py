@@ -19,19 +19,6 @@ def find_site_problems(
         names = (site.name for site in enrolment.sites if site.state == "active")
         return [name for name in names if not set(selected).isdisjoint(categories.get(name, ()))]
 
-    if names := list_active_sites("excluded"):
-        yield ClusterProblem(
-            "excluded_sites",
-            "warning",
-            f"The collusion scan excluded {format_count(len(names), 'site')}",
-            [
-                format_names(names),
-                "They move together on a few images, where their votes no longer count. That is "
-                "no proof of misconduct.",
-            ],
-            "Ask them what they share. Suspend them only if they cannot explain it.",
-            [_format_command("petrel site categories", names)],
-        )
     if names := list_active_sites("constant", "uncorrelated"):
         yield ClusterProblem(
             "ignored_sites",

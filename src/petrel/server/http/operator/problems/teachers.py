@@ -1,4 +1,4 @@
-"""The problems of the published labels: alerts, retractions and withheld findings."""
+"""The problems of the published labels: alerts, retractions, group limits and gaps."""
 
 from collections.abc import Iterator, Sequence
 
@@ -6,7 +6,11 @@ from petrel.protocol.admin_messages import ClusterStatus, FindingReport
 from petrel.protocol.cluster_problems import ClusterProblem, Severity
 from petrel.protocol.history_messages import TeacherAlert
 from petrel.protocol.messages import Retraction
-from petrel.server.http.operator.problems.wording import MAX_LISTED_NAMES, format_names
+from petrel.server.http.operator.problems.wording import (
+    MAX_LISTED_NAMES,
+    format_count,
+    format_names,
+)
 
 
 def find_teacher_problems(
@@ -23,6 +27,7 @@ def find_teacher_problems(
     yield from _describe_gaps("empty_roster", "notice", "Withheld, with no approved site", empty)
     if (teacher := status.latest_teacher) is None:
         return
+    yield from _describe_limited_groups(status.findings)
     if retraction := teacher.find_retraction(teacher.version - 1):
         yield _describe_retraction(retraction, teacher.version)
         # Its coverage is that of the restored version, which this round's votes do not explain.
@@ -76,6 +81,27 @@ def _describe_retraction(retraction: Retraction, version: int) -> ClusterProblem
         "Sites are told at their next download. Check the next version.",
         ["petrel teacher list"],
     )
+
+
+def _describe_limited_groups(findings: Sequence[FindingReport]) -> Iterator[ClusterProblem]:
+    """Families are no problem: most networks have sites that share a model."""
+    details = [
+        f"{finding.finding}: {group.site_count} sites move together on "
+        + (f"about {group.image_count:,}" if group.image_count else "some")
+        + f" images. The limit lasts until round {group.last_round}."
+        for finding in findings
+        for group in finding.limited_groups
+        if group.last_round is not None
+    ]
+    if details:
+        yield ClusterProblem(
+            "limited_groups",
+            "notice",
+            f"The joint pull of {format_count(len(details), 'group')} of sites is limited",
+            details[:MAX_LISTED_NAMES],
+            "Nothing needs action. Their votes count wherever they do not move together, and "
+            "honest specialists form such groups as colluders do.",
+        )
 
 
 def _describe_gaps(

@@ -6,7 +6,6 @@ import { formatCount, formatNumber } from "./format.js";
 const SHOWN_ROUND_COUNT = 24;
 // A tone, a label and an explanation for each category that is worth a remark.
 const CATEGORIES = {
-  excluded: ["warning", "Excluded on some images", "Moves with a group on a few images; no proof of misconduct"],
   constant: ["warning", "Ignored", "Its scores do not vary"],
   uncorrelated: ["warning", "Ignored", "Its scores do not follow the consensus"],
   weak: ["warning", "Failed screening", "Its scores barely follow the consensus"],
@@ -18,7 +17,7 @@ const OUTCOMES = { c: "counted", d: "shared weight", p: "partly ignored", i: "ig
 
 export const SITE_FILTERS = {
   all: ["All sites", () => true],
-  attention: ["Ignored, excluded or suspended", (row) => row.needsAttention],
+  attention: ["Ignored or suspended", (row) => row.needsAttention],
   grouped: ["Sharing their weight", (row) => row.categories.includes("correlated_group")],
   missing: ["Missing in this round", (row) => row.isMissing],
 };
