@@ -166,6 +166,33 @@ def test_scan_excludes_no_honest_site(modify_logits):
     assert not find_exclusions(logits)
 
 
+def generate_converged_logits(scale, deviation):
+    """Sites that have distilled for long differ by less than a step of their 4-bit votes."""
+    rng = np.random.default_rng(1)
+    slopes = rng.normal(0, scale, 16) + rng.normal(0, deviation / 4, (SITE_COUNT, 16))
+    return slopes @ rng.normal(size=(16, IMAGE_COUNT)) - 4
+
+
+@pytest.mark.parametrize("has_phases", [True, False])
+@pytest.mark.parametrize(("scale", "deviation"), [(0.45, 0.03), (0.45, 0.2), (0.8, 0.1)])
+def test_scan_finds_no_group_in_common_rounding_errors(scale, deviation, has_phases):
+    aggregator = create_aggregator()
+    if not has_phases:
+        aggregator.rounding_phases = dict.fromkeys(range(SITE_COUNT), 0)
+
+    combine_logits(aggregator, generate_converged_logits(scale, deviation))
+
+    assert not aggregator.limited_until
+
+
+@pytest.mark.parametrize("period", [200, 1000])
+def test_scan_finds_colluders_among_converged_sites(period):
+    logits = generate_converged_logits(0.45, 0.03)
+    logits[:BAD_COUNT, 1::period] += 1.5
+
+    assert len(find_exclusions(logits) ^ COLLUDERS) <= 2
+
+
 @pytest.mark.parametrize("level", [-3, -1])
 def test_scan_excludes_no_reader_who_answers_yes_or_no(level):
     rng = np.random.default_rng(1)

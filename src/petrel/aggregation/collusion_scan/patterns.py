@@ -72,6 +72,14 @@ def fit_calibration(sample: Codes) -> Calibration:
     return calibration
 
 
+def compute_deviations(votes: Codes) -> Floats:
+    """Return the standard deviation of each image's `votes` [site, image], in codes."""
+    has_voted = votes != NAN_CODE
+    codes, counts = (votes * has_voted).astype(np.float32), has_voted.sum(axis=0).clip(min=1)
+    variances = sum_squares(codes) / counts - np.square(codes.sum(axis=0) / counts)
+    return np.asarray(np.sqrt(variances.clip(min=0)))
+
+
 def sum_squares(matrix: Floats) -> Floats:
     """Return the squared norm of each column."""
     return np.asarray(np.einsum("ij,ij->j", matrix, matrix))

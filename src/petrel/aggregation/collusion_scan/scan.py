@@ -9,13 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.collusion_scan.model import ScanModel, fit_model
+from petrel.aggregation.collusion_scan.patterns import compute_deviations
 from petrel.aggregation.collusion_scan.search import GroupSearch
 from petrel.aggregation.collusion_scan.selection import Selection, merge_selections, score_images
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.aggregation.vote_formats import VoteFormat
-from petrel.protocol.codes import Codes
+from petrel.protocol.codes import CODES_PER_LOGIT, Codes
 from petrel.protocol.votes import Rows
 
 PANEL_SITE_COUNT = 256
@@ -23,6 +24,8 @@ PANEL_SITE_COUNT = 256
 MIN_GROUP_SIZE = 4
 """A few honest sites with one architecture often err together."""
 MIN_IMAGE_COUNT = 100
+MIN_DEVIATION_STEPS = 0.45
+"""In steps between 4-bit levels. Sites that agree more closely have common rounding errors."""
 MAX_SAMPLE_VOTE_COUNT = 8_000_000
 REMAINING_SITES_PER_FAULT = 3
 """Faulty sites stay a minority of the unlimited ones, even if every limited site is honest."""
@@ -65,13 +68,19 @@ class FindingScan:
         return self._fit_model(sample, PANEL_SITE_COUNT)[0]
 
     def select_images(self, model: ScanModel, images: range, shard: Rows) -> Selection:
-        votes = self.vote_format.expand_tile(shard[self.rows, None], len(images), self.statistics)
-        scored = Selection(np.array(images), score_images(model, votes[:, 0]), votes[:, 0].T)
+        """Return the shard's part of the selection, without images that only rounding scatters."""
+        shard = shard[self.rows]
+        votes = self.vote_format.expand_tile(shard[:, None], len(images), self.statistics)[:, 0]
+        _, levels = self.vote_format.read_tile(shard[model.rows])
+        step = 0 if levels is None else CODES_PER_LOGIT * np.nanmedian(np.diff(levels))
+        kept = np.flatnonzero(compute_deviations(votes[model.rows]) >= MIN_DEVIATION_STEPS * step)
+        votes = votes if len(kept) == len(images) else votes.take(kept, axis=1)
+        scored = Selection(images.start + kept, score_images(model, votes), votes.T)
         return merge_selections([scored], len(images) / self.image_count)
 
     def search_groups(self, sample: Rows, selection: Selection) -> list[FoundGroup]:
         """Return the disjoint groups to limit, given the merged selection of all shards."""
-        if len(selection.votes) < MIN_IMAGE_COUNT:
+        if self.image_count < MIN_IMAGE_COUNT or len(selection.votes) == 0:
             return []
         factor = np.random.default_rng([*self.seeds, 1]).uniform(*THRESHOLD_FACTORS)
         search = GroupSearch(*self._fit_model(sample, len(self.rows)), selection, self.image_count)

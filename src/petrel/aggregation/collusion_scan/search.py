@@ -10,9 +10,11 @@ from petrel.aggregation.collusion_scan.model import ScanModel, normalize_columns
 from petrel.aggregation.collusion_scan.patterns import EPSILON, sum_squares
 from petrel.aggregation.collusion_scan.selection import Selection
 from petrel.aggregation.levels import Floats, Mask
-from petrel.protocol.codes import Codes
+from petrel.protocol.codes import NAN_CODE, Codes
 
 MAX_GROUP_COUNT = 3
+MIN_SEARCHED_IMAGE_COUNT = 100
+"""A smaller selection is padded with images on which every site abstains."""
 SEED_IMAGES_PER_CRITERION = 48
 CANDIDATE_COUNTS = (128, 48, 16, 16)
 """The best candidates that continue after each step."""
@@ -50,13 +52,16 @@ class GroupSearch:
     def __init__(
         self, model: ScanModel, sample: Codes, selection: Selection, image_count: int
     ) -> None:
-        self._model, self._scores = model, selection.scores
+        padding = (0, 0), (0, max(MIN_SEARCHED_IMAGE_COUNT - len(selection.votes), 0))
+        self._model, self._scores = model, np.pad(selection.scores, padding)
         self._is_found = np.zeros(len(model.rows), np.bool_)
         self._image_count = image_count
         self._ordinary_patterns, ordinary = model.whiten_votes(sample)
         typical_norm = float(np.median(np.sqrt(sum_squares(ordinary)))) + EPSILON
         self._ordinary = _limit_norms(ordinary, typical_norm)
-        patterns, whitened = model.whiten_votes(np.ascontiguousarray(selection.votes.T))
+        patterns, whitened = model.whiten_votes(
+            np.pad(selection.votes.T, padding, constant_values=NAN_CODE)
+        )
         self._whitened = _limit_norms(whitened, typical_norm)
         whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
         self._deviations = (UNWHITENED_SHARE * patterns + whitened).T
