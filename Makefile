@@ -26,6 +26,7 @@ SLOW_TESTS := \
 	tests/simulation/test_populations.py \
 	tests/simulation/test_round_benchmark.py \
 	tests/simulation/test_simulate.py \
+	tests/simulation/test_training_sites.py \
 	tests/test_tutorial.py \
 	tests/upgrade
 

@@ -12,9 +12,12 @@ import hashlib
 import multiprocessing
 import os
 import sys
+from collections.abc import Callable, Iterable
 from concurrent.futures import Executor, ProcessPoolExecutor
+from dataclasses import dataclass
 from functools import cache, lru_cache, partial
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
 import numpy as np
@@ -77,10 +80,72 @@ def select_checked_images(
     )
 
 
+class Uploads(Protocol):
+    """What the sites sent in one round, by the index in each site's name. It is picklable."""
+
+    image_count: int
+    finding_count: int
+    round_number: int
+
+    def is_bad(self, site_index: int) -> bool: ...
+
+    def get_roster(self, site_index: int) -> NDArray[np.bool_]: ...
+
+    def select_votes(self, site_index: int, image_indices: NDArray[np.int64]) -> list[Rows]:
+        """Return parts that `VoteFormat.build_sample` accepts."""
+
+    def get_vote_digest(self, secret: bytes, settings: AggregationSettings, site_index: int) -> str:
+        """Return the digest of all of the site's votes, which the noise key covers."""
+
+
+@dataclass(frozen=True)
+class GeneratedUploads:
+    """The load generator's uploads, which any process can generate again."""
+
+    check_directory: Path
+    image_count: int
+    finding_count: int
+    round_number: int
+
+    def is_bad(self, site_index: int) -> bool:
+        return is_bad_site(site_index)
+
+    def get_roster(self, site_index: int) -> NDArray[np.bool_]:
+        return np.ones(self.finding_count, np.bool_)
+
+    def select_votes(self, site_index: int, image_indices: NDArray[np.int64]) -> list[Rows]:
+        return _generate_predictions(self).select_votes(site_index, image_indices)
+
+    def get_vote_digest(self, secret: bytes, settings: AggregationSettings, site_index: int) -> str:
+        step = FOUR_BIT_FORMAT.get_shard_image_count(self.image_count, self.finding_count, settings)
+        return hash_slices(secret, _generate_predictions(self).iterate_slices(site_index, step))
+
+
+@lru_cache(maxsize=1)
+def _generate_predictions(uploads: GeneratedUploads) -> RoundPredictions:
+    marker_path = uploads.check_directory / f"round-{uploads.round_number}{DISTILLING_SUFFIX}"
+    shape = uploads.image_count, uploads.finding_count
+    return RoundPredictions(*shape, uploads.round_number, marker_path.exists())
+
+
+def hash_slices(secret: bytes, slices: Iterable[Rows]) -> str:
+    hasher = aggregation.create_vote_hasher(secret)
+    for votes in slices:
+        hasher.update(votes.ravel().data)
+    return hasher.hexdigest()
+
+
 def check_teachers(
-    operator: OperatorClient, node: NodeDirectory, check_directory: Path, executor: Executor
+    operator: OperatorClient,
+    node: NodeDirectory,
+    check_directory: Path,
+    executor: Executor,
+    get_uploads: Callable[[int, int, int], Uploads],
 ) -> list[CheckResult]:
-    """Check the versions that no earlier call checked. Raises VerificationError if one differs."""
+    """Check the versions that no earlier call checked. Raises VerificationError if one differs.
+
+    `get_uploads` takes the image count, the finding count and the round number.
+    """
     transport, proxy_set = operator.transport, node.config.proxy_set
     site_names = {site.index: site.name for site in operator.list_sites()}
     secret, state_path = bytes.fromhex(node.secrets.cluster_secret), check_directory / STATE_FILE
@@ -109,12 +174,7 @@ def check_teachers(
             secret,
             recorded,
             [parse_site_index(site_names[index]) for index in recorded.site_indices],
-            RoundPredictions(
-                proxy_set.image_count,
-                len(proxy_set.findings),
-                manifest.round,
-                report_path.with_suffix(DISTILLING_SUFFIX).exists(),
-            ),
+            get_uploads(proxy_set.image_count, len(proxy_set.findings), manifest.round),
             executor,
         )
         state = replay.release_cells(version, image_indices, state)
@@ -149,7 +209,7 @@ class RoundReplay:
         secret: bytes,
         recorded: RoundInputsReport,
         load_indices: list[int],
-        predictions: RoundPredictions,
+        predictions: Uploads,
         executor: Executor,
     ) -> None:
         """`load_indices` gives each uploader's index in `predictions`."""
@@ -169,7 +229,7 @@ class RoundReplay:
             round_number=predictions.round_number,
             settings=recorded.settings,
             site_indices=recorded.site_indices,
-            may_vote=np.ones_like(is_limited),
+            may_vote=np.array([predictions.get_roster(index) for index in load_indices]),
             fault_budgets=recorded.fault_budgets,
             is_limited=is_limited,
         )
@@ -197,10 +257,9 @@ class RoundReplay:
         return np.concatenate([task.result() for task in tasks])
 
     def get_eligible_fraction(self, is_bad: bool) -> float:
-        rows = self._statistics.is_eligible[
-            [is_bad_site(index) == is_bad for index in self._load_indices]
-        ]
-        return round(float(rows.sum()) / max(1, rows.size), 3)
+        rows = [self._predictions.is_bad(index) == is_bad for index in self._load_indices]
+        eligible_count = float(self._statistics.is_eligible[rows].sum())
+        return round(eligible_count / max(1, int(self._inputs.may_vote[rows].sum())), 3)
 
     def _analyze_sample(
         self, version: int, image_indices: NDArray[np.int64], parent_state: NDArray[np.uint16]
@@ -221,15 +280,9 @@ class RoundReplay:
         return aggregation.merge_analyses(inputs, list(analyses))
 
     def _derive_noise_key(self) -> bytes:
-        inputs, predictions = self._inputs, self._predictions
-        source = (
-            predictions.image_count,
-            predictions.finding_count,
-            inputs.round_number,
-            predictions.is_distilling,
-        )
+        inputs = self._inputs
         vote_digests = self._executor.map(
-            partial(_compute_vote_digest, self._secret, inputs.settings, source),
+            partial(self._predictions.get_vote_digest, self._secret, inputs.settings),
             self._load_indices,
             chunksize=SITES_PER_TASK,
         )
@@ -239,7 +292,7 @@ class RoundReplay:
         )
 
     def _select_votes(self, image_indices: NDArray[np.int64]) -> list[Rows]:
-        """Return the parts of `RoundPredictions.select_votes`, [site, finding, byte]."""
+        """Return the parts of `Uploads.select_votes`, [site, finding, byte]."""
         sites = [self._predictions.select_votes(i, image_indices) for i in self._load_indices]
         return [np.stack(parts) for parts in zip(*sites, strict=True)]
 
@@ -302,23 +355,6 @@ def _analyze_finding(
         return aggregation.analyze_finding(secret, inputs, version, finding_index, sample)
 
 
-_get_predictions = lru_cache(maxsize=1)(RoundPredictions)
-
-
-def _compute_vote_digest(
-    secret: bytes,
-    settings: AggregationSettings,
-    source: tuple[int, int, int, bool],
-    load_index: int,
-) -> str:
-    """`source` has the arguments of RoundPredictions."""
-    step = FOUR_BIT_FORMAT.get_shard_image_count(*source[:2], settings)
-    hasher = aggregation.create_vote_hasher(secret)
-    for votes in _get_predictions(*source).iterate_slices(load_index, step):
-        hasher.update(votes.ravel().data)
-    return hasher.hexdigest()
-
-
 def _fetch_manifest(transport: Transport, version: int | str) -> Manifest:
     response = transport.send_request("GET", f"/v1/teachers/{version}")
     return decode_signed(response.body, Manifest, transport.credentials.signing_public_keys)
@@ -333,8 +369,13 @@ def _fetch_codes(transport: Transport, manifest: Manifest) -> Codes:
     return np.frombuffer(content, np.uint8).reshape(manifest.image_count, -1)
 
 
-def main() -> None:
-    credentials_path, node_path, check_directory = map(Path, sys.argv[1:])
+def run_check(
+    credentials_path: Path,
+    node_path: Path,
+    check_directory: Path,
+    get_uploads: Callable[[int, int, int], Uploads],
+) -> None:
+    """Print one JSON line per checked version, or exit with the difference."""
     process_count = min(len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT)
     try:
         # Threads would contend for the GIL at every shard, and be slower than one process.
@@ -343,10 +384,15 @@ def main() -> None:
             OperatorClient.from_credentials(credentials_path, retry_seconds=60) as operator,
         ):
             node = NodeDirectory(node_path)
-            for result in check_teachers(operator, node, check_directory, executor):
+            for result in check_teachers(operator, node, check_directory, executor, get_uploads):
                 print(msgspec.json.encode(result).decode())
     except PetrelError as error:
         sys.exit(str(error))
+
+
+def main() -> None:
+    credentials_path, node_path, directory = map(Path, sys.argv[1:])
+    run_check(credentials_path, node_path, directory, partial(GeneratedUploads, directory))
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 from load_suite.bodies import RoundPredictions, is_bad_site
-from load_suite.check import RoundReplay
+from load_suite.check import GeneratedUploads, RoundReplay
 from load_suite.summary import WorkerReport, parse_records, summarize_records
 from load_suite.traffic import DEADLINE_MARGIN_SECONDS, Traffic, schedule_sites
 
@@ -82,7 +82,7 @@ def test_distilling_sites_change_a_little_in_each_round():
     assert 0.15 < np.std(second - first) < 0.3
 
 
-def test_reference_equals_the_aggregator_over_many_rounds():
+def test_reference_equals_the_aggregator_over_many_rounds(tmp_path):
     site_count, image_count, finding_count = 60, 300, 2
     settings = AggregationSettings(shard_cell_count=150, clip_radius_logits=0.5)
     aggregator = Aggregator(
@@ -98,7 +98,8 @@ def test_reference_equals_the_aggregator_over_many_rounds():
         expected = aggregator.combine_codes(site_indices, votes, exclusions=[(1, 0)])
         recorded = RoundInputsReport(settings, site_indices, budgets, [(1, 0)], parent_state_sha256)
         with ThreadPoolExecutor(1) as executor:
-            replay = RoundReplay(SECRET, recorded, site_indices, predictions, executor)
+            uploads = GeneratedUploads(tmp_path, image_count, finding_count, round_number)
+            replay = RoundReplay(SECRET, recorded, site_indices, uploads, executor)
             state = replay.release_cells(round_number, np.arange(image_count), state)
         codes = get_teacher_codes(state)
         assert decode_codes(codes).tobytes() == expected.tobytes()

@@ -6,10 +6,11 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
-from load_suite.check import check_teachers
+from load_suite.check import GeneratedUploads, check_teachers
 
 from petrel.protocol.errors import VerificationError
 from petrel.server.config import SECRETS_FILE, NodeDirectory
@@ -88,4 +89,6 @@ def test_two_workers_share_remote_rounds_and_the_check_can_fail(tmp_path):
             ThreadPoolExecutor(1) as executor,
             pytest.raises(VerificationError, match="version 1 differs from the reference"),
         ):
-            check_teachers(cluster.operator, NodeDirectory(node_path), check_directory, executor)
+            get_uploads = partial(GeneratedUploads, check_directory)
+            node = NodeDirectory(node_path)
+            check_teachers(cluster.operator, node, check_directory, executor, get_uploads)

@@ -59,6 +59,7 @@ class SiteSimulation:
         self._site_indices = site_indices
         self._state_directory = state_directory
         self._timeout_seconds = timeout_seconds
+        self.last_uploads: list[Probabilities] = []
 
     def __enter__(self) -> Self:
         with ExitStack() as stack:
@@ -79,7 +80,7 @@ class SiteSimulation:
 
     def run_round(self, round_number: int, start_time: float = 0) -> RoundResult:
         """Predict, upload from `start_time` on, wait for the teacher, and distill from it."""
-        uploads = list(map(self._predict_upload, self._sites))
+        self.last_uploads = uploads = list(map(self._predict_upload, self._sites))
         time.sleep(max(0, start_time - time.time()))
         futures = [
             run_in_background(partial(self._exchange_labels, client, upload, round_number))
@@ -90,14 +91,13 @@ class SiteSimulation:
         student_scores = list(map(self._distill_site, self._sites, teachers))
         teacher_aurocs = self._score_labels(teachers[0].labels)
         # Requested last, so that it does not compete with the downloads of other machines.
-        closed_at = self._operator.get_round(round_number).closed_at
-        assert closed_at is not None, "a round with a teacher is closed"
+        close_time = self.get_close_time(round_number)
         site_results = [
             SiteResult(
                 site_index,
                 get_fault_name(self._population, site_index),
                 exchange.receipt_latency_seconds,
-                round(exchange.teacher_held_at - closed_at.timestamp(), 3),
+                round(exchange.teacher_held_at - close_time, 3),
                 alone_score,
                 student_score,
             )
@@ -114,6 +114,11 @@ class SiteSimulation:
             self._score_plain_mean(uploads),
             site_results,
         )
+
+    def get_close_time(self, round_number: int) -> float:
+        closed_at = self._operator.get_round(round_number).closed_at
+        assert closed_at is not None, "a round with a teacher is closed"
+        return closed_at.timestamp()
 
     def _create_client(self, site_index: int) -> Client:
         credentials = derive_site_credentials(self._operator.credentials, SITE_PREFIX, site_index)
