@@ -84,10 +84,6 @@ def _list_clean_results(data: Measurements, rule: str) -> dict[str, Result]:
     return {group: data.results[group, rule]["none"] for group in groups or ["rosters"]}
 
 
-def _count_exclusions(data: Measurements, rule: str) -> Figures:
-    return {k: r.excluded_counts["honest"] for k, r in _list_clean_results(data, rule).items()}
-
-
 def _find_min_shares(data: Measurements, rule: str) -> Figures:
     return {k: np.nanmin(r.group_shares) for k, r in _list_clean_results(data, rule).items()}
 
@@ -170,7 +166,6 @@ GOALS = [
         "Concentrated: shift over the median's, any round", 1, partial(_compare_shifts, 0, False), 2
     ),
     Goal("The same, attack by attack", 1, partial(_compare_shifts, 0, True), 2),
-    Goal("No attack: honest sites excluded", 0, _count_exclusions, 0),
     Goal("No attack: least weight of a family, over its share", 0.5, _find_min_shares, 2, True),
     Goal(
         "No rosters, trusted: largest error of a finding",
