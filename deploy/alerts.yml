@@ -34,6 +34,13 @@ groups:
         annotations:
           summary: The cluster has lost versions, or a retired key has leaked. See `petrel status`.
 
+      - alert: PetrelBackupOld
+        expr: max(petrel_backup_overdue) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The last backup is older than storage.max_backup_age_hours. Check the backup timer.
+
       - alert: PetrelTeacherChanged
         expr: max(petrel_teacher_alerts{kind="sudden_change"}) > 0
         labels: {severity: critical}

@@ -1,4 +1,4 @@
-"""The last release, exported from the repository's history, to run beside the current code."""
+"""An earlier release, exported from the repository's history, to run beside the current code."""
 
 import shlex
 import subprocess
@@ -6,7 +6,7 @@ import sys
 import sysconfig
 from pathlib import Path
 
-RELEASE_COMMIT = "039d992"
+RELEASE_0_1, RELEASE_0_2 = "039d992", "2249c7a"
 REPOSITORY_DIRECTORY = Path(__file__).parents[1]
 
 
@@ -17,17 +17,18 @@ import asyncio, sys
 if "node" in sys.orig_argv:
     from petrel.server.publishing.publisher import Publisher
     build_teacher = Publisher._build_teacher
-    async def build_teacher_or_stall(publisher, closed):
-        if closed.round.number == {round_number}:
+    async def build_teacher_or_stall(publisher, work, *arguments):
+        closed_round = getattr(work, "closed", work)  # Release 0.2.0 passes a workspace.
+        if closed_round.round.number == {round_number}:
             await asyncio.Future()
-        return await build_teacher(publisher, closed)
+        return await build_teacher(publisher, work, *arguments)
     Publisher._build_teacher = build_teacher_or_stall
 """
 
 
-def install_release(directory: Path, startup_code: str = "") -> Path:
+def install_release(directory: Path, startup_code: str = "", commit: str = RELEASE_0_1) -> Path:
     """Return a Python executable that imports the release, and runs `startup_code` first."""
-    command = ["git", "-C", REPOSITORY_DIRECTORY, "archive", RELEASE_COMMIT, "src"]
+    command = ["git", "-C", REPOSITORY_DIRECTORY, "archive", commit, "src"]
     archive = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
     subprocess.run(["tar", "--extract", "--directory", directory], input=archive, check=True)
     source_directory = directory / "src"

@@ -38,6 +38,8 @@ tests:
       - {series: petrel_etcd_space_alarms, values: 0x70 1x49}
       - {series: petrel_paused, values: 0x40 1x79}
       - {series: petrel_teacher_fork, values: 0x70 1x49}
+      - {series: petrel_teacher_fork_unconfirmed, values: 0x70 1x49}
+      - {series: petrel_backup_overdue, values: 0x70 1x49}
       - {series: 'petrel_teacher_alerts{kind="sudden_change"}', values: 0x70 2x49}
       - {series: 'petrel_teacher_alerts{kind="drift"}', values: 0x70 2x49}
       - {series: 'petrel_teacher_alerts{kind="falling_score"}', values: 0x70 2x49}
@@ -54,6 +56,8 @@ tests:
           - {labels: '{alertname="PetrelMetadataFull"}', value: 1}
           - {labels: '{alertname="PetrelPaused"}', value: 1}
           - {labels: '{alertname="PetrelTeacherFork"}', value: 1}
+          - {labels: '{alertname="PetrelTeacherForkUnconfirmed"}', value: 1}
+          - {labels: '{alertname="PetrelBackupOld"}', value: 1}
           - {labels: '{alertname="PetrelTeacherChanged"}', value: 1}
           - {labels: '{alertname="PetrelTeacherDrift"}', value: 1}
           - {labels: '{alertname="PetrelTeacherScoreFalling"}', value: 1}

@@ -1,7 +1,9 @@
 """Backups of a running cluster, and restores after the loss of every disk."""
 
 import os
+import re
 import shutil
+import time
 from pathlib import Path
 
 import numpy as np
@@ -14,11 +16,12 @@ from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import (
     run_command,
     run_json_command,
+    scrape_metrics,
     wait_for_histories,
     wait_until,
 )
 from tests.admin.small_network import start_small_network
-from tests.shell_blocks import run_shell_block
+from tests.shell_blocks import REPOSITORY, run_shell_block
 
 
 def test_runbook_continues_past_the_lost_history(tmp_path):
@@ -151,6 +154,58 @@ def test_routine_backups_of_a_long_history_hash_every_file_in_turn(network, tmp_
 
     assert truncated.name in repairs[0]
     assert sorted(name for names in repairs for name in names) == [flipped.name, truncated.name]
+
+
+def test_status_and_metrics_warn_until_a_backup_is_completed(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        cluster, operator = network.cluster, network.operator
+
+        def list_titles():
+            return [
+                each.title for each in operator.get_status().problems if each.key == "old_backup"
+            ]
+
+        def is_overdue():
+            return scrape_metrics(cluster, 0)[("petrel_backup_overdue",)]
+
+        assert not list_titles() and not is_overdue()
+        operator.set_settings({"storage.max_backup_age_hours": 1e-6})
+        operator.transport.send_request("POST", "/v1/backup")  # An interrupted backup.
+        assert list_titles()[0].startswith("No backup was made") and is_overdue()
+        started_at = time.monotonic()
+
+        run_backup_unit(cluster.admin_credentials_path, tmp_path)
+
+        assert list_titles()[0].startswith("The last backup is")
+        age_seconds = scrape_metrics(cluster, 0)[("petrel_backup_age_seconds",)]
+        assert 0 < age_seconds < time.monotonic() - started_at
+        operator.set_settings({"storage.max_backup_age_hours": 1})
+        assert not list_titles() and not is_overdue()
+
+
+def run_backup_unit(credentials_path, directory):
+    """Run the command of the systemd unit, with its paths in `directory`."""
+    unit = (REPOSITORY / "deploy/petrel-backup.service").read_text()
+    command = re.search(r"^ExecStart=/opt/petrel/bin/petrel (.*)", unit, re.MULTILINE)[1]
+    command = command.replace("${CREDENTIALS_DIRECTORY}/backup.toml", str(credentials_path))
+    run_command(credentials_path, *command.replace("/var/lib", str(directory)).split())
+
+
+def test_site_that_a_restore_has_undone_is_enrolled_again_with_its_token(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        admin_path, backup = network.cluster.admin_credentials_path, tmp_path / "backup"
+        addition = [admin_path, "site", "add", "late", "--output-directory", tmp_path]
+        run_command(admin_path, "backup", "create", backup)
+        run_command(*addition)
+        site_copy = shutil.copy(tmp_path / "late.toml", tmp_path / "at-site.toml")
+        lose_every_disk(network)
+        run_command(admin_path, "backup", "restore", backup, network.cluster.directory)
+        start_restored_nodes(network)
+
+        assert "--reuse-credentials" in run_command(*addition, exit_code=1)
+        run_command(*addition, "--reuse-credentials")
+
+        run_command(site_copy, "check", "--state-directory", tmp_path / "state")
 
 
 def test_wrong_directories_are_refused_with_their_cause(network, tmp_path):

@@ -13,6 +13,7 @@ from petrel.client.errors import HistoryForkError, ProblemError
 from petrel.metadata import records, restoration
 from petrel.protocol.messages import Manifest, Receipt
 from petrel.protocol.signatures import decode_signed, sign_document
+from petrel.provisioning.certificates import Authority
 from petrel.server.config import KeyPair, read_secrets
 from petrel.storage.encryption import Keyring
 from tests.admin.disk_copies import (
@@ -110,6 +111,59 @@ def test_rollback_past_a_rotation_stops_the_retired_key_before_any_site_calls(
         assert "fork" not in list_problem_keys(network)
 
 
+def test_rollback_of_the_node_directories_too_is_proven_by_a_sites_endorsed_key(network):
+    secrets_path = network.cluster.get_node_directory(0) / "secrets.toml"
+    network.publish_round()
+    copy_disks(network.cluster)
+    old_secrets = secrets_path.read_bytes()
+    rotate_keys(network)
+    network.publish_round()
+    network.publish_round()
+    lost, lost_pairs = fetch_latest_manifest(network), list_key_pairs(network)
+    secrets_path.write_bytes(old_secrets)
+    roll_back_disks(network.cluster)
+
+    with pytest.raises(HistoryForkError):
+        fetch_latest_manifest(network)
+    fork = network.operator.get_status().fork
+    assert (fork.manifest, fork.lost_key) == (lost, lost_pairs[-1].public_key)
+    run_operator_command(network, "teacher", "acknowledge-fork")
+
+    assert assert_next_round_has_newest_key(network).version > lost.version
+    assert len(list_key_pairs(network)) == 2
+
+
+def test_key_that_another_authority_endorsed_is_no_evidence(network):
+    other = Authority.create("Petrel other public authority")
+    key = other.endorse_key(5, KeyPair.generate().public_key)
+    with network.create_client() as client:
+        for text in (
+            other.certified_key.certificate.decode(),
+            network.credentials[0].ca_certificate,
+        ):
+            seen = {"signing_key": key, "ca_certificate": text}
+            with pytest.raises(ProblemError, match="endorsed no such key"):
+                client.transport.send_request("POST", "/v1/signing-keys/seen", json=seen)
+    assert network.operator.get_status().fork is None
+
+
+def test_retraction_after_a_restore_is_not_signed_by_a_retired_key(network):
+    for _ in range(2):
+        network.publish_round()
+    run_operator_command(network, "backup", "create", network.directory / "backup")
+    rotate_keys(network)
+    for _ in range(2):
+        network.publish_round()
+    lost = fetch_latest_manifest(network)
+    restore_backup(network)
+
+    network.operator.retract_teachers(2, "test")
+
+    manifest = fetch_latest_manifest(network)
+    assert manifest.version > lost.version and manifest.find_retraction(2)
+    decode_signed(msgspec.json.encode(manifest), Manifest, [list_key_pairs(network)[-1].public_key])
+
+
 def test_restart_during_an_unfinished_rotation_is_no_fork(network, tmp_path):
     network.publish_round()
     copy = shutil.copytree(
@@ -156,6 +210,21 @@ def test_rotation_after_a_rollback_leaves_an_alert_that_can_be_acknowledged(netw
     manifest = assert_next_round_has_newest_key(network)
     assert manifest.privacy.cumulative_rho > lost.privacy.cumulative_rho
     assert manifest.round > lost.round + 1 and "unconfirmed_fork" not in list_problem_keys(network)
+
+
+def test_operator_can_declare_a_rollback_that_no_site_witnesses(network):
+    network.publish_round()
+    copy_disks(network.cluster)
+    network.publish_round()
+    [lost] = network.operator.list_teachers(1)
+    roll_back_disks(network.cluster)
+    assert "add --declare" in run_operator_command(network, "teacher", "acknowledge-fork")
+
+    run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
+
+    manifest = assert_next_round_has_newest_key(network)
+    assert manifest.version > lost.version and manifest.round > lost.round + 1
+    assert manifest.privacy.cumulative_rho > lost.privacy.cumulative_rho
 
 
 def test_manifest_forged_with_a_retired_key_stops_nothing_and_costs_no_privacy(network):

@@ -24,6 +24,7 @@ from petrel.server.config import read_secrets
 from petrel.server.publishing.closed_round import load_closed_round
 from petrel.server.publishing.limited_groups import LimitedGroup, seal_groups
 from petrel.storage.encryption import Keyring
+from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
     create_predictions,
@@ -31,7 +32,6 @@ from tests.admin.operator_support import (
     wait_until,
 )
 from tests.admin.small_network import SHAPE, start_small_network
-from tests.admin.test_backup import lose_every_disk, start_restored_nodes
 from tests.shell_blocks import run_shell_block
 
 NOW = datetime(2027, 1, 1, tzinfo=UTC)
@@ -214,6 +214,37 @@ def test_refusals_retraction_and_restore(tmp_path):
         assert "withdrawn earlier" in update([*NEW_IDS, OLD_IDS[3]])
         network.operator.resume_rounds()
         assert network.publish_round(range(1, 8)) > 1000
+
+
+def test_update_that_no_round_has_used_can_be_undone(tmp_path):
+    with start_small_network(tmp_path, 1) as network, network.create_client() as client:
+        operator, admin_path = network.operator, network.cluster.admin_credentials_path
+
+        def update(*table):
+            return run_command(admin_path, "proxy-set", "update", write_table(tmp_path, *table))
+
+        labels = np.full(SHAPE, np.nan)
+        labels[[0, 1, 50, 51], 0] = 1, 0, 1, 0
+        operator.set_reference_labels(labels)
+        network.publish_round()
+        update(NEW_IDS, [*OLD_FINDINGS, "mistake"])
+        operator.approve_findings(["site-0"], ["finding-00", "mistake"])
+
+        assert "removed again: mistake" in update(OLD_IDS, OLD_FINDINGS)
+
+        assert operator.count_reference_labels().image_count == 4
+        network.publish_round()
+        network.publish_round()
+        teacher = client.get_latest_teacher()
+        assert (teacher.image_ids, teacher.findings) == (OLD_IDS, OLD_FINDINGS)
+        # The images can still be added, and another finding does not inherit the approval.
+        assert "70 added" in update(NEW_IDS, NEW_FINDINGS)
+        network.publish_round()
+        network.publish_round()
+        assert client.transport.send_request("GET", "/v1/site").decode(dict)["findings"] == [
+            "finding-00"
+        ]
+        assert operator.list_teachers(1)[0].findings == NEW_FINDINGS
 
 
 def test_update_and_converted_uploads_survive_the_loss_of_a_node(tmp_path):

@@ -1,4 +1,4 @@
-"""A cluster that the last release created, and its sites. It uses only public interfaces."""
+"""A cluster that an earlier release created, and its sites. It uses only public interfaces."""
 
 import io
 import json
@@ -77,8 +77,19 @@ class ReleasedCluster(LocalCluster):
         self.python = sys.executable
         self.start_node(node_index)
 
+    def stop_nodes(self):
+        for node_index in range(self.node_count):
+            self.kill_node(node_index)
+
+    def start_nodes(self, python):
+        self.python = str(python)
+        for node_index in range(self.node_count):
+            self.start_node(node_index)
+
     def run_command(self, python, credentials_path, *arguments, check=True):
-        command = [python, "-m", "petrel", *arguments, "--credentials", credentials_path]
+        command = [python, "-m", "petrel", *arguments]
+        if credentials_path is not None:
+            command += ["--credentials", credentials_path]
         environment = os.environ | {"XDG_STATE_HOME": str(self.directory / "state")}
         result = subprocess.run(
             list(map(str, command)),

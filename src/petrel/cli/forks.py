@@ -30,6 +30,12 @@ from petrel.provisioning import key_files, recoveries
     type=click.IntRange(0, 2**31),
     help="The last version of both histories. Default: the last one before the site's.",
 )
+@click.option(
+    "--declare",
+    "is_declared",
+    is_flag=True,
+    help="You know that the data directories are old copies; do not wait for evidence.",
+)
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Only show what was lost.")
 @yes_option
 @pass_operator_client
@@ -37,6 +43,7 @@ def acknowledge_fork(
     client: OperatorClient,
     last_lost_version: int | None,
     last_common_version: int | None,
+    is_declared: bool,
     is_dry_run: bool,
 ) -> Output:
     """Resume publication after the cluster has lost versions or keys.
@@ -44,13 +51,20 @@ def acknowledge_fork(
     That happens when data directories are restored from copies. First repeat every revocation and
     token rotation since the copy: the old tokens work again.
     """
+    if is_declared and is_dry_run:
+        raise click.UsageError("--declare stops publication, so it cannot be a dry run")
+    if is_declared:
+        client.declare_fork()
     cluster_path = _find_cluster_directory()
     if cluster_path is not None and not is_dry_run:
         key_files.present_newest_key(cluster_path, client)
     witnesses = recoveries.read_recoveries(cluster_path) if cluster_path else []
     assumptions = ForkAssumptions(last_lost_version, last_common_version, witnesses)
     if (report := client.assess_fork(assumptions)) is None:
-        return None, "No site has presented a version that the cluster lacks."
+        return None, (
+            "No site has presented a version that the cluster lacks. If the data directories were "
+            "restored from copies, add --declare."
+        )
     description = _describe_report(report)
     if is_dry_run:
         return report, description
@@ -98,6 +112,7 @@ def _describe_report(report: ForkReport) -> str:
         "  - Revoked and rotated tokens of sites and operators work again. Revoke or rotate them.",
         "    If one has uploaded to an unpublished round, run `petrel round abandon`.",
         "  - Enrolments, rosters, schedules, settings and exclusions are as before.",
+        "  - Nodes that it added must be stopped and erased. Nodes that it removed are back.",
         "  - Its receipts count in no later version.",
     ]
     if fork.lost_key:

@@ -33,7 +33,10 @@ def add_operator(
     role: OperatorRole = "read-only" if read_only else "operator"
     path = get_credentials_path(output_directory, name)
     if path.exists() and OperatorDetails(name, role) not in client.list_operators():
-        raise click.ClickException(f"{path} already exists; refusing to overwrite it")
+        raise click.ClickException(
+            f"{path} already exists, but {name!r} is no {role} of the cluster, as after a restore "
+            "or a revocation. Move the file aside"
+        )
     issue_credentials(
         client, output_directory, [name], lambda tokens: [client.add_operator(name, role, *tokens)]
     )

@@ -36,7 +36,8 @@ def update(
     """Replace the proxy set from the next round. For operators.
 
     FILE is the whole new set, as for `petrel cluster init --proxy-set`. An image that it lacks is
-    withdrawn for ever. Once an upload is saved, this needs the cluster key.
+    withdrawn for ever. Until the next round opens, an update with the previous FILE undoes this
+    one. Once an upload is saved, this needs the cluster key.
     """
     click.echo(f"Reading {path}.", err=True)
     successor = read_proxy_set(path, column_options, finding_names)
@@ -57,6 +58,8 @@ def _describe_change(change: ProxySetChange, verb: str) -> str:
     if change.id == change.predecessor:
         return f"No change: the cluster has proxy set {change.id}, with its image IDs."
     order = "; the columns are reordered" if change.has_moved_findings else ""
+    if change.removed_findings:
+        order += f"; removed again: {', '.join(change.removed_findings)}"
     lines = [
         f"Proxy set {change.id} {verb} from round {change.first_round}.",
         f"  Images: {change.image_count:,}, with {change.added_image_count:,} added and "

@@ -60,6 +60,12 @@ def site() -> None:
 @roster_options
 @output_directory_option
 @click.option("--first-round", type=ROUND_NUMBER, help="Join in this round.  [default: now]")
+@click.option(
+    "--reuse-credentials",
+    "reuses_credentials",
+    is_flag=True,
+    help="Enrol the tokens of existing files again, as after a restore. Sites need no action.",
+)
 @pass_operator_client
 def add_sites(
     client: OperatorClient,
@@ -69,13 +75,16 @@ def add_sites(
     column_options: ColumnOptions,
     output_directory: Path,
     first_round: int | None,
+    reuses_credentials: bool,
 ) -> Output:
     """Enrol sites and write their credentials. Safe to repeat after an interruption."""
     rosters = _collect_rosters(client, names, findings, csv_path, column_options)
     enrolled = {site.name.casefold(): site for site in client.list_sites()}
     owners: dict[str, str] = {}
     for name in rosters:
-        _check_addition(client, output_directory, name, enrolled.get(name.casefold()))
+        _check_addition(
+            client, output_directory, name, enrolled.get(name.casefold()), reuses_credentials
+        )
         file_name = get_credentials_path(output_directory, name).name
         if (owner := owners.setdefault(file_name.casefold(), name)) != name:
             raise click.ClickException(f"{owner!r} and {name!r} would share the file {file_name}")
@@ -247,13 +256,20 @@ def _collect_rosters(
 
 
 def _check_addition(
-    client: OperatorClient, directory: Path, name: str, existing: SiteDetails | None
+    client: OperatorClient,
+    directory: Path,
+    name: str,
+    existing: SiteDetails | None,
+    reuses_credentials: bool,
 ) -> None:
     if existing is None:
         check_new_name(name)
     path = get_credentials_path(directory, name)
-    if existing is None and path.exists():
-        raise click.ClickException(f"{path} already exists; refusing to overwrite it")
+    if existing is None and path.exists() and not reuses_credentials:
+        raise click.ClickException(
+            f"{path} already exists; refusing to overwrite it. If a restore has undone the "
+            f"enrolment of {name!r}, add --reuse-credentials; otherwise move the file aside"
+        )
     paths = [path, path.with_name(f"{path.name}.pending")]
     if existing and not any(read_own_token(client, path, name) for path in paths):
         raise click.ClickException(

@@ -19,12 +19,12 @@ from pathlib import Path
 import msgspec
 
 from petrel.client.download import download_file
-from petrel.client.errors import ProblemError
+from petrel.client.errors import ProblemError, TransportError
 from petrel.client.transport import Transport
 from petrel.files.atomic_writes import replace_private_file
 from petrel.files.directories import create_directory
 from petrel.files.locks import lock_file
-from petrel.protocol.backups import BackupIndex, get_file_sha256
+from petrel.protocol.backups import BackupCompletion, BackupIndex, get_file_sha256
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import Manifest
 
@@ -143,6 +143,10 @@ class BackupDirectory:
                 damaged_names = previous_names - checks.keys()
                 index, byte_count = self._copy_files(transport, index, checks, on_progress)
                 self._commit_index(index, checks)
+        # Nodes of release 0.2.0 lack this route, and the backup is complete in any case.
+        with suppress(ProblemError, TransportError):
+            completion = BackupCompletion(index.created_at)
+            transport.send_request("POST", "/v1/backup/completion", json=completion)
         return BackupUpdate(index, byte_count, sorted(damaged_names.intersection(index.files)))
 
     def _check_files(self, should_check_all: bool) -> dict[str, _Check]:

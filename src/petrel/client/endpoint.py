@@ -27,6 +27,8 @@ Body = bytes | Iterable[memoryview] | None
 
 MAX_IDLE_SECONDS = 25
 """Middleboxes drop idle connections without a reset, so older ones are not reused."""
+UNKNOWN_ROUTE_DETAILS = ("404: Not Found", "405: Method Not Allowed")
+"""What the nodes of every release answer for a path or a method that they lack."""
 MAX_PROBLEM_BYTES = 2**20
 
 RECEIVE_BUFFER_BYTES = 2**22
@@ -198,7 +200,13 @@ class Endpoint:
             code = ErrorCode(problem.code)  # type: ignore[call-arg]
         except ValueError:
             code = ErrorCode.INVALID_REQUEST if status < 500 else ErrorCode.INTERNAL_ERROR
-        return ProblemError(code, problem.detail, status, response.headers)
+        detail = problem.detail
+        if detail in UNKNOWN_ROUTE_DETAILS:
+            detail = (
+                f"the cluster is older than this command: {self.url} does not know the request. "
+                "Upgrade the nodes, or use the client of their release"
+            )
+        return ProblemError(code, detail, status, response.headers)
 
     def _translate_error(self, error: urllib3.exceptions.HTTPError) -> TransportError:
         cause: BaseException = error

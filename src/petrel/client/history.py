@@ -66,8 +66,16 @@ class HistoryChecker:
             body=bytes(document),
             may_duplicate=True,
         )
+        call = partial(self._transport.call_with_retries, send, retry_seconds=retry_seconds)
         try:
-            response = self._transport.call_with_retries(send, retry_seconds=retry_seconds)
+            try:
+                response = call()
+            except ProblemError as error:
+                if error.code is not ErrorCode.INVALID_SIGNATURE:
+                    raise
+                # The cluster may have lost the signing key too, and then learns it from this site.
+                self._transport.verifier.present_newest_key()
+                response = call()
         except ProblemError as error:
             if error.code in (ErrorCode.HISTORY_FORKED, ErrorCode.INVALID_SIGNATURE):
                 raise HistoryForkError(error.detail) from error

@@ -310,11 +310,25 @@ class OperatorClient:
         self, last_lost_version: int | None = None, last_common_version: int | None = None
     ) -> messages.ForkReport | None:
         """Return the fork that stops publication, and what its acknowledgement would record."""
-        return self.assess_fork(messages.ForkAssumptions(last_lost_version, last_common_version))
+        values = {
+            "last_lost_version": last_lost_version,
+            "last_common_version": last_common_version,
+        }
+        query = {name: value for name, value in values.items() if value is not None}
+        response = self.transport.send_request("GET", "/v1/admin/fork", query=query)
+        return None if response.body == b"null" else response.decode(messages.ForkReport)
 
     def assess_fork(self, assumptions: messages.ForkAssumptions) -> messages.ForkReport | None:
+        """Like `get_fork_report`. With recoveries, it needs the role `operator`."""
+        if not assumptions.recoveries:
+            return self.get_fork_report(
+                assumptions.last_lost_version, assumptions.last_common_version
+            )
         response = self.transport.send_request("POST", "/v1/admin/fork/assess", json=assumptions)
         return None if response.body == b"null" else response.decode(messages.ForkReport)
+
+    def declare_fork(self) -> None:
+        self._post("fork/declare", None, object)
 
     def dismiss_fork(self) -> None:
         self._post("fork/dismiss", None, object)

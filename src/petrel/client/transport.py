@@ -23,7 +23,7 @@ from petrel.client.verifier import DocumentVerifier
 from petrel.protocol.credentials import Credentials, hash_token
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.node_messages import EndpointList
-from petrel.protocol.signing_keys import SigningKey
+from petrel.protocol.signing_keys import SeenKey, SigningKey
 
 T = TypeVar("T")
 
@@ -84,7 +84,9 @@ class Transport:
         self.endpoints: list[Endpoint] = []
         self._is_following = False
         self._update_endpoints()
-        self.verifier = DocumentVerifier(credentials, self._fetch_signing_keys, state)
+        self.verifier = DocumentVerifier(
+            credentials, self._fetch_signing_keys, state, self._present_signing_key
+        )
         self.stall_seconds = MIN_STALL_SECONDS
         """The silence after which a node is suspected. It grows while the network is slow."""
 
@@ -294,6 +296,11 @@ class Transport:
 
     def _sort_endpoints(self, is_later: Callable[[Endpoint], bool]) -> None:
         self.endpoints = sorted(self.endpoints, key=lambda each: (each.is_retired, is_later(each)))
+
+    def _present_signing_key(self, key: SigningKey) -> None:
+        seen = SeenKey(key, self.credentials.ca_certificate)
+        with suppress(PetrelError):
+            self.send_request("POST", "/v1/signing-keys/seen", json=seen, retry_seconds=0)
 
     def _fetch_signing_keys(self, retry_seconds: float | None) -> list[SigningKey]:
         response = self.send_request("GET", "/v1/signing-keys", retry_seconds=retry_seconds)

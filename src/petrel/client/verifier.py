@@ -33,23 +33,39 @@ class DocumentVerifier:
         credentials: Credentials,
         fetch_successors: Callable[[float | None], list[SigningKey]],
         state: StateDirectory | None,
+        present_key: Callable[[SigningKey], None] = lambda _: None,
     ) -> None:
         self._credentials = credentials
         self._fetch_successors = fetch_successors
         self._state = state
+        self._present_key = present_key
         self._known: _KnownKeys | None = None
 
     def verify_document(
         self, body: bytes, document_type: type[Signed], retry_seconds: float | None = None
     ) -> Signed:
         """Decode `body`, or raise VerificationError. An unknown key costs one request."""
-        round_number = decode_document(body, document_type).round
-        document = None
-        with suppress(VerificationError):
-            document = decode_signed(body, document_type, self._select_keys(round_number))
-        if document is None:
+        try:
+            return self._verify_document(body, document_type, retry_seconds)
+        except VerificationError:
+            self.present_newest_key()
+            raise
+
+    def present_newest_key(self) -> None:
+        """Let a cluster that has lost the rotation of this key find that out."""
+        if successors := self._load_keys().successors:
+            self._present_key(max(successors, key=lambda key: key.first_round))
+
+    def _verify_document(
+        self, body: bytes, document_type: type[Signed], retry_seconds: float | None
+    ) -> Signed:
+        document = decode_document(body, document_type)
+        if (round_number := self._find_signing_round(body, document)) is None:
             self.add_successors(self._fetch_successors(retry_seconds))
-            document = decode_signed(body, document_type, self._select_keys(round_number))
+            round_number = self._find_signing_round(body, document)
+        if round_number is None:
+            round_number = document.round
+            decode_signed(body, document_type, self._select_keys(round_number))  # It raises.
         known = self._load_keys()
         if round_number < (min_round := _get_min_round(document, known)):
             raise VerificationError(
@@ -64,6 +80,25 @@ class DocumentVerifier:
         known = self._load_keys()
         added = self._select_endorsed([key for key in served if key not in known.successors])
         self._store_keys(replace(known, successors=[*known.successors, *added]))
+
+    def _find_signing_round(self, body: bytes, document: Signed) -> int | None:
+        """Return a round whose key signed the document.
+
+        That is its own, except that a later key signs a retraction which follows a restore.
+        """
+        rounds = [document.round]
+        if isinstance(document, Manifest) and document.find_retraction(
+            document.parent_version or 0
+        ):
+            first_rounds = (key.first_round for key in self._load_keys().successors)
+            rounds += sorted(
+                (first for first in first_rounds if first > document.round), reverse=True
+            )
+        for round_number in rounds:
+            with suppress(VerificationError):
+                decode_signed(body, type(document), self._select_keys(round_number))
+                return round_number
+        return None
 
     def _select_keys(self, round_number: int) -> list[str]:
         first_keys, successors = self._credentials.signing_public_keys, self._load_keys().successors

@@ -25,6 +25,7 @@ def initialize_cluster(
     if stored := transaction.get(records.CLUSTER):
         return stored
     transaction.put(records.CLUSTER, "", cluster)
+    transaction.put(records.FIRST_START, "", now)
     transaction.put(records.MEMBERSHIP, "", membership)
     transaction.put(records.SETTINGS, "", settings)
     transaction.put(records.TOKENS, admin_token_sha256, Principal("operator", FIRST_OPERATOR_NAME))

@@ -26,6 +26,7 @@ from petrel.protocol.admin_messages import (
 )
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest
+from petrel.protocol.signing_keys import SigningKey
 
 MAX_UNCONFIRMED_LEAD = 10**7
 """How far the numbers of a possibly forged manifest may be ahead of the clock's."""
@@ -85,6 +86,24 @@ def record_witnessed_key(
     transaction.require_unchanged(records.STAGED_KEYS, successor_key)
     if high_water_marks.is_key_unknown(transaction.snapshot, successor_key):
         record_evidence(transaction, Fork(None, reporter, now, lost_key=successor_key))
+
+
+def record_endorsed_key(
+    transaction: Transaction, key: SigningKey, reporter: str, now: datetime
+) -> bool:
+    """Return whether the cluster has lost the key's rotation, and record that. Idempotent."""
+    transaction.require_no_puts(records.LOST_HISTORIES)
+    is_acknowledged = key.first_round <= high_water_marks.get_last_lost_round(transaction.snapshot)
+    if is_acknowledged or high_water_marks.is_key_in_use(transaction.snapshot, key.public_key):
+        return False
+    record_evidence(transaction, Fork(None, reporter, now, lost_key=key.public_key))
+    return True
+
+
+def declare_fork(transaction: Transaction, actor: str, now: datetime) -> None:
+    """Record a fork on the operator's word, unless there is evidence of one. Idempotent."""
+    if transaction.get(records.UNCONFIRMED_FORK) is None:
+        record_evidence(transaction, Fork(None, actor, now))
 
 
 def select_common_manifest(manifests: list[Manifest], evidence: Manifest) -> Manifest | None:
@@ -205,8 +224,8 @@ def dismiss_fork(transaction: Transaction, actor: str, now: datetime) -> None:
             raise ConflictError(
                 f"a current key signed the lost version {fork.seen_version}, so the fork is real"
             )
-        assert fork.lost_key is not None
-        transaction.put(records.STAGED_KEYS, fork.lost_key, True)
+        if fork.lost_key is not None:
+            transaction.put(records.STAGED_KEYS, fork.lost_key, True)
         transaction.delete(records.FORK, "")
     elif fork := transaction.get(records.UNCONFIRMED_FORK):
         transaction.delete(records.UNCONFIRMED_FORK, "")

@@ -1,9 +1,13 @@
-"""The transactions that move etcd's records from format 1 to the current one.
+"""The transactions that move etcd's records from an earlier format to the current one.
 
 Each is idempotent. No node serves, or takes any other step, until `finish_migration` commits.
+
+Format 1 (release 0.1.0) needs the conversions of this module. The records of format 2 (0.2.0) are
+valid in format 3, which adds records that 0.2.0 would ignore, such as LOST_FILES.
 """
 
 from collections.abc import Callable
+from datetime import datetime
 from itertools import islice
 from typing import Any
 
@@ -117,10 +121,11 @@ def replace_archive_page(
     transaction.put(records.KEY_INDEX, "", key_runs)
 
 
-def finish_migration(transaction: Transaction) -> None:
+def finish_migration(transaction: Transaction, now: datetime) -> None:
     cluster = transaction.get(records.CLUSTER)
     if cluster is not None and cluster.format_version < records.FORMAT_VERSION:
         transaction.delete_all(KEY_HISTORIES)
+        transaction.put(records.FIRST_START, "", now)
         # The current rule finishes these rounds, and cannot use an earlier rule's statistics.
         for round_ in list_backlog(transaction.snapshot):
             transaction.delete(records.STATISTICS, round_.number)

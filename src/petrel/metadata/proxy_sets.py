@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from datetime import datetime
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
@@ -12,7 +13,7 @@ from petrel.metadata.audit_log import record_action
 from petrel.metadata.enrolment import read_newest_round
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.publication import require_current_copies
-from petrel.metadata.records import ProxySet, ReferenceLabelSet
+from petrel.metadata.records import ProxySet, ReferenceLabelSet, Round
 from petrel.metadata.reference_labels import store_reference_labels
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.proxy_set_updates import ProxySetChange
@@ -21,6 +22,13 @@ from petrel.protocol.proxy_set_updates import ProxySetChange
 def list_proxy_sets(snapshot: Snapshot) -> list[ProxySet]:
     """Return the sets by number; none until the first one's image IDs are stored."""
     return sorted(snapshot.get_all(records.PROXY_SETS).values(), key=lambda each: each.number)
+
+
+def select_used_sets(proxy_sets: Sequence[ProxySet], open_round: Round) -> list[ProxySet]:
+    """Return the sets with which a round has opened. The others were replaced before that."""
+    applied = proxy_sets[: open_round.proxy_set_number + 1]
+    earlier = [each for each, later in pairwise(applied) if each.first_round < later.first_round]
+    return [*earlier, applied[-1]]
 
 
 def record_first_proxy_set(

@@ -13,7 +13,7 @@ from petrel.protocol.admin_messages import Fork, KeyGeneration, LostHistory, Pau
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.settings import Settings
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 UNRECORDED_MEMBERSHIP = Membership(0, ())
 """What a round of format 1 has until its migration."""
@@ -350,6 +350,10 @@ LOST_FILES = Table("lost-files", bool)
 """By blob name: the files that were damaged in the backup from which the cluster was restored."""
 LOST_HISTORIES = Table("lost-histories", LostHistory)
 """By range of versions. They are never deleted."""
+LAST_BACKUP = Table("last-backup", datetime)
+"""The time of the newest backup that was completed."""
+FIRST_START = Table("first-start", datetime)
+"""When the cluster was created, or migrated from a format without LAST_BACKUP."""
 AUDIT_LOG = Table("audit-log", AuditRecord)
 """By zero-padded revision, until archived."""
 ARCHIVE = Table("archive", ArchivePointer)

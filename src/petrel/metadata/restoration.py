@@ -63,13 +63,6 @@ def export_metadata(snapshot: Snapshot, files: list[str], now: datetime) -> byte
     return msgspec.msgpack.encode(ExportedMetadata(records.FORMAT_VERSION, now, values, files))
 
 
-def record_backup(transaction: Transaction, actor: str, now: datetime) -> None:
-    """Once per actor until the next archival, so that a read-only token cannot fill etcd."""
-    entries = transaction.snapshot.get_all(records.AUDIT_LOG).values()
-    if all((entry.actor, entry.action) != (actor, "backup.create") for entry in entries):
-        record_action(transaction, now, actor, "backup.create")
-
-
 def estimate_lost_round_count(snapshot: Snapshot, created_at: datetime, now: datetime) -> int:
     """Return how many rounds the schedule could have published since the backup."""
     scheduled_count = high_water_marks.count_scheduled_rounds(snapshot, created_at, now)
@@ -119,6 +112,7 @@ def plan_restore(
         changes.put(records.AUDIT_LOG, f"{0:020d}-{now:%Y%m%d%H%M%S}-{index:09d}", entry)
     changes.put(records.KEYS, "", generations)
     changes.put(records.LOST_HISTORIES, forks.get_name(lost), lost)
+    changes.put(records.LAST_BACKUP, "", backup.created_at)
     changes.put(records.PAUSE, "", Pause(RESTORE_ACTOR, now, "restored from a backup"))
     # A proof of the cluster key from the lost history must not be valid again.
     key_state = snapshot.get(records.CLUSTER_KEY_STATE) or records.ClusterKeyState()

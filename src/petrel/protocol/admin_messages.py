@@ -298,6 +298,7 @@ class Fork(Struct, frozen=True):
 
     `manifest` is the newest one that the cluster signed and lacks. `lost_key` is the public key of
     a rotation that the cluster lacks. Without `is_confirmed`, a retired key signed `manifest`.
+    With neither, an operator has declared the fork.
     """
 
     manifest: Manifest | None
@@ -311,6 +312,8 @@ class Fork(Struct, frozen=True):
         return self.manifest.version if self.manifest else 0
 
     def describe_evidence(self) -> str:
+        if self.manifest is None and self.lost_key is None:
+            return f"{self.reporter} declared that the data directories are old copies"
         if self.manifest is None:
             return f"{self.reporter} has keys of a rotation that the cluster lacks"
         return f"{self.reporter} saw a version {self.manifest.version} that the cluster lacks"

@@ -21,5 +21,11 @@ class BackupIndex(Struct, frozen=True):
     sealed_metadata: bytes
 
 
+class BackupCompletion(Struct, frozen=True):
+    """`created_at` is that of the index whose files are all stored."""
+
+    created_at: Annotated[datetime, Meta(tz=True)]
+
+
 def get_file_sha256(name: str) -> str:
     return name.rpartition("-")[2]

@@ -47,3 +47,5 @@ class ProxySetChange(Struct, frozen=True):
     range_image_count: int = 0
     pool_image_count: int = 0
     withdrawn_reference_image_count: int = 0
+    removed_findings: list[str] = []
+    """Only an update that no round has used can have added these."""

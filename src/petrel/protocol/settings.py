@@ -32,6 +32,8 @@ class StorageSettings(msgspec.Struct, frozen=True):
     """None keeps every version."""
     kept_state_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 24
     """The number of latest versions whose smoothing state is kept."""
+    max_backup_age_hours: Annotated[float, msgspec.Meta(gt=0, le=876000)] | None = 26
+    """The status warns of an older backup, or of none for this long. None never warns."""
 
 
 class LimitSettings(msgspec.Struct, frozen=True):

@@ -7,7 +7,7 @@ private key, so a leaked signing key cannot appoint a successor.
 import re
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 from cryptography import x509
@@ -32,6 +32,13 @@ class SigningKey(msgspec.Struct, frozen=True):
     endorsement: str
 
 
+class SeenKey(msgspec.Struct, frozen=True):
+    """The newest key that a site knows, and the `ca_certificate` of its credentials."""
+
+    signing_key: SigningKey
+    ca_certificate: Annotated[str, msgspec.Meta(max_length=2**16)]
+
+
 def endorse_key(
     authority_key: ec.EllipticCurvePrivateKey, first_round: int, public_key: str
 ) -> SigningKey:
@@ -45,6 +52,18 @@ def is_endorsed(key: SigningKey, ca_certificate: str) -> bool:
         message = _build_message(key.first_round, key.public_key)
         with suppress(InvalidSignature, ValueError):
             authority.public_key.verify(bytes.fromhex(key.endorsement), message, ALGORITHM)
+            return True
+    return False
+
+
+def is_issuer(ca_certificate: str, certificate_chain: bytes) -> bool:
+    """Whether the cluster's authority in `ca_certificate` signed the chain's first certificate."""
+    if authority := find_cluster_authority(ca_certificate):
+        certificate = x509.load_pem_x509_certificates(certificate_chain)[0]
+        with suppress(InvalidSignature):
+            authority.public_key.verify(
+                certificate.signature, certificate.tbs_certificate_bytes, ALGORITHM
+            )
             return True
     return False
 

@@ -79,6 +79,20 @@ def mark_removed_nodes(cluster_path: Path, removed_nodes: Collection[int]) -> No
             _replace_file(path / REMOVED_FILE, b"")
 
 
+def unmark_removed_nodes(cluster_path: Path, node_indices: Collection[int]) -> None:
+    """Include again the nodes whose removal a rollback has undone. Raises OSError."""
+    for index in node_indices:
+        (get_node_path(cluster_path, index) / REMOVED_FILE).unlink(missing_ok=True)
+
+
+def move_lost_nodes(cluster_path: Path, node_count: int, suffix: str) -> None:
+    """Rename the directories of the nodes whose addition a rollback has undone. Raises OSError."""
+    for path in list(cluster_path.glob(f"node-*/{config.CONFIG_FILE}")):
+        if NodeDirectory(path.parent).config.node_index >= node_count:
+            path.parent.rename(cluster_path / f"lost-{path.parent.name}-{suffix}")
+    sync_directory(cluster_path)
+
+
 def reset_node_list(cluster_path: Path) -> None:
     """Make the current node directories the founders of a new history. Raises ConfigError."""
     nodes = [NodeDirectory(path) for path in list_node_paths(cluster_path)]

@@ -17,7 +17,7 @@ from petrel.protocol.admin_messages import (
     HighWaterMarks,
     LostHistory,
 )
-from petrel.provisioning import key_files
+from petrel.provisioning import key_files, node_changes
 from petrel.server.config import ConfigError
 
 RECOVERIES_FILE = "recoveries.json"
@@ -55,22 +55,32 @@ def acknowledge_fork(
     report: ForkReport,
     assumptions: ForkAssumptions,
 ) -> LostHistory:
-    """Record what `report` describes, and replace a lost key. Raises PetrelError."""
-    generation = None
-    if (lost_key := report.fork.lost_key) is not None:
-        if cluster_path is None:
-            raise ConfigError("the lost history rotated the keys; pass --cluster-directory")
-        pair = key_files.prepare_next_pair(cluster_path, client, lost_key)
-        first_round = report.lost_history.last_round + 1
-        generation = key_files.endorse_generation(cluster_path, pair, first_round)
-    lost = client.acknowledge_fork(
-        ForkAcknowledgement(
-            report.fork.seen_version,
-            **msgspec.structs.asdict(assumptions),
-            assessed_at=report.marks.time,
-            generation=generation,
-        )
+    """Record what `report` describes, and replace a lost key. Raises PetrelError.
+
+    The cluster directory then has the nodes that the cluster has again.
+    """
+    request = ForkAcknowledgement(
+        report.fork.seen_version,
+        **msgspec.structs.asdict(assumptions),
+        assessed_at=report.marks.time,
     )
-    if cluster_path is not None:
+    if cluster_path is None:
+        if report.fork.lost_key is not None:
+            raise ConfigError("the lost history rotated the keys; pass --cluster-directory")
+        return client.acknowledge_fork(request)
+    try:
+        node_changes.unmark_removed_nodes(
+            cluster_path, [n.index for n in client.get_status().nodes]
+        )
+        if report.fork.lost_key is not None:
+            pair = key_files.prepare_next_pair(cluster_path, client, report.fork.lost_key)
+            first_round = report.lost_history.last_round + 1
+            generation = key_files.endorse_generation(cluster_path, pair, first_round)
+            request = msgspec.structs.replace(request, generation=generation)
+        lost = client.acknowledge_fork(request)
         record_recovery(cluster_path, report.marks)
+        node_count = len(client.get_membership().nodes)
+        node_changes.move_lost_nodes(cluster_path, node_count, str(lost.last_round))
+    except OSError as error:
+        raise ConfigError(f"cannot update {cluster_path}: {error}") from error
     return lost

@@ -182,9 +182,9 @@ def _decrypt_metadata(backup: BackupDirectory, cluster_path: Path) -> ExportedMe
             "copy of the cluster directory from after the last `cluster rotate-keys`"
         ) from None
     metadata = msgspec.msgpack.decode(content, type=ExportedMetadata)
-    if metadata.format_version != records.FORMAT_VERSION:
+    if metadata.format_version > records.FORMAT_VERSION:
         raise BackupError(
             f"{backup.path} has format version {metadata.format_version}; this release restores "
-            f"{records.FORMAT_VERSION}"
+            f"up to {records.FORMAT_VERSION}"
         )
     return metadata

@@ -11,16 +11,25 @@ from typing import Literal
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.forks import record_witnessed_key
-from petrel.metadata.high_water_marks import is_key_unknown
+from petrel.metadata.high_water_marks import get_last_lost_round, is_key_unknown
 from petrel.metadata.keys import record_first_generation
 from petrel.metadata.membership import get_membership
+from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.admin_messages import KeyGeneration
 from petrel.protocol.errors import ConflictError, IncompatibleError, UnavailableError
+from petrel.protocol.messages import Manifest
 from petrel.protocol.signatures import Signed, sign_document
+from petrel.protocol.signing_keys import SeenKey, is_endorsed, is_issuer
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server import methods
-from petrel.server.config import SECRETS_FILE, ConfigError, KeyPair, read_secrets
+from petrel.server.config import (
+    PUBLIC_CERTIFICATE_FILE,
+    SECRETS_FILE,
+    ConfigError,
+    KeyPair,
+    read_secrets,
+)
 from petrel.storage.encryption import select_generation
 
 KeyState = Literal["retired", "current", "unused"]
@@ -48,6 +57,18 @@ class ClusterKeys:
         pair = select_generation(self._list_pairs(), document.round)
         return sign_document(document, pair.private_key)
 
+    def sign_replacement(self, manifest: Manifest) -> Manifest:
+        """Sign the version that follows a retraction, which repeats an earlier round's number.
+
+        A lost history may have retired that round's key, so after a recovery the newest one signs.
+        """
+        snapshot = self._store.snapshot
+        if manifest.round > get_last_lost_round(snapshot):
+            return self.sign_document(manifest)
+        self.require_current_keys()
+        pair = select_generation(self._list_pairs(), get_newest_round(snapshot).number)
+        return sign_document(manifest, pair.private_key)
+
     def require_current_keys(self) -> None:
         """Raise UnavailableError if the keys that the mirror shows in use may have been retired."""
         fork = self._store.snapshot.get(records.FORK)
@@ -67,6 +88,12 @@ class ClusterKeys:
         if (fork := self._store.snapshot.get(records.FORK)) and fork.lost_key:
             states[fork.lost_key] = "unused"
         return states
+
+    def is_key_endorsed(self, seen: SeenKey) -> bool:
+        """A node has no copy of its authority's certificate, but its own proves the site's copy."""
+        chain = (self._node_path / PUBLIC_CERTIFICATE_FILE).read_bytes()
+        authority = seen.ca_certificate
+        return is_issuer(authority, chain) and is_endorsed(seen.signing_key, authority)
 
     async def has_generation(self, fingerprint: str) -> bool:
         if fingerprint not in self._pairs:

@@ -174,5 +174,10 @@ async def join_cluster(
         rule,
         now,
     )
-    if stored not in (expected, replace(expected, format_version=1)):
+    if stored.format_version > records.FORMAT_VERSION:
+        raise ConfigError(
+            f"etcd has format version {stored.format_version}, of a later release; this one reads "
+            f"up to {records.FORMAT_VERSION}. Install that release again"
+        )
+    if replace(stored, format_version=records.FORMAT_VERSION) != expected:
         raise ConfigError(f"etcd holds {stored}, but this node is configured for {expected}")

@@ -1,6 +1,7 @@
-"""Moving the metadata and the archive of format 1 to the current format, after an upgrade."""
+"""Moving the metadata and the archive to the current format, after an upgrade."""
 
 import asyncio
+from datetime import UTC, datetime
 
 import msgspec
 import structlog
@@ -58,6 +59,15 @@ class Migration:
 
     async def migrate_cluster(self) -> None:
         """Return once the stored data has the current format. Raises ApiError."""
+        cluster = (await self._store.read_snapshot()).get(records.CLUSTER)
+        if cluster is None:
+            return
+        if cluster.format_version == 1:
+            await self._convert_format_1()
+        await self._store.run_transaction(migrations.finish_migration, datetime.now(UTC))
+        logger.info("migration finished", format_version=records.FORMAT_VERSION)
+
+    async def _convert_format_1(self) -> None:
         store = self._store
         for number in (await store.read_snapshot()).get_all_encoded(records.ROUNDS):
             await store.run_transaction(migrations.extract_version, number)
@@ -71,8 +81,6 @@ class Migration:
         await store.run_transaction(record_first_membership, self._membership)
         while await store.run_transaction(migrations.add_checksums):
             pass
-        await store.run_transaction(migrations.finish_migration)
-        logger.info("migration finished", format_version=records.FORMAT_VERSION)
 
     def _convert_upload(self, upload: Fields) -> Fields:
         if "receipt" not in upload:

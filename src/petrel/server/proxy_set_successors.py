@@ -8,10 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.keys import get_pool_size
+from petrel.metadata.proxy_sets import select_used_sets
 from petrel.metadata.records import ProxySet, Round
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ConflictError, InvalidInputError
-from petrel.protocol.proxy_set import CellMapping, Indices, match_keys
+from petrel.protocol.proxy_set import MAX_FINDING_COUNT, CellMapping, Indices, match_keys
 from petrel.protocol.proxy_set_updates import ProxySetChange
 from petrel.protocol.votes import list_range_images
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -23,11 +24,12 @@ from petrel.tables.options import TableError
 
 @dataclass(frozen=True)
 class Successor:
-    """`mapping` is from the newest set."""
+    """`mapping` is from the newest set, and `current_mapping` from that of the open round."""
 
     record: ProxySet
     image_key_file: bytes
     mapping: CellMapping
+    current_mapping: CellMapping
     change: ProxySetChange
 
 
@@ -46,8 +48,10 @@ class SuccessorPlanner:
     ) -> Successor:
         """Raises ApiError, also for a set that would break a promise."""
         earlier_sets = self.proxy_sets.list_sets()
-        newest = earlier_sets[-1]
-        finding_keys = _assign_finding_keys(newest, findings)
+        newest, current = earlier_sets[-1], earlier_sets[open_round.proxy_set_number]
+        finding_keys = _assign_finding_keys(
+            self.proxy_sets.list_findings_by_key(), current, findings
+        )
         keys, was_range_image = await self._find_keys(earlier_sets, image_ids_name, open_round)
         is_new = keys < 0
         key_count = newest.image_key_count + int(is_new.sum())
@@ -65,13 +69,20 @@ class SuccessorPlanner:
             image_ids_name.sha256,
             hashlib.sha256(key_file).hexdigest(),
         )
-        rows = await run_on_cpu(match_keys, await self.proxy_sets.read_image_keys(newest), keys)
-        columns = match_keys(np.array(newest.finding_keys), np.array(finding_keys))
-        mapping = CellMapping(rows, columns)
+        mapping = current_mapping = await self._compute_mapping(newest, keys, finding_keys)
+        if current != newest:
+            current_mapping = await self._compute_mapping(current, keys, finding_keys)
         change = await run_on_cpu(
             _describe_change, newest, record, mapping, was_range_image, settings
         )
-        return Successor(record, key_file, mapping, change)
+        return Successor(record, key_file, mapping, current_mapping, change)
+
+    async def _compute_mapping(
+        self, source: ProxySet, image_keys: Indices, finding_keys: list[int]
+    ) -> CellMapping:
+        source_keys = await self.proxy_sets.read_image_keys(source)
+        columns = match_keys(np.array(source.finding_keys), np.array(finding_keys))
+        return CellMapping(await run_on_cpu(match_keys, source_keys, image_keys), columns)
 
     async def _find_keys(
         self, earlier_sets: Sequence[ProxySet], image_ids_name: BlobName, open_round: Round
@@ -81,19 +92,22 @@ class SuccessorPlanner:
 
         assigner = await run_on_cpu(ImageKeyAssigner, await self.blobs.read_range(image_ids_name))
         min_key, range_keys = 0, []
+        was_used = np.zeros(earlier_sets[-1].image_key_count + 1, np.bool_)  # The last is key -1.
+        used_sets = select_used_sets(earlier_sets, open_round)
         for earlier in earlier_sets:
             keys = await self.proxy_sets.read_image_keys(earlier)
-            range_keys.append(keys[list_range_images(*earlier.shape)])
+            if earlier in used_sets:
+                was_used[keys] = True
+                range_keys.append(keys[list_range_images(*earlier.shape)])
             if earlier.image_key_count > min_key:
                 content = await self.blobs.read_range(get_image_ids_name(earlier))
                 await run_on_cpu(assigner.copy_keys, content, keys, min_key)
             min_key = earlier.image_key_count
-        # A set that no round has opened with has withdrawn nothing yet.
         current = earlier_sets[open_round.proxy_set_number]
         rows = await run_on_cpu(
             match_keys, await self.proxy_sets.read_image_keys(current), assigner.keys
         )
-        is_withdrawn = (rows < 0) & (assigner.keys >= 0) & (assigner.keys < current.image_key_count)
+        is_withdrawn = (rows < 0) & was_used[assigner.keys]
         if is_withdrawn.any():
             raise ConflictError(
                 f"{is_withdrawn.sum():,} of the images were withdrawn earlier, such as "
@@ -105,21 +119,28 @@ class SuccessorPlanner:
         return assigner.keys, is_range_image
 
 
-def _assign_finding_keys(newest: ProxySet, findings: list[str]) -> list[int]:
+def _assign_finding_keys(known: list[str], current: ProxySet, findings: list[str]) -> list[int]:
+    """`known` is by key. It includes findings of updates that were undone before any round."""
     from petrel.tables.proxy_sets import check_finding_names
 
     try:
         check_finding_names(findings)
     except TableError as error:
         raise InvalidInputError(str(error)) from error
-    keys = dict(zip(newest.findings, newest.finding_keys, strict=True))
-    if missing := [name for name in keys if name not in findings]:
+    keys = {name: key for key, name in enumerate(known)}
+    if missing := [name for name in current.findings if name not in findings]:
         raise ConflictError(
-            f"the findings {', '.join(missing)} are missing. A finding cannot be removed or "
-            "renamed, because rosters and privacy loss refer to it; to stop its labels, take it "
-            "off the rosters with `petrel site approve`"
+            f"the findings {', '.join(missing)} are missing. A finding that a round has used "
+            "cannot be removed or renamed, because rosters and privacy loss refer to it; to stop "
+            "its labels, take it off the rosters with `petrel site approve`"
         )
-    return [keys.setdefault(name, len(keys)) for name in findings]
+    finding_keys = [keys.setdefault(name, len(keys)) for name in findings]
+    if len(keys) > MAX_FINDING_COUNT:
+        raise ConflictError(
+            f"the cluster would have had {len(keys)} findings, with those of undone updates; "
+            f"expected at most {MAX_FINDING_COUNT}"
+        )
+    return finding_keys
 
 
 def _describe_change(
@@ -140,7 +161,10 @@ def _describe_change(
         withdrawn_image_count=newest.image_count - int(is_kept.sum()),
         moved_image_count=int((is_kept & (mapping.rows != np.arange(len(is_kept)))).sum()),
         added_findings=[name for name in successor.findings if name not in newest.findings],
-        has_moved_findings=successor.findings[: len(newest.findings)] != newest.findings,
+        removed_findings=[name for name in newest.findings if name not in successor.findings],
+        has_moved_findings=bool(
+            ((mapping.columns >= 0) & (mapping.columns != np.arange(len(mapping.columns)))).any()
+        ),
         new_range_image_count=int((is_kept & is_range_image & ~was_range_image).sum()),
         range_image_count=int(is_range_image.sum()),
         pool_image_count=get_pool_size(successor.image_count, settings),

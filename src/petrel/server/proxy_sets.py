@@ -103,9 +103,11 @@ class ProxySets:
         return next((each for each in reversed(self.list_sets()) if each.id == proxy_set_id), None)
 
     def list_findings_by_key(self) -> list[str]:
-        """Return every finding, in the order that the indices of rosters refer to."""
-        newest = self.get_newest_set()
-        return [name for _, name in sorted(zip(newest.finding_keys, newest.findings, strict=True))]
+        """Return every finding of any set, in the order that the indices of rosters refer to."""
+        names: dict[int, str] = {}
+        for proxy_set in self.list_sets():
+            names.update(zip(proxy_set.finding_keys, proxy_set.findings, strict=True))
+        return [names[key] for key in range(len(names))]
 
     def describe_set(self, proxy_set: ProxySet) -> ProxySetInfo:
         newest_id = self.get_newest_set().id

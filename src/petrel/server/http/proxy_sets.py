@@ -78,6 +78,8 @@ class ProxySetHandlers:
         site = self.store.snapshot.get_all(records.SITES)[caller.name]
         findings = self.proxy_sets.list_findings_by_key()
         approved = findings if site.roster is None else [findings[key] for key in site.roster]
+        existing = self.proxy_sets.get_newest_set().findings  # An undone update's are not.
+        approved = [finding for finding in approved if finding in existing]
         accepted = self.proxy_sets.get_accepted_set(caller.name)
         phase = get_rounding_phase(site.index)
         return SiteInfo(caller.name, self.cluster_id, approved, accepted.id, phase)

@@ -1,4 +1,4 @@
-"""The route on which a site presents the newest version that it saw."""
+"""The routes on which a site presents the newest version and signing key that it saw."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -10,13 +10,14 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata.forks import record_evidence, record_unconfirmed_evidence
+from petrel.metadata.forks import record_endorsed_key, record_evidence, record_unconfirmed_evidence
 from petrel.metadata.high_water_marks import find_lost_history
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.admin_messages import Fork
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
 from petrel.protocol.messages import Manifest, SeenVersion
 from petrel.protocol.signatures import decode_signed
+from petrel.protocol.signing_keys import SeenKey, SigningKey
 from petrel.server.blobs.archive import Archive
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.http.access import ALL_ROLES, Caller
@@ -85,6 +86,25 @@ class SeenVersionHandlers:
             "restore. Publication has stopped until an operator runs "
             "`petrel teacher acknowledge-fork`",
         )
+
+    @route("POST", "/v1/signing-keys/seen", ALL_ROLES)
+    async def check_seen_key(self, caller: Caller, body: SeenKey) -> SigningKey:
+        """Present the newest signing key seen.
+
+        If the cluster has lost that rotation, the answer is `history_forked`, and it stops signing.
+        """
+        key = body.signing_key
+        if not self.keys.is_key_endorsed(body):
+            raise ApiError(
+                ErrorCode.INVALID_SIGNATURE, "this node's authority endorsed no such key"
+            )
+        if await self.store.run_transaction(record_endorsed_key, key, caller.name, self.get_time()):
+            raise ApiError(
+                ErrorCode.HISTORY_FORKED,
+                f"the cluster has lost the rotation of its keys at round {key.first_round}, and "
+                "waits until an operator runs `petrel teacher acknowledge-fork`",
+            )
+        return key
 
 
 def _is_signed_by(document: bytes, public_key: str) -> bool:

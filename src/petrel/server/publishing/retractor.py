@@ -70,7 +70,7 @@ class Retractor:
             retractions=[*latest.retractions, retraction][-MAX_LISTED_RETRACTION_COUNT:],
             **describe_files(digests, proxy_set),
         )
-        document = msgspec.Raw(msgspec.json.encode(self._keys.sign_document(manifest)))
+        document = msgspec.Raw(msgspec.json.encode(self._keys.sign_replacement(manifest)))
         return Version(document, digests.files["residuals"], restored_number), acknowledgements
 
     async def _find_restored_version(

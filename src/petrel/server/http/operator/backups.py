@@ -6,11 +6,11 @@ from functools import partial
 from aiohttp import web
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import records
+from petrel.metadata import backups, records
 from petrel.metadata.publication import get_latest_teacher
-from petrel.metadata.restoration import BACKUP_PURPOSE, export_metadata, record_backup
+from petrel.metadata.restoration import BACKUP_PURPOSE, export_metadata
 from petrel.metadata.rounds import get_limits
-from petrel.protocol.backups import BackupIndex, FileName
+from petrel.protocol.backups import BackupCompletion, BackupIndex, FileName
 from petrel.protocol.errors import NotFoundError
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -35,7 +35,7 @@ class BackupHandlers:
     @route("POST", "/v1/backup", OBSERVERS)
     async def get_backup_index(self, caller: Caller) -> BackupIndex:
         """The encrypted metadata, and the files that it refers to. Only the audit log changes."""
-        await self.actions.run_action(caller, record_backup)
+        await self.actions.run_action(caller, backups.record_start)
         now, snapshot = self.actions.get_time(), await self.store.read_snapshot()
         # Newest first: the next rounds supersede some of those, so a copy must start with them.
         names = list(dict.fromkeys(map(str, await self.reconciler.list_referenced_blobs(snapshot))))
@@ -51,6 +51,13 @@ class BackupHandlers:
             files=names,
             sealed_metadata=self.keyring.seal(BACKUP_PURPOSE, metadata),
         )
+
+    @route("POST", "/v1/backup/completion", OBSERVERS)
+    async def record_completion(self, body: BackupCompletion) -> BackupCompletion:
+        """Report a finished backup. The status warns if the last one is old."""
+        now = self.actions.get_time()
+        await self.store.run_transaction(backups.record_completion, body.created_at, now)
+        return body
 
     @route(
         "GET",

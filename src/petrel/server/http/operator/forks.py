@@ -19,9 +19,8 @@ from petrel.protocol.admin_messages import (
 from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.archive import Archive
 from petrel.server.cluster_keys import ClusterKeys
-from petrel.server.http.access import OBSERVERS, Caller
+from petrel.server.http.access import Caller
 from petrel.server.http.operator.actions import OperatorActions, operator_route
-from petrel.server.http.routes import route
 
 
 @dataclass(frozen=True)
@@ -41,7 +40,7 @@ class ForkHandlers:
         """The fork, and what its acknowledgement would record; or null."""
         return await self.assess_fork(ForkAssumptions(last_lost_version, last_common_version))
 
-    @route("POST", "/v1/admin/fork/assess", OBSERVERS)
+    @operator_route("POST", "fork/assess")
     async def assess_fork(self, body: ForkAssumptions) -> ForkReport | None:
         """The same report, also past the cluster directory's recoveries. It changes nothing."""
         return await self._create_report(body, self.actions.get_time())
@@ -68,6 +67,14 @@ class ForkHandlers:
             f"seen_version is {body.seen_version}, but the newest lost version that a site "
             f"presented is {report.fork.seen_version if report else 'none'}"
         )
+
+    @operator_route("POST", "fork/declare")
+    async def declare_fork(self, caller: Caller) -> Fork | None:
+        """Stop publication as for a fork, although no site has presented a lost version."""
+        await self.actions.run_action(
+            caller, forks.declare_fork, key_reason="a fork would be declared without evidence"
+        )
+        return forks.get_fork(await self.store.read_snapshot())
 
     @operator_route("POST", "fork/dismiss")
     async def dismiss_fork(self, caller: Caller) -> Fork | None:

@@ -15,7 +15,7 @@ from prometheus_client.registry import Collector
 from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import history, records, rounds
+from petrel.metadata import backups, history, records, rounds
 from petrel.metadata.membership import get_membership
 from petrel.metadata.nodes import get_fault_tolerance
 from petrel.metadata.publication import get_latest_teacher
@@ -74,6 +74,7 @@ class MetricsHandlers:
             yield from self._collect_round_metrics(snapshot)
             yield from _collect_teacher_metrics(snapshot)
             yield from _collect_quality_metrics(snapshot)
+            yield from _collect_backup_metrics(snapshot, self.get_time())
 
     def _collect_node_metrics(self, report: NodeReport) -> Iterator[GaugeMetricFamily]:
         peers = self.peers
@@ -158,6 +159,13 @@ def _collect_teacher_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
     yield _create_gauge(
         "privacy_cumulative_rho", "Worst zCDP loss of one value.", manifest.privacy.cumulative_rho
     )
+
+
+def _collect_backup_metrics(snapshot: Snapshot, now: datetime) -> Iterator[GaugeMetricFamily]:
+    age_seconds = backups.get_backup_age(snapshot, now).total_seconds()
+    yield _create_gauge("backup_age_seconds", "Time without a completed backup.", age_seconds)
+    is_overdue = backups.is_backup_overdue(snapshot, now)
+    yield _create_gauge("backup_overdue", "1 past storage.max_backup_age_hours.", is_overdue)
 
 
 def _collect_quality_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:

@@ -1,6 +1,7 @@
 """The operator API that replaces the proxy set."""
 
 import asyncio
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from aiohttp import web
@@ -103,9 +104,10 @@ class ProxySetUpdateHandlers:
             get_settings(snapshot).aggregation,
         )
         previous = snapshot.get(records.NEXT_REFERENCE_LABELS)
-        label_set, encrypted = self._convert_labels(snapshot, previous, successor)
+        label_set, encrypted = await self._convert_labels(snapshot, successor)
         counts = [each.image_count if each else 0 for each in (previous, label_set)]
-        change = replace(successor.change, withdrawn_reference_image_count=counts[0] - counts[1])
+        withdrawn_count = max(0, counts[0] - counts[1])
+        change = replace(successor.change, withdrawn_reference_image_count=withdrawn_count)
         if body.is_preview:
             return change
         keys_name = await run_with_fsync(
@@ -117,17 +119,40 @@ class ProxySetUpdateHandlers:
             caller, add_successor, successor.record, acknowledgements, change, labels
         )
 
-    def _convert_labels(
-        self, snapshot: Snapshot, label_set: ReferenceLabelSet | None, successor: Successor
+    async def _convert_labels(
+        self, snapshot: Snapshot, successor: Successor
     ) -> tuple[ReferenceLabelSet | None, bytes]:
-        if label_set is None:
+        next_labels, mapping = snapshot.get(records.NEXT_REFERENCE_LABELS), successor.mapping
+        label_set_id = next_labels.id if next_labels else None
+        if await self._are_labels_of_open_round(snapshot, label_set_id):
+            # A pending update has withdrawn the labels of some images, which may now return.
+            label_set_id, mapping = (
+                get_newest_round(snapshot).reference_labels_id,
+                successor.current_mapping,
+            )
+        if label_set_id is None:
             return None, b""
-        encrypted = snapshot.get_all(records.REFERENCE_LABELS)[label_set.id]
-        content = self.keyring.unseal(REFERENCE_LABELS_PURPOSE, encrypted)
         try:
-            labels = ReferenceLabels.from_bytes(content).convert_labels(successor.mapping)
+            labels = self._read_labels(snapshot, label_set_id).convert_labels(mapping)
             return seal_reference_labels(self.keyring, labels, successor.record)
         except InvalidInputError as error:
             raise ConflictError(
                 f"the reference labels do not fit the new set: {error}. Replace or clear them first"
             ) from error
+
+    async def _are_labels_of_open_round(self, snapshot: Snapshot, label_set_id: str | None) -> bool:
+        """Whether the next round's labels are the open round's, converted by a pending update."""
+        round_, newest = get_newest_round(snapshot), self.proxy_sets.get_newest_set()
+        if round_.reference_labels_id is None or round_.proxy_set_number == newest.number:
+            return False
+        current = self.proxy_sets.get_set(round_.proxy_set_number)
+        mapping = await self.proxy_sets.load_mapping(current, newest)
+        with suppress(InvalidInputError):
+            labels = self._read_labels(snapshot, round_.reference_labels_id).convert_labels(mapping)
+            converted, _ = seal_reference_labels(self.keyring, labels, newest)
+            return label_set_id == (converted.id if converted else None)
+        return False
+
+    def _read_labels(self, snapshot: Snapshot, label_set_id: str) -> ReferenceLabels:
+        encrypted = snapshot.get_all(records.REFERENCE_LABELS)[label_set_id]
+        return ReferenceLabels.from_bytes(self.keyring.unseal(REFERENCE_LABELS_PURPOSE, encrypted))

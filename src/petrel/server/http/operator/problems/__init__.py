@@ -1,6 +1,6 @@
 """Pure functions from the cluster's status to its problems, for the CLI and the dashboard."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from typing import get_args
 
@@ -18,6 +18,7 @@ def list_problems(
     enrolment: Enrolment,
     categories: Mapping[str, Sequence[str]],
     oldest_close_time: datetime | None,
+    other_problems: Iterable[ClusterProblem] = (),
 ) -> list[ClusterProblem]:
     """Return the problems, the most severe first.
 
@@ -29,5 +30,6 @@ def list_problems(
         *find_round_problems(status, oldest_close_time),
         *find_teacher_problems(status, enrolment.findings),
         *find_site_problems(enrolment, categories),
+        *other_problems,
     ]
     return sorted(problems, key=lambda problem: get_args(Severity).index(problem.severity))
