@@ -35,7 +35,9 @@ def main(node_count: int, site_count: int, duration_seconds: float, python: str)
         cluster.add_sites([f"site-{index}" for index in range(site_count)])
         time.sleep(SETTLING_SECONDS)
         nodes = [psutil.Process(cluster.get_process_id(index)) for index in range(node_count)]
-        groups = {"nodes": nodes, "etcd": [child for node in nodes for child in node.children()]}
+        groups = {"nodes": list(nodes), "etcd": []}
+        for child in (child for node in nodes for child in node.children(recursive=True)):
+            groups["nodes" if child.name().startswith("petrel-") else "etcd"].append(child)
         initial_seconds = {name: sum_cpu_seconds(group) for name, group in groups.items()}
         started_at = time.monotonic()
         time.sleep(duration_seconds)

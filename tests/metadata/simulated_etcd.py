@@ -9,13 +9,16 @@ from petrel.etcd.transaction import Snapshot
 
 
 class VirtualTimeLoop(asyncio.SelectorEventLoop):
-    """Jumps to the next timer instead of waiting for it."""
+    """Jumps to the next timer instead of waiting for it, unless a socket pair has data."""
 
     def __init__(self):
         loop = self
 
-        class Selector(selectors.SelectSelector):
+        class Selector(selectors.EpollSelector):
             def select(self, timeout=None):
+                # The first key is the loop's own wakeup socket.
+                if len(self.get_map()) > 1 and (events := super().select(0)):
+                    return events
                 loop.now += timeout
                 return []
 

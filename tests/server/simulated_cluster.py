@@ -25,6 +25,7 @@ from tests.metadata.simulated_etcd import (
     UnreliableClient,
     VirtualTimeLoop,
 )
+from tests.server.in_process_launcher import InProcessLauncher
 
 PROCESS_STEPS = {"check_quota", "compact_if_coordinating", "trim_heap_if_idle", "collect_garbage"}
 """These maintain etcd's file and the process's heap."""
@@ -106,7 +107,9 @@ class SimulatedCluster:
         addresses = plan_addresses(["localhost"] * node_count, 7000)
         create_cluster_directory(path, addresses, create_synthetic_proxy_set(*shape), settings)
         directories = [NodeDirectory(get_node_path(path, index)) for index in range(node_count)]
-        self.nodes = [Services(d, d.path / "data", self._connect) for d in directories]
+        self.nodes = [
+            Services(d, d.path / "data", InProcessLauncher(), self._connect) for d in directories
+        ]
 
     def start_nodes(self, group: asyncio.TaskGroup) -> list[asyncio.Task]:
         loops = []

@@ -8,6 +8,7 @@ import resource
 import signal
 import sys
 from collections.abc import Coroutine
+from contextlib import closing
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any
@@ -52,6 +53,7 @@ from petrel.server.http.application import create_application
 from petrel.server.http.listener import PublicListener
 from petrel.server.logs import configure_logging
 from petrel.server.loops import Loop, run_loop
+from petrel.server.processes.launcher import ForkingLauncher
 from petrel.server.services import Services
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
@@ -70,18 +72,20 @@ def run_node(node_directory: Path, data_directory: Path) -> None:
     faulthandler.enable()
     try:
         move_branch_data(data_directory)
-        if uvloop.run(_serve(directory, data_directory)):
+        with closing(ForkingLauncher()) as launcher:
+            must_restart = uvloop.run(_serve(directory, data_directory, launcher))
+        if must_restart:
             # A new process has none of the branch's records in memory.
             os.execv(sys.executable, sys.orig_argv)
     except OSError as error:
         raise ConfigError(f"the node of {node_directory} cannot run: {error}") from error
 
 
-async def _serve(directory: NodeDirectory, data_directory: Path) -> bool:
+async def _serve(directory: NodeDirectory, data_directory: Path, launcher: ForkingLauncher) -> bool:
     """Return whether the node must restart, because its supervisor has found a branch."""
     config = directory.config
     address = config.nodes[config.node_index]
-    services = Services(directory, data_directory)
+    services = Services(directory, data_directory, launcher)
     register_peer_methods(services)
     listener = PublicListener(
         directory, create_application(services), services.schedule_monitor.record_queue_delay
@@ -101,6 +105,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path) -> bool:
     tasks: list[asyncio.Task[Any]] = []
     try:
         loops = [await listener.start(), is_stopping.wait(), *_list_loops(services)]
+        loops.append(launcher.watch_launcher())
         logger.info("node started", endpoint=address.endpoint, **asdict(services.budget))
         tasks = [asyncio.create_task(loop) for loop in loops]
         finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

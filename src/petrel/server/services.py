@@ -35,6 +35,7 @@ from petrel.server.membership_changes import MembershipChanges
 from petrel.server.migration import Migration
 from petrel.server.node_load import NodeLoad
 from petrel.server.node_reports import NodeReporter
+from petrel.server.processes.launcher import Launcher
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.parent_state import ParentStateCache
 from petrel.server.publishing.publisher import Publisher
@@ -87,7 +88,11 @@ class Services:
     """Must be created in the running event loop. No service or request handler receives it."""
 
     def __init__(
-        self, directory: NodeDirectory, data_path: Path, connect: Connector = create_connections
+        self,
+        directory: NodeDirectory,
+        data_path: Path,
+        launcher: Launcher,
+        connect: Connector = create_connections,
     ) -> None:
         config, index = directory.config, directory.config.node_index
         self.directory = directory

@@ -124,9 +124,11 @@ class LocalCluster:
             self._processes[node_index] = start_node_process(node_path, log, self.python)
 
     def kill_node(self, node_index: int) -> None:
-        """Send SIGKILL to the node; return once neither it nor its etcd member can write."""
+        """Send SIGKILL to the node; return once none of its processes can write."""
         process = self._processes[node_index]
-        children = psutil.Process(process.pid).children() if process.poll() is None else []
+        children = (
+            psutil.Process(process.pid).children(recursive=True) if process.poll() is None else []
+        )
         process.kill()
         process.wait()
         for child in children:

@@ -8,25 +8,36 @@ import psutil
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from petrel.server.processes.launcher import NAME_PREFIX
+
 
 class ResourceCollector(Collector):
-    """etcd is the node's only child process. Linux adds an exited child's counters to ours."""
+    """The node's children are etcd and the launcher, whose children are the workers.
+
+    Linux adds the counters of a child that has ended to those of its parent.
+    """
 
     def collect(self) -> Iterator[Metric]:
         node = psutil.Process()
         node_times = node.cpu_times()
         etcd_cpu_seconds = node_times.children_user + node_times.children_system
+        worker_cpu_seconds = 0.0
         written_bytes = node.io_counters().write_bytes
         resident_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
-        for child in node.children():
+        for child in node.children(recursive=True):
             with suppress(psutil.NoSuchProcess, psutil.AccessDenied):
-                child_times = child.cpu_times()
-                etcd_cpu_seconds += child_times.user + child_times.system
+                cpu_seconds = sum(child.cpu_times()[:4])
                 written_bytes += child.io_counters().write_bytes
-                resident_bytes += child.memory_info().rss
+                if child.name().startswith(NAME_PREFIX):
+                    worker_cpu_seconds += cpu_seconds
+                    # The workers share most of their pages with the node and with each other.
+                    resident_bytes += child.memory_full_info().pss
+                else:
+                    etcd_cpu_seconds += cpu_seconds
+                    resident_bytes += child.memory_info().rss
         yield GaugeMetricFamily(
             "petrel_peak_resident_bytes",
-            "Peak resident memory of the node, plus the current one of its etcd member.",
+            "Peak resident memory of the node, plus the current one of its workers and etcd.",
             resident_bytes,
         )
         interfaces = [
@@ -36,7 +47,8 @@ class ResourceCollector(Collector):
         ]
         for name, description, value in (
             ("etcd_cpu_seconds", "CPU time of the etcd member.", etcd_cpu_seconds),
-            ("disk_written_bytes", "Written by the node and its etcd member.", written_bytes),
+            ("worker_cpu_seconds", "CPU time of the worker processes.", worker_cpu_seconds),
+            ("disk_written_bytes", "Written by the node, its workers and etcd.", written_bytes),
             (
                 "host_network_received_bytes",
                 "Received on all of the host's interfaces but loopback.",

@@ -1,0 +1,1 @@
+"""A node's worker processes: starting, supervising and calling them."""

@@ -1,0 +1,249 @@
+"""Calls between two processes of one node, over a Unix stream socket.
+
+Each side has a *service* object, whose methods the other side calls. Messages are pickled, which
+is safe because only the node and its own workers hold the ends of the socket pair.
+"""
+
+import array
+import asyncio
+import io
+import itertools
+import os
+import pickle
+import socket
+import struct
+from collections import deque
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any, TypeVar, TypeVarTuple
+
+import structlog
+
+from petrel.protocol.errors import ApiError, ErrorCode, ErrorRecord, UnavailableError
+from petrel.rpc.tasks import spawn_task
+
+Arguments = TypeVarTuple("Arguments")
+Result = TypeVar("Result")
+
+FRAME_HEADER = struct.Struct("<Q")
+RECEIVE_SIZE = 2**18
+MAX_DESCRIPTOR_COUNT = 253
+"""The kernel's limit for one message."""
+
+logger = structlog.get_logger()
+
+
+class WorkerLostError(UnavailableError):
+    """The other process has ended, so the call may or may not have run."""
+
+
+class Descriptor:
+    """Owns a file descriptor until `detach`. A message carries a duplicate to the other side."""
+
+    def __init__(self, number: int) -> None:
+        self._number = number
+
+    def __del__(self, close: Callable[[int], None] = os.close) -> None:
+        if self._number >= 0:
+            close(self._number)
+
+    def fileno(self) -> int:
+        return self._number
+
+    def detach(self) -> int:
+        number, self._number = self._number, -1
+        return number
+
+
+class Channel:
+    """Messages are handled in the order of sending. Callers bound the bytes that they send."""
+
+    def __init__(self, connection: socket.socket, service: object = None) -> None:
+        self.service = service
+        self._socket = connection
+        self._loop = asyncio.get_running_loop()
+        self._closed = asyncio.Event()
+        self._call_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[Any]] = {}
+        self._handlers: dict[int, asyncio.Task[None]] = {}
+        self._output: deque[tuple[memoryview, list[Descriptor]]] = deque()
+        self._input = bytearray()
+        self._input_descriptors: deque[Descriptor] = deque()
+        connection.setblocking(False)
+        self._loop.add_reader(connection.fileno(), self._receive_bytes)
+
+    @property
+    def is_closed(self) -> bool:
+        return self._closed.is_set()
+
+    async def call(
+        self, method: Callable[[Any, *Arguments], Awaitable[Result]], *args: *Arguments
+    ) -> Result:
+        """Await `method(service, *args)` on the other side, which also sees a cancellation.
+
+        Raises WorkerLostError or the method's ApiError. Any other error becomes `internal_error`.
+        """
+        if self.is_closed:
+            raise WorkerLostError("a worker process of the node has ended")
+        call_id = next(self._call_ids)
+        self._send_message(Channel._start_handler, call_id, method, args)
+        reply: asyncio.Future[Result] = self._replies.setdefault(call_id, asyncio.Future())
+        try:
+            return await reply
+        finally:
+            if self._replies.pop(call_id).cancelled():
+                self._send_message(Channel._cancel_handler, call_id)
+
+    def notify(self, method: Callable[[Any, *Arguments], None], *args: *Arguments) -> None:
+        """Run `method(service, *args)` on the other side, unless that process has ended."""
+        self._send_message(Channel._run_notification, method, args)
+
+    async def wait_until_closed(self) -> None:
+        await self._closed.wait()
+
+    def close(self) -> None:
+        """Fail this side's calls, and cancel the handlers of the other side's."""
+        if self.is_closed:
+            return
+        self._closed.set()
+        self._loop.remove_reader(self._socket.fileno())
+        self._loop.remove_writer(self._socket.fileno())
+        self._socket.close()
+        self._output.clear()
+        for handler in self._handlers.values():
+            handler.cancel()
+        for reply in self._replies.values():
+            if not reply.done():
+                reply.set_exception(WorkerLostError("a worker process of the node has ended"))
+
+    def _run_notification(self, method: Callable[..., None], args: tuple[Any, ...]) -> None:
+        method(self.service, *args)
+
+    def _start_handler(
+        self, call_id: int, method: Callable[..., Awaitable[Any]], args: tuple[Any, ...]
+    ) -> None:
+        async def answer_call() -> None:
+            try:
+                result = await method(self.service, *args)
+                self._send_message(Channel._set_reply, call_id, result, None)
+                return
+            except ApiError as error:
+                failure = error
+            except (asyncio.CancelledError, MemoryError) as error:
+                failure = UnavailableError(f"a call to a process ended with {type(error).__name__}")
+            except Exception:
+                logger.exception("process call failed")
+                failure = ApiError(ErrorCode.INTERNAL_ERROR, "a process of the node failed")
+            self._send_message(Channel._set_reply, call_id, None, ErrorRecord.from_error(failure))
+
+        self._handlers[call_id] = spawn_task(answer_call())
+        self._handlers[call_id].add_done_callback(lambda _: self._handlers.pop(call_id))
+
+    def _cancel_handler(self, call_id: int) -> None:
+        if handler := self._handlers.get(call_id):
+            handler.cancel()
+
+    def _set_reply(self, call_id: int, result: object, error: ErrorRecord | None) -> None:
+        if (reply := self._replies.get(call_id)) is None or reply.done():
+            return
+        if error is None:
+            reply.set_result(result)
+        else:
+            reply.set_exception(error.create_error())
+
+    def _send_message(self, *message: object) -> None:
+        """`message` is a method of Channel and its arguments."""
+        if self.is_closed:
+            return
+        frame = io.BytesIO()
+        frame.seek(FRAME_HEADER.size)
+        pickler = _Pickler(frame)
+        pickler.dump(message)
+        content = frame.getbuffer()
+        FRAME_HEADER.pack_into(content, 0, len(content))
+        self._output.append((content, pickler.descriptors))
+        if len(self._output) == 1 and not self._send_output():
+            self._loop.add_writer(self._socket.fileno(), self._resume_output)
+
+    def _resume_output(self) -> None:
+        if self._send_output() and not self.is_closed:
+            self._loop.remove_writer(self._socket.fileno())
+
+    def _send_output(self) -> bool:
+        """Return whether no output is left."""
+        while self._output:
+            content, descriptors = self._output[0]
+            numbers = array.array("i", [descriptor.fileno() for descriptor in descriptors])
+            ancillary = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, numbers)] if numbers else []
+            try:
+                sent_size = self._socket.sendmsg([content], ancillary)
+            except BlockingIOError:
+                return False
+            except OSError:
+                self.close()
+                break
+            self._output[0] = content[sent_size:], []
+            if sent_size == len(content):
+                self._output.popleft()
+        return True
+
+    def _receive_bytes(self) -> None:
+        try:
+            data, numbers, flags, _ = socket.recv_fds(
+                self._socket, RECEIVE_SIZE, MAX_DESCRIPTOR_COUNT
+            )
+        except BlockingIOError:
+            return
+        except OSError:
+            data, numbers, flags = b"", [], 0
+        self._input_descriptors.extend(map(Descriptor, numbers))
+        if not data or flags & socket.MSG_CTRUNC:  # The flag means a lack of descriptors.
+            self.close()
+            return
+        self._input += data
+        while not self.is_closed and (frame := self._pop_frame()) is not None:
+            try:
+                handler, *args = _Unpickler(frame, self._input_descriptors).load()
+                handler(self, *args)
+            except Exception:
+                self.close()  # The two sides may no longer agree on their state.
+                raise
+
+    def _pop_frame(self) -> bytes | None:
+        with suppress(struct.error):
+            [size] = FRAME_HEADER.unpack_from(self._input)
+            if len(self._input) >= size:
+                frame = bytes(memoryview(self._input)[FRAME_HEADER.size : size])
+                del self._input[:size]
+                return frame
+        return None
+
+
+class _Pickler(pickle.Pickler):
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file, pickle.HIGHEST_PROTOCOL)
+        self.descriptors: list[Descriptor] = []
+
+    def reducer_override(self, value: object) -> Any:
+        if isinstance(value, Descriptor):
+            self.descriptors.append(value)
+            return _take_descriptor, ()
+        if isinstance(value, memoryview):
+            return memoryview, (pickle.PickleBuffer(value.toreadonly()),)
+        return NotImplemented
+
+
+class _Unpickler(pickle.Unpickler):
+    """The descriptors of a frame arrive with its first byte, in the order of their pickling."""
+
+    def __init__(self, frame: bytes, descriptors: deque[Descriptor]) -> None:
+        super().__init__(io.BytesIO(frame))
+        self._descriptors = descriptors
+
+    def find_class(self, module_name: str, name: str) -> Any:
+        value = super().find_class(module_name, name)
+        return self._descriptors.popleft if value is _take_descriptor else value
+
+
+def _take_descriptor() -> Descriptor:
+    raise pickle.UnpicklingError("only a Channel can receive a Descriptor")

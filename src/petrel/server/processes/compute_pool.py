@@ -1,0 +1,78 @@
+"""Running pure functions in worker processes, one for each core.
+
+Threads do not scale here: NumPy releases the GIL for microseconds at a time, and then waits for it.
+"""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar, TypeVarTuple
+
+from petrel.rpc.tasks import spawn_task
+from petrel.server.processes.channel import Channel, WorkerLostError
+from petrel.server.processes.launcher import Launcher
+from petrel.server.processes.supervisor import WorkerProcess
+
+Arguments = TypeVarTuple("Arguments")
+Result = TypeVar("Result")
+
+MAX_ATTEMPT_COUNT = 3
+TASK_TIMEOUT_SECONDS = 120
+
+
+class ComputePool:
+    """Tasks start in the order of their calls."""
+
+    def __init__(self, launcher: Launcher, worker_count: int) -> None:
+        self.worker_count = worker_count
+        self._workers = [
+            WorkerProcess(launcher, "compute", TaskRunner) for _ in range(worker_count)
+        ]
+        self._idle_workers = list(self._workers)
+        self._slots = asyncio.Semaphore(worker_count)
+
+    async def run(self) -> None:
+        """Keep the workers alive until cancelled."""
+        await asyncio.gather(*(worker.run() for worker in self._workers))
+
+    async def run_task(self, function: Callable[[*Arguments], Result], *args: *Arguments) -> Result:
+        """Return `function(*args)`, which must be picklable and safe to repeat. Raises ApiError."""
+        for _ in range(MAX_ATTEMPT_COUNT - 1):
+            try:
+                return await self._attempt_task(function, *args)
+            except WorkerLostError:
+                continue
+        return await self._attempt_task(function, *args)
+
+    async def _attempt_task(
+        self, function: Callable[[*Arguments], Result], *args: *Arguments
+    ) -> Result:
+        await self._slots.acquire()
+        # The worker that was used last has the shared values, and the others' heaps stay small.
+        worker = max(reversed(self._idle_workers), key=lambda idle: idle.is_running)
+        self._idle_workers.remove(worker)
+
+        async def occupy_worker() -> Result:
+            try:
+                async with asyncio.timeout(TASK_TIMEOUT_SECONDS):
+                    channel = await worker.wait_for_channel()
+                    return await channel.call(TaskRunner.run_task, function, args)
+            except TimeoutError:
+                worker.kill_process()
+                raise WorkerLostError(f"no result in {TASK_TIMEOUT_SECONDS} s") from None
+            finally:
+                self._idle_workers.append(worker)
+                self._slots.release()
+
+        # A running function cannot be cancelled, so its worker stays occupied.
+        return await asyncio.shield(spawn_task(occupy_worker()))
+
+
+class TaskRunner:
+    """A compute worker's service. Tasks run in a thread, so that the event loop answers pings."""
+
+    def __init__(self, channel: Channel) -> None:
+        self._thread = ThreadPoolExecutor(1)
+
+    async def run_task(self, function: Callable[..., Result], args: tuple[object, ...]) -> Result:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, function, *args)

@@ -1,0 +1,134 @@
+"""Keeping one worker process alive: starting it, finding that it hangs, and replacing it."""
+
+import asyncio
+import os
+import socket
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+import structlog
+
+from petrel.protocol.errors import ApiError
+from petrel.server.processes.channel import Channel
+from petrel.server.processes.launcher import Launcher
+
+PING_INTERVAL_SECONDS = 2.0
+ANSWER_INTERVAL_SECONDS = 1.0
+# Intervals are counted instead of seconds, so that a pause of the whole node kills no worker.
+MAX_UNANSWERED_INTERVAL_COUNT = 5
+EXIT_TIMEOUT_SECONDS = 1.0
+RESTART_DELAY_SECONDS = 0.1
+
+logger = structlog.get_logger()
+
+
+class WorkerProcess:
+    """`create_service` is pickled, and called in each new process with its channel to the node.
+
+    `node_service` answers the worker's calls. `on_start` runs before any caller gets the channel of
+    a new process, and `on_exit` once that process can no longer act. `name` has at most 8 bytes.
+    """
+
+    def __init__(
+        self,
+        launcher: Launcher,
+        name: str,
+        create_service: Callable[[Channel], object],
+        node_service: object = None,
+        on_start: Callable[[Channel], Awaitable[None]] | None = None,
+        on_exit: Callable[[Channel], None] | None = None,
+    ) -> None:
+        self.channel: Channel | None = None
+        """That of the running process, if there is one."""
+        self._launcher = launcher
+        self._name = name
+        self._create_service = create_service
+        self._node_service = node_service
+        self._on_start = on_start
+        self._on_exit = on_exit
+        self._process_id: int | None = None
+        self._has_started = asyncio.Event()
+
+    @property
+    def is_running(self) -> bool:
+        return self.channel is not None and not self.channel.is_closed
+
+    async def wait_for_channel(self) -> Channel:
+        while self.channel is None or self.channel.is_closed:
+            self._has_started.clear()
+            await self._has_started.wait()
+        return self.channel
+
+    def kill_process(self) -> None:
+        """Fail the running process's calls; `run` then starts another."""
+        self.channel = None
+        if self._process_id is not None:
+            self._launcher.kill_worker(self._process_id)
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        while True:
+            try:
+                reason = await self._run_process()
+            except OSError as error:
+                reason = f"it cannot start: {error}"
+            logger.warning("worker process lost", name=self._name, reason=reason)
+            await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    async def _run_process(self) -> str:
+        """Return why the process has ended. Raises OSError."""
+        connection, worker_connection = socket.socketpair()
+        channel = Channel(connection, self._node_service)
+        try:
+            with worker_connection:
+                self._launcher.start_worker(self._name, worker_connection)
+            is_answered = await _wait_for_answer(self._start_service(channel))
+            while is_answered:
+                await _wait_for_close(channel, PING_INTERVAL_SECONDS)
+                is_answered = await _wait_for_answer(channel.call(_answer_ping))
+            self.kill_process()
+            await _wait_for_close(channel, EXIT_TIMEOUT_SECONDS)
+            return "it stopped answering"
+        except ApiError as error:
+            return error.detail
+        finally:
+            self.kill_process()
+            self._process_id = None
+            channel.close()
+            if self._on_exit:
+                self._on_exit(channel)
+
+    async def _start_service(self, channel: Channel) -> None:
+        self._process_id = await channel.call(_create_service, self._create_service)
+        if self._on_start:
+            await self._on_start(channel)
+        self.channel = channel
+        self._has_started.set()
+
+
+async def _wait_for_answer(call: Awaitable[None]) -> bool:
+    """Return whether `call` has finished in time, or raise its error."""
+    task = asyncio.ensure_future(call)
+    try:
+        for _ in range(MAX_UNANSWERED_INTERVAL_COUNT):
+            await asyncio.wait([task], timeout=ANSWER_INTERVAL_SECONDS)
+            if task.done():
+                task.result()
+                return True
+        return False
+    finally:
+        task.cancel()
+
+
+async def _wait_for_close(channel: Channel, timeout_seconds: float) -> None:
+    with suppress(TimeoutError):
+        await asyncio.wait_for(channel.wait_until_closed(), timeout_seconds)
+
+
+async def _create_service(channel: Channel, create_service: Callable[[Channel], object]) -> int:
+    channel.service = create_service(channel)
+    return os.getpid()
+
+
+async def _answer_ping(service: object) -> None:
+    pass

@@ -1,0 +1,209 @@
+"""Channels, and real worker processes that are killed, stopped or orphaned."""
+
+import asyncio
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, PetrelError
+from petrel.server.processes import compute_pool, supervisor
+from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
+from petrel.server.processes.compute_pool import ComputePool
+from petrel.server.processes.launcher import ForkingLauncher
+from petrel.server.processes.shared_memory import SharedMemory, SharedValue
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+
+
+class Service:
+    def __init__(self):
+        self.events = []
+        self.cancelled = asyncio.Event()
+
+    def record_event(self, event):
+        self.events.append(event)
+
+    async def list_events(self):
+        return self.events
+
+    async def echo_value(self, value):
+        return value
+
+    async def raise_error(self, name):
+        raise {"conflict": ConflictError, "defect": KeyError}[name]("detail")
+
+    async def wait_forever(self):
+        try:
+            await asyncio.Future()
+        finally:
+            self.cancelled.set()
+
+
+@pytest.fixture
+async def channels():
+    pair = [Channel(end, Service()) for end in socket.socketpair()]
+    yield pair
+    for channel in pair:
+        channel.close()
+
+
+async def test_large_and_small_messages_keep_their_order(channels):
+    events = [os.urandom(size) for size in (3, 5_000_000, 0, 300_000, 1)]
+    for event in events:
+        channels[0].notify(Service.record_event, memoryview(event))
+    assert await channels[0].call(Service.list_events) == events
+
+
+async def test_descriptors_reach_their_own_messages(channels):
+    def create_descriptor(index):
+        descriptor = Descriptor(os.memfd_create("test"))
+        os.write(descriptor.fileno(), bytes([index]))
+        return descriptor
+
+    values = [(bytes(index * 20_000), create_descriptor(index)) for index in range(30)]
+    replies = await asyncio.gather(*(channels[0].call(Service.echo_value, v) for v in values))
+    assert [os.pread(reply[1].fileno(), 1, 0)[0] for reply in replies] == list(range(30))
+
+
+async def test_error_keeps_its_type_and_a_defect_becomes_an_internal_error(channels):
+    with pytest.raises(ConflictError, match="detail"):
+        await channels[0].call(Service.raise_error, "conflict")
+    with pytest.raises(ApiError) as error:
+        await channels[0].call(Service.raise_error, "defect")
+    assert error.value.code is ErrorCode.INTERNAL_ERROR
+
+
+async def test_cancellation_reaches_the_handler(channels):
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(channels[0].call(Service.wait_forever), 0.05)
+    await asyncio.wait_for(channels[1].service.cancelled.wait(), 5)
+
+
+async def test_close_fails_calls_and_cancels_handlers(channels):
+    call = asyncio.create_task(channels[0].call(Service.wait_forever))
+    await asyncio.sleep(0.05)
+    channels[1].close()
+    with pytest.raises(WorkerLostError):
+        await call
+    assert channels[1].service.cancelled.is_set()
+
+
+@pytest.fixture
+async def launcher():
+    existing = set(psutil.Process().children())
+    launcher = ForkingLauncher()
+    [launcher.process] = set(psutil.Process().children()) - existing
+    yield launcher
+    launcher.close()
+
+
+@pytest.fixture
+async def pool(launcher, monkeypatch):
+    monkeypatch.setattr(supervisor, "PING_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(supervisor, "ANSWER_INTERVAL_SECONDS", 0.3)
+    pool = ComputePool(launcher, 2)
+    task = asyncio.create_task(pool.run())
+    yield pool
+    task.cancel()
+    await asyncio.wait([task])
+
+
+def fail_once(marker_path, signal_number):
+    """Return the ID of the second process that runs this. With signal 0, the first one sleeps."""
+    if not marker_path.exists():
+        marker_path.write_text(str(os.getpid()))
+        os.kill(os.getpid(), signal_number)
+        time.sleep(60)
+    return os.getpid()
+
+
+def copy_value(value, memory):
+    memory.write_bytes(3, value.load_value())
+
+
+def wait_for_exit(process_id):
+    def has_ended():
+        try:
+            return psutil.Process(process_id).status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    deadline = time.monotonic() + 10
+    while not has_ended():
+        assert time.monotonic() < deadline, f"process {process_id} is still running"
+        time.sleep(0.01)
+
+
+async def test_worker_reads_a_shared_value_and_writes_shared_memory(pool):
+    memory, buffer = SharedMemory(), bytearray(8)
+    await pool.run_task(copy_value, SharedValue(b"votes"), memory)
+    memory.read_bytes(0, buffer)
+    assert buffer == b"\0\0\0votes"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, 0])
+async def test_worker_that_dies_stops_or_hangs_costs_a_retry(
+    pool, tmp_path, monkeypatch, signal_number
+):
+    monkeypatch.setattr(compute_pool, "TASK_TIMEOUT_SECONDS", 30 if signal_number else 1)
+    marker_path = tmp_path / "marker"
+    process_id = await asyncio.wait_for(pool.run_task(fail_once, marker_path, signal_number), 20)
+    assert process_id not in (int(marker_path.read_text()), os.getpid())
+    wait_for_exit(int(marker_path.read_text()))
+
+
+async def test_task_that_kills_every_worker_fails_and_the_pool_recovers(pool):
+    with pytest.raises(WorkerLostError):
+        await pool.run_task(os._exit, 1)
+    assert await pool.run_task(abs, -2) == 2
+
+
+async def test_pause_of_the_node_kills_no_worker(pool, launcher):
+    await asyncio.gather(pool.run_task(time.sleep, 0.1), pool.run_task(time.sleep, 0.1))
+    workers = launcher.process.children()
+    for worker in workers:
+        worker.suspend()
+    await asyncio.sleep(0.1)
+    time.sleep(2)
+    for worker in workers:
+        worker.resume()
+    await asyncio.sleep(0.5)
+    assert launcher.process.children() == workers and len(workers) == 2
+
+
+async def test_end_of_the_launcher_ends_the_node(launcher):
+    launcher.process.kill()
+    with pytest.raises(PetrelError, match="launcher"):
+        await launcher.watch_launcher()
+
+
+NODE_SCRIPT = """
+import asyncio, os
+from petrel.server.processes.compute_pool import ComputePool
+from petrel.server.processes.launcher import ForkingLauncher
+
+async def run_node(launcher):
+    pool = ComputePool(launcher, 1)
+    task = asyncio.create_task(pool.run())
+    print(await pool.run_task(os.getpid), flush=True)
+    await task
+
+asyncio.run(run_node(ForkingLauncher()))
+"""
+
+
+def test_stopped_worker_and_launcher_end_with_their_node():
+    with subprocess.Popen([sys.executable, "-c", NODE_SCRIPT], stdout=subprocess.PIPE) as node:
+        worker = psutil.Process(int(node.stdout.readline()))
+        processes = [worker, worker.parent()]
+        for process in processes:
+            process.suspend()
+        node.kill()
+    for process in processes:
+        wait_for_exit(process.pid)
