@@ -117,6 +117,7 @@ class SimulatedCluster:
             register_peer_methods(node)
             steps = [loop for loop in list_steps(node) if loop.step.__name__ not in PROCESS_STEPS]
             loops += [node.store.run(), node.schedule_monitor.run(), node.peers.update_statuses()]
+            loops.append(node.compute_pool.run())
             loops += [run_loop(step, node.store, node.peers) for step in steps]
         return list(map(group.create_task, loops))
 

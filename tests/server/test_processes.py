@@ -143,7 +143,7 @@ def wait_for_exit(process_id):
 async def test_worker_reads_a_shared_value_and_writes_shared_memory(pool):
     memory, buffer = SharedMemory(), bytearray(8)
     await pool.run_task(copy_value, SharedValue(b"votes"), memory)
-    memory.read_bytes(0, buffer)
+    memory.read_parts([(0, buffer)])
     assert buffer == b"\0\0\0votes"
 
 

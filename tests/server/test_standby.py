@@ -11,8 +11,8 @@ from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
 from petrel.server.fragments.preparer import list_standby_shards, rank_slices
-from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.slice_cache import SliceCache
+from petrel.server.fragments.tiles import TileReader
 from petrel.server.health import NodeHealth
 from petrel.server.round_plans import RoundPlan
 from tests.server.test_simulated_cluster import (
@@ -54,18 +54,18 @@ class OwnerLoss(Scenario):
 def test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal(
     tmp_path, monkeypatch, has_memory
 ):
-    original, cached_counts = FragmentReader.cache_slices, Counter()
+    original, cached_counts = TileReader.cache_slices, Counter()
 
-    async def cache_slices(reader, keys, is_urgent):
-        other_nodes = set(reader._peers.statuses) - {reader.node_index}
-        has_fit = await original(reader, keys, is_urgent)
+    async def cache_slices(reader, keys):
+        other_nodes = set(reader._reader._peers.statuses) - {reader.node_index}
+        has_fit = await original(reader, keys)
         for upload, index in keys:
             is_shard = index != upload.layout.geometry.sample_slice_index
             if is_shard and upload.layout.placement.get_owner(index) in other_nodes:
                 cached_counts[index, reader.node_index] += 1
         return has_fit
 
-    monkeypatch.setattr(FragmentReader, "cache_slices", cache_slices)
+    monkeypatch.setattr(TileReader, "cache_slices", cache_slices)
     # A node that loses etcd for a moment would have its shards cached by its successors instead.
     monkeypatch.setattr(NodeHealth, "_get_outage_reason", lambda health: None)
     if not has_memory:

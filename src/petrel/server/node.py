@@ -171,6 +171,7 @@ def _list_loops(services: Services) -> list[Coroutine[Any, Any, None]]:
         peers.run(bind_host, health.get_status, health.get_status_interval_seconds),
         supervise_etcd(),
         store.run(),
+        services.compute_pool.run(),
         services.schedule_monitor.run(),
         *(run_loop(loop, store, peers) for loop in list_steps(services)),
     ]

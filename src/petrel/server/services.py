@@ -26,6 +26,7 @@ from petrel.server.fragments.preparer import SlicePreparer
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.fragments.slice_cache import SliceCache
+from petrel.server.fragments.tiles import TileReader
 from petrel.server.health import NodeHealth, join_cluster
 from petrel.server.history.files import HistoryFiles
 from petrel.server.history.sites import SiteRecorder
@@ -35,6 +36,7 @@ from petrel.server.membership_changes import MembershipChanges
 from petrel.server.migration import Migration
 from petrel.server.node_load import NodeLoad
 from petrel.server.node_reports import NodeReporter
+from petrel.server.processes.compute_pool import ComputePool
 from petrel.server.processes.launcher import Launcher
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.parent_state import ParentStateCache
@@ -127,7 +129,9 @@ class Services:
         self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
         self.fragments = fragments = LocalFragments(data.fragments, epoch, budget)
         self.slice_cache = cache = SliceCache(budget.cache_bytes)
-        reader = FragmentReader(peers, fragments, cache, budget)
+        reader = FragmentReader(peers)
+        self.compute_pool = pool = ComputePool(launcher, budget.core_count)
+        tiles = TileReader(reader, data.fragments, cache, pool)
         self.fragment_reconciler = FragmentReconciler(
             index, store, planner, epoch, fragments, reader
         )
@@ -144,9 +148,9 @@ class Services:
             keys,
             self.attempt_budget,
         )
-        self.preparer = SlicePreparer(peers, store, planner, reader, cache, load)
+        self.preparer = SlicePreparer(peers, store, planner, tiles, cache, load)
         self.resume_router = ResumeRouter(peers, self.gateway, keyring)
-        self.workspaces = workspaces = Workspaces(store, planner, reader, keyring)
+        self.workspaces = workspaces = Workspaces(store, planner, tiles, keyring, budget)
         self.parents = parents = ParentStateCache(store, blobs, proxy_sets, load)
         self.round_tasks = RoundTasks(peers, store, workspaces, parents, epoch, blobs, keyring)
         self.scan_worker = ScanWorker(peers, store, workspaces, blobs, keyring, load)
@@ -183,7 +187,7 @@ class Services:
         self.membership_changes = MembershipChanges(
             peers, store, self.blob_reconciler, epoch, self.schedule_monitor.get_time
         )
-        scheduler = Scheduler(store, self.schedule_monitor, planner, reader)
+        scheduler = Scheduler(store, self.schedule_monitor, planner, tiles)
         self.coordinator = Coordinator(
             peers, store, scheduler, publisher, scanner, archive, versions, sites
         )

@@ -70,6 +70,11 @@ class Layout:
         stripe_index, position = divmod(slice_index, self.data_fragment_count)
         return self.stripes[stripe_index], position
 
+    def has_slice(self, node_index: int, slice_index: int) -> bool:
+        """Return whether the node stores the slice itself, so that it need not decode it."""
+        stripe, position = self.locate_slice(slice_index)
+        return stripe.has_fragment(node_index, position)
+
     def list_stripes(self, node_index: int) -> list[Stripe]:
         return [stripe for stripe in self.stripes if node_index in stripe.nodes]
 

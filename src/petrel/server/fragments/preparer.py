@@ -13,8 +13,9 @@ from petrel.metadata import records
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import get_newest_round
 from petrel.rpc.peers import Peers
-from petrel.server.fragments.reader import FragmentReader, SliceKey
 from petrel.server.fragments.slice_cache import SliceCache
+from petrel.server.fragments.slice_tasks import SliceKey
+from petrel.server.fragments.tiles import TileReader
 from petrel.server.node_load import NodeLoad
 from petrel.server.round_plans import RoundPlan, RoundPlanner
 
@@ -63,7 +64,7 @@ class SlicePreparer:
         peers: Peers,
         store: MetadataStore,
         planner: RoundPlanner,
-        reader: FragmentReader,
+        tiles: TileReader,
         cache: SliceCache,
         load: NodeLoad,
     ) -> None:
@@ -72,13 +73,13 @@ class SlicePreparer:
         self._peers = peers
         self._store = store
         self._planner = planner
-        self._reader = reader
+        self._tiles = tiles
         self._cache = cache
         self._load = load
 
     async def prepare_slices(self) -> None:
         """Cache what the open round lacks, as far as it fits. Raises ApiError."""
-        self._cache.evict_rounds(self._needs_round)
+        await self._cache.evict_rounds(self._needs_round)
         round_ = get_newest_round(self._store.snapshot)
         live_nodes = self._peers.list_operational_nodes()
         self.is_paused = False
@@ -90,7 +91,7 @@ class SlicePreparer:
             self.is_paused = self._load.is_busy
             if self.is_paused or self._peers.list_operational_nodes() != live_nodes:
                 return
-            if not await self._reader.cache_slices(batch, is_urgent=False):
+            if not await self._tiles.cache_slices(batch):
                 return
             geometry, placement = batch[0].upload.layout.geometry, batch[0].upload.layout.placement
             shards = [index for _, index in batch if index < geometry.shard_count]
@@ -110,10 +111,16 @@ class SlicePreparer:
         bytes_per_upload = self._cache.get_capacity(round_.number) // site_count
         plan = self._planner.get_plan(round_)
         batch: list[SliceKey] = []
-        for index in rank_slices(plan, self._peers.node_index, live_nodes, bytes_per_upload):
-            for attempt_id in sorted(uploads.keys() - self._cache.get_slices(round_.number, index)):
+        node_index = self._peers.node_index
+        for index in rank_slices(plan, node_index, live_nodes, bytes_per_upload):
+            is_shard = index < plan.geometry.shard_count
+            is_standby = is_shard and plan.placement.get_assignee(index, live_nodes) != node_index
+            cached = self._cache.get_offsets(round_.number, index)
+            for attempt_id in sorted(uploads.keys() - cached.keys()):
                 upload = self._planner.describe_upload(round_, uploads[attempt_id])
-                batch.append(SliceKey(upload, index))
+                # With full copies, a standby's disk already has what a takeover needs.
+                if not (is_standby and upload.layout.has_slice(node_index, index)):
+                    batch.append(SliceKey(upload, index))
                 if len(batch) == BATCH_SLICE_COUNT:
                     yield batch
                     batch = []

@@ -1,42 +1,64 @@
-"""Decrypted slices in memory. They count towards no promise, and end with the process."""
+"""Decrypted slices in shared memory. They count towards no promise, and end with the node."""
 
-from collections import Counter
-from collections.abc import Callable, Mapping
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
-from petrel.storage.fragment_store import AttemptKey
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.processes.shared_memory import SharedMemory
+
+
+@dataclass
+class CachedRound:
+    """The node assigns the offsets, and its workers write and read the bytes.
+
+    Invariant: an offset is assigned once, and is in `offsets` only once its slice is complete.
+    """
+
+    memory: SharedMemory = field(default_factory=SharedMemory)
+    offsets: defaultdict[int, dict[str, int]] = field(default_factory=lambda: defaultdict(dict))
+    """By slice index, and then by attempt ID."""
+    next_offset: int = 0
+    size: int = 0
+    """The bytes of the slices that are complete or being written."""
 
 
 class SliceCache:
     def __init__(self, max_memory_bytes: int) -> None:
         self.peak_memory_bytes = 0
         self._max_memory_bytes = max_memory_bytes
-        self._slices: dict[tuple[int, int], dict[str, memoryview]] = {}
-        """By round number and slice index, and then by attempt ID."""
-        self._sizes = Counter[int]()
+        self._rounds: dict[int, CachedRound] = {}
 
     @property
     def memory_bytes(self) -> int:
-        return self._sizes.total()
-
-    @property
-    def free_bytes(self) -> int:
-        return self._max_memory_bytes - self.memory_bytes
+        return sum(cached.size for cached in self._rounds.values())
 
     def get_capacity(self, round_number: int) -> int:
         """Return the bytes of memory that other rounds leave for this one."""
-        return self.free_bytes + self._sizes[round_number]
+        others = (cached.size for number, cached in self._rounds.items() if number != round_number)
+        return self._max_memory_bytes - sum(others)
 
-    def get_slices(self, round_number: int, slice_index: int) -> Mapping[str, memoryview]:
-        """Return the cached ones by attempt ID."""
-        return self._slices.get((round_number, slice_index), {})
+    def find_round(self, round_number: int) -> CachedRound | None:
+        return self._rounds.get(round_number)
 
-    def add_slice(self, name: AttemptKey, slice_index: int, content: memoryview) -> None:
-        slices = self._slices.setdefault((name.round_number, slice_index), {})
-        if name.attempt_id not in slices and len(content) <= self.free_bytes:
-            slices[name.attempt_id] = content
-            self._sizes[name.round_number] += len(content)
-            self.peak_memory_bytes = max(self.peak_memory_bytes, self.memory_bytes)
+    def get_offsets(self, round_number: int, slice_index: int) -> dict[str, int]:
+        cached = self._rounds.get(round_number)
+        return cached.offsets[slice_index] if cached else {}
 
-    def evict_rounds(self, is_needed: Callable[[int], bool]) -> None:
-        self._slices = {key: slices for key, slices in self._slices.items() if is_needed(key[0])}
-        self._sizes = Counter({n: size for n, size in self._sizes.items() if is_needed(n)})
+    def reserve_slices(self, round_number: int, sizes: list[int]) -> tuple[CachedRound, list[int]]:
+        """Return offsets for as many of the first `sizes` as fit. Raises ApiError."""
+        if round_number not in self._rounds:
+            self._rounds[round_number] = CachedRound()
+        cached, capacity, offsets = self._rounds[round_number], self.get_capacity(round_number), []
+        for size in sizes:
+            if cached.size + size > capacity:
+                break
+            offsets.append(cached.next_offset)
+            cached.next_offset += size
+            cached.size += size
+        self.peak_memory_bytes = max(self.peak_memory_bytes, self.memory_bytes)
+        return cached, offsets
+
+    async def evict_rounds(self, is_needed: Callable[[int], bool]) -> None:
+        if evicted := [self._rounds.pop(n) for n in list(self._rounds) if not is_needed(n)]:
+            await run_on_cpu(evicted.clear)  # The kernel takes 0.15 s to free each GB.

@@ -9,8 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from petrel.rpc.tasks import spawn_task
+from petrel.server.allocator import trim_heap
 from petrel.server.processes.channel import Channel, WorkerLostError
 from petrel.server.processes.launcher import Launcher
+from petrel.server.processes.shared_memory import forget_loaded_values
 from petrel.server.processes.supervisor import WorkerProcess
 
 Arguments = TypeVarTuple("Arguments")
@@ -18,6 +20,7 @@ Result = TypeVar("Result")
 
 MAX_ATTEMPT_COUNT = 3
 TASK_TIMEOUT_SECONDS = 120
+IDLE_SECONDS = 5
 
 
 class ComputePool:
@@ -73,6 +76,18 @@ class TaskRunner:
 
     def __init__(self, channel: Channel) -> None:
         self._thread = ThreadPoolExecutor(1)
+        self._release: asyncio.TimerHandle | None = None
 
     async def run_task(self, function: Callable[..., Result], args: tuple[object, ...]) -> Result:
-        return await asyncio.get_running_loop().run_in_executor(self._thread, function, *args)
+        loop = asyncio.get_running_loop()
+        if self._release:
+            self._release.cancel()
+        try:
+            return await loop.run_in_executor(self._thread, function, *args)
+        finally:
+            self._release = loop.call_later(IDLE_SECONDS, _release_memory)
+
+
+def _release_memory() -> None:
+    forget_loaded_values()
+    trim_heap()

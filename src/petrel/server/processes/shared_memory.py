@@ -3,10 +3,11 @@
 The memory has no name in any file system, and the kernel frees it with its last descriptor.
 """
 
+import ctypes
 import os
 import pickle
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any, Generic, TypeVar
 
@@ -18,7 +19,9 @@ from petrel.server.processes.channel import Descriptor
 Value = TypeVar("Value")
 
 CACHED_VALUE_COUNT = 8
+MFD_CLOEXEC = 1
 
+_libc = ctypes.CDLL(None, use_errno=True)
 _loaded_values = LRUCache[bytes, Any](CACHED_VALUE_COUNT)
 
 
@@ -30,17 +33,22 @@ class SharedMemory:
 
     def __init__(self) -> None:
         with _translate_errors():
-            self._descriptor = Descriptor(os.memfd_create("petrel"))
+            # Some builds of Python, such as conda-forge's, lack `os.memfd_create`.
+            self._descriptor = Descriptor(_libc.memfd_create(b"petrel", MFD_CLOEXEC))
+            if self._descriptor.fileno() < 0:
+                raise OSError(os.strerror(ctypes.get_errno()))
 
     def write_bytes(self, offset: int, content: bytes | memoryview) -> None:
         with _translate_errors():
             if os.pwrite(self._descriptor.fileno(), content, offset) < len(content):
                 raise OSError("short write")
 
-    def read_bytes(self, offset: int, buffer: bytearray | memoryview) -> None:
+    def read_parts(self, parts: Iterable[tuple[int, bytearray | memoryview]]) -> None:
+        """Fill each buffer from its offset."""
         with _translate_errors():
-            if os.preadv(self._descriptor.fileno(), [buffer], offset) < len(buffer):
-                raise OSError("short read")
+            for offset, buffer in parts:
+                if os.preadv(self._descriptor.fileno(), [buffer], offset) < len(buffer):
+                    raise OSError("short read")
 
 
 class SharedValue(Generic[Value]):
@@ -56,10 +64,14 @@ class SharedValue(Generic[Value]):
     def load_value(self) -> Value:
         if self._id not in _loaded_values:
             content = bytearray(self._size)
-            self._memory.read_bytes(0, content)
+            self._memory.read_parts([(0, content)])
             _loaded_values[self._id] = pickle.loads(content)
         value: Value = _loaded_values[self._id]
         return value
+
+
+def forget_loaded_values() -> None:
+    _loaded_values.clear()
 
 
 @contextmanager

@@ -1,4 +1,4 @@
-"""The pure functions that turn a round's stored votes into its analyses and teacher slices."""
+"""The tasks by which compute workers turn a round's votes into analyses and teacher slices."""
 
 from dataclasses import dataclass, replace
 
@@ -8,6 +8,7 @@ from petrel.aggregation.state import State
 from petrel.aggregation.vote_formats import VoteFormat
 from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.protocol.votes import Rows
+from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing.teacher_slices import TeacherSlice, encode_slice
 
 
@@ -47,8 +48,9 @@ def analyze_finding(sample: Rows, reference: Rows, task: FindingTask) -> bytes:
 
 
 def compute_slice(
-    tile: Rows, shared: ShardInputs, first_image_index: int, parent_cells: State
+    tile: Rows, shared_value: SharedValue[ShardInputs], first_image_index: int, parent_cells: State
 ) -> TeacherSlice:
+    shared = shared_value.load_value()
     votes, levels = shared.vote_format.read_tile(tile)
     state = aggregation.combine_shard(
         shared.inputs,

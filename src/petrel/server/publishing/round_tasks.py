@@ -24,6 +24,7 @@ from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.epoch import StorageEpoch
 from petrel.server.methods import AnalysisRequest, BuildKey, ShardRequest, SliceHeader, SyncOutcome
+from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing import computations
 from petrel.server.publishing.closed_round import get_statistics_purpose, read_statistics_blob
 from petrel.server.publishing.computations import ShardInputs
@@ -198,7 +199,9 @@ class RoundTasks:
             shard_index, computations.compute_slice, shared, images.start, cells
         )
 
-    async def _load_inputs(self, workspace: RoundWorkspace, key: BuildKey) -> ShardInputs:
+    async def _load_inputs(
+        self, workspace: RoundWorkspace, key: BuildKey
+    ) -> SharedValue[ShardInputs]:
         parent = await self._parents.load_state(key.parent_version, workspace.plan.proxy_set.number)
         statistics = await read_statistics_blob(
             key.round_number, key.statistics_sha256, self._blobs, self._keyring
@@ -210,6 +213,5 @@ class RoundTasks:
             [upload.vote_digest for upload in workspace.closed.uploads],
             parent.sha256,
         )
-        return ShardInputs(
-            workspace.closed.inputs, workspace.plan.geometry.vote_format, statistics, noise_key
-        )
+        inputs, vote_format = workspace.closed.inputs, workspace.plan.geometry.vote_format
+        return SharedValue(ShardInputs(inputs, vote_format, statistics, noise_key))

@@ -62,7 +62,7 @@ def is_overdue(round_: Round, now: datetime) -> bool:
 def _count_fitting_findings(workspace: RoundWorkspace, bytes_per_vote: int) -> int:
     site_count = len(workspace.closed.uploads)
     finding_bytes = bytes_per_vote * site_count * get_max_image_count(site_count)
-    return max(1, workspace.reader.budget.tile_bytes // finding_bytes)
+    return max(1, workspace.budget.tile_bytes // finding_bytes)
 
 
 @dataclass
@@ -185,7 +185,7 @@ class ScanCoordinator:
         if progress.groups.keys() >= set(findings):
             return
         peers, placement = self._peers, workspace.plan.placement
-        core_count = workspace.reader.budget.core_count if key.precedes_publication else 1
+        core_count = workspace.budget.core_count if key.precedes_publication else 1
         task_count = min(core_count, _count_fitting_findings(workspace, SEARCH_BYTES_PER_VOTE))
 
         async def dispatch_findings(

@@ -27,6 +27,7 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.methods import ScanKey, ScanTask, SearchTask, SelectionTask
 from petrel.server.node_load import NodeLoad
+from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing.closed_round import (
     get_statistics_purpose,
     read_statistics,
@@ -139,7 +140,7 @@ class ScanWorker:
             progress = ScanProgress(task, {}, set(shards))
             workspace.selections[task.owner_index] = progress
         selections, shard_indices = progress.selections, iter(sorted(progress.remaining_shards))
-        steps = {index: (scans[index], model) for index, model in models.items()}
+        steps = SharedValue({index: (scans[index], model) for index, model in models.items()})
         merge_lock = asyncio.Lock()
 
         def merge_shard(added: dict[int, Selection]) -> None:
@@ -168,8 +169,9 @@ def _fit_model(sample: Rows, _: Rows, scan: FindingScan) -> ScanModel:
 
 
 def _select_images(
-    tile: Rows, images: range, steps: dict[int, tuple[FindingScan, ScanModel]]
+    tile: Rows, images: range, shared: SharedValue[dict[int, tuple[FindingScan, ScanModel]]]
 ) -> dict[int, Selection]:
+    steps = shared.load_value()
     return {i: scan.select_images(model, images, tile[:, i]) for i, (scan, model) in steps.items()}
 
 

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable
 from contextlib import nullcontext
 from dataclasses import dataclass, field
-from functools import partial
 from typing import TypeVar, TypeVarTuple
 
 from msgspec.structs import replace
@@ -12,23 +11,26 @@ from msgspec.structs import replace
 from petrel.aggregation.collusion_scan import FindingScan, Selection
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.placement.geometry import Geometry
 from petrel.placement.placement import Placement
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import RoundState
 from petrel.protocol.votes import Rows
-from petrel.server.concurrency import TaskCache, run_on_cpu
-from petrel.server.fragments.reader import FragmentReader
+from petrel.server.concurrency import TaskCache
+from petrel.server.fragments.tiles import TileReader, UploadSet
 from petrel.server.methods import AnalysisRequest, BuildKey, ScanKey, SelectionTask
+from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing.closed_round import ClosedRound, load_closed_round
 from petrel.server.publishing.computations import ShardInputs
 from petrel.server.publishing.teacher_assembly import TeacherAssembly
+from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
 from petrel.storage.encryption import Keyring
 
 Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
 
-MIN_STANDBY_FRACTION = 0.95
+MAX_STANDBY_REMOTE_FRACTION = 0.05
 
 
 @dataclass
@@ -45,9 +47,10 @@ class RoundWorkspace:
 
     closed: ClosedRound
     planner: RoundPlanner
-    reader: FragmentReader
+    tiles: TileReader
+    budget: ResourceBudget
     analyses: TaskCache[AnalysisRequest, bytes] = field(default_factory=TaskCache)
-    shard_inputs: TaskCache[BuildKey, ShardInputs] = field(default_factory=TaskCache)
+    shard_inputs: TaskCache[BuildKey, SharedValue[ShardInputs]] = field(default_factory=TaskCache)
     own_shard_runs: TaskCache[BuildKey, None] = field(default_factory=TaskCache)
     assemblies: dict[BuildKey, TeacherAssembly] = field(default_factory=dict)
     scans: TaskCache[ScanKey, dict[int, FindingScan]] = field(default_factory=TaskCache)
@@ -56,11 +59,14 @@ class RoundWorkspace:
     is_evicted: bool = False
 
     def __post_init__(self) -> None:
-        round_, budget = self.closed.round, self.reader.budget
+        round_, budget = self.closed.round, self.budget
         self.plan = self.planner.get_plan(round_)
-        self._uploads = [self.planner.describe_upload(round_, u) for u in self.closed.uploads]
-        self._samples = TaskCache[None, Rows]()
-        tile_size = len(self._uploads) * self.plan.geometry.max_slice_size
+        self._uploads = UploadSet(
+            [self.planner.describe_upload(round_, u) for u in self.closed.uploads]
+        )
+        # Sites wait only for a closed round, so no later reader may suspend a slow node.
+        self._is_urgent = round_.state == "closed"
+        tile_size = len(self.closed.uploads) * self.plan.geometry.max_slice_size
         self._tile_count = max(1, min(budget.core_count + 1, budget.tile_bytes // tile_size))
         self._tile_slots = asyncio.Semaphore(self._tile_count)
         # The shards of other owners wait for the network, and must leave a slot for local ones.
@@ -79,18 +85,22 @@ class RoundWorkspace:
 
     def has_inputs(self, shard_index: int) -> bool:
         """Return whether the shard costs this node about as little as it costs its owner."""
-        return self.reader.get_cached_fraction(self._uploads, shard_index) >= MIN_STANDBY_FRACTION
+        remote_count = self.tiles.count_remote_rows(self._uploads, shard_index)
+        return remote_count <= MAX_STANDBY_REMOTE_FRACTION * len(self.closed.uploads)
 
     async def run_on_tile(
         self, shard_index: int, function: Callable[[Rows, *Arguments], Result], *args: *Arguments
     ) -> Result:
         """Return `function` of the shard's *tile*, its votes [site, finding, byte].
 
-        Calls wait while the tiles of others fill the memory budget. Raises ApiError.
+        It runs in a worker, by the rules of `ComputePool.run_task`. Calls wait while the tiles of
+        others fill the memory budget. Raises ApiError.
         """
-        is_own = self.plan.placement.get_owner(shard_index) == self.reader.node_index
+        is_own = self.plan.placement.get_owner(shard_index) == self.tiles.node_index
         async with nullcontext() if is_own else self._takeover_slots, self._tile_slots:
-            return await run_on_cpu(function, await self._read_tile(shard_index), *args)
+            return await self.tiles.run_on_tile(
+                self._uploads, shard_index, function, args, is_urgent=self._is_urgent
+            )
 
     async def run_on_sample(
         self,
@@ -100,22 +110,35 @@ class RoundWorkspace:
     ) -> Result:
         """Return `function` of a finding's sample and reference votes, both [site, byte]."""
         geometry = self.plan.geometry
-        rows = await self._samples.run(None, partial(self._read_tile, geometry.sample_slice_index))
-        return await run_on_cpu(function, *geometry.split_sample(rows[:, finding_index]), *args)
+        return await self.tiles.run_on_tile(
+            self._uploads,
+            geometry.sample_slice_index,
+            _apply_to_sample,
+            (geometry, function, args),
+            finding_index=finding_index,
+            is_urgent=self._is_urgent,
+        )
 
-    async def _read_tile(self, slice_index: int) -> Rows:
-        """Sites wait only for a closed round, so no later reader may suspend a slow node."""
-        is_urgent = self.closed.round.state == "closed"
-        return await self.reader.read_tile(self._uploads, slice_index, is_urgent)
+
+def _apply_to_sample(
+    rows: Rows, geometry: Geometry, function: Callable[..., Result], args: tuple[object, ...]
+) -> Result:
+    return function(*geometry.split_sample(rows), *args)
 
 
 class Workspaces:
     def __init__(
-        self, store: MetadataStore, planner: RoundPlanner, reader: FragmentReader, keyring: Keyring
+        self,
+        store: MetadataStore,
+        planner: RoundPlanner,
+        tiles: TileReader,
+        keyring: Keyring,
+        budget: ResourceBudget,
     ) -> None:
         self._store = store
         self._planner = planner
-        self._reader = reader
+        self._tiles = tiles
+        self._budget = budget
         self._keyring = keyring
         self._workspaces: dict[tuple[int, RoundState], RoundWorkspace] = {}
 
@@ -131,7 +154,7 @@ class Workspaces:
             if not self._is_needed(*key):
                 raise ConflictError(f"round {number} is not {state}, or its uploads are deleted")
             closed = load_closed_round(self._store.snapshot, number, self._keyring)
-            self._workspaces[key] = RoundWorkspace(closed, self._planner, self._reader)
+            self._workspaces[key] = RoundWorkspace(closed, self._planner, self._tiles, self._budget)
         return self._workspaces[key]
 
     async def evict_finished_rounds(self) -> None:

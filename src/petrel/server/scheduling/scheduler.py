@@ -7,12 +7,15 @@ from datetime import timedelta
 import structlog
 
 from petrel import aggregation
+from petrel.aggregation.levels import Mask
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records, rounds
 from petrel.metadata.records import Round, SavedUpload, Screening
+from petrel.placement.geometry import Geometry
+from petrel.protocol.votes import Rows
 from petrel.server.concurrency import run_on_cpu
-from petrel.server.fragments.reader import FragmentReader
+from petrel.server.fragments.tiles import TileReader, UploadSet
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 
@@ -31,12 +34,12 @@ class Scheduler:
         store: MetadataStore,
         monitor: ScheduleMonitor,
         planner: RoundPlanner,
-        reader: FragmentReader,
+        tiles: TileReader,
     ) -> None:
         self._store = store
         self._monitor = monitor
         self._planner = planner
-        self._reader = reader
+        self._tiles = tiles
         self._failed_inputs: tuple[int, int, int] | None = None
         """The round number, upload count and min_uploads of the last insufficient screening."""
         self._failed_at = 0.0
@@ -109,20 +112,23 @@ class Scheduler:
         min_uploads: int,
     ) -> int:
         planner, rule = self._planner, self._planner.rule
-        samples = await self._reader.read_tile(
-            [planner.describe_upload(round_, upload) for upload in uploads],
-            planner.get_plan(round_).geometry.sample_slice_index,
-        )
         site_indices, rosters = rounds.get_rosters(snapshot, round_)
         rows = {site_index: row for row, site_index in enumerate(site_indices)}
         may_vote = rosters[[rows[upload.site_index] for upload in uploads]]
+        budgets = await run_on_cpu(rule.compute_fault_budgets, rosters, round_.settings.aggregation)
+        # An upload that agrees with a fault budget of others agrees with an honest one.
+        min_peer_counts = [min(budget, min_uploads - 1) for budget in budgets]
+        geometry = planner.get_plan(round_).geometry
+        return await self._tiles.run_on_tile(
+            UploadSet([planner.describe_upload(round_, upload) for upload in uploads]),
+            geometry.sample_slice_index,
+            _count_passing_samples,
+            (geometry, may_vote, min_peer_counts),
+        )
 
-        def count_passing() -> int:
-            budgets = rule.compute_fault_budgets(rosters, round_.settings.aggregation)
-            # An upload that agrees with a fault budget of others agrees with an honest one.
-            min_peer_counts = [min(budget, min_uploads - 1) for budget in budgets]
-            geometry = planner.get_plan(round_).geometry
-            votes, _ = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
-            return int(aggregation.screen_uploads(votes, may_vote, min_peer_counts).sum())
 
-        return await run_on_cpu(count_passing)
+def _count_passing_samples(
+    samples: Rows, geometry: Geometry, may_vote: Mask, min_peer_counts: list[int]
+) -> int:
+    votes, _ = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
+    return int(aggregation.screen_uploads(votes, may_vote, min_peer_counts).sum())
