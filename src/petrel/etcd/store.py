@@ -32,6 +32,8 @@ QUORUM_CHECK_INTERVAL_SECONDS = 15.0
 MAX_OPTIMISTIC_AGE_SECONDS = 1.0
 # Each read costs etcd's leader a message to every voter. A pause lets more requests share one.
 PACED_READ_PAUSE_SECONDS = 0.4
+# A close or a publication ends the pause after one step.
+PAUSE_STEP_COUNT = 20
 # A watch that delivers nothing for this long, while etcd is known to be ahead, has lost events.
 WATCH_STALL_SECONDS = 2.5
 # The mirror covers every key, so every revision of etcd has a change for it.
@@ -238,8 +240,10 @@ class MetadataStore:
                 except EtcdError:
                     self._confirmed_at = float("-inf")
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
-            if self._should_pace_reads():
-                await asyncio.sleep(PACED_READ_PAUSE_SECONDS)
+            for _ in range(PAUSE_STEP_COUNT):
+                if not self._should_pace_reads():
+                    break
+                await asyncio.sleep(PACED_READ_PAUSE_SECONDS / PAUSE_STEP_COUNT)
 
     async def _mirror_changes(self) -> None:
         while True:

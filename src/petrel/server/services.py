@@ -187,14 +187,15 @@ class Services:
         self.membership_changes = MembershipChanges(
             peers, store, self.blob_reconciler, epoch, self.schedule_monitor.get_time
         )
-        scheduler = Scheduler(store, self.schedule_monitor, planner, tiles)
+        self.scheduler = scheduler = Scheduler(store, self.schedule_monitor, planner, tiles)
         self.coordinator = Coordinator(
             peers, store, scheduler, publisher, scanner, archive, versions, sites
         )
 
     def _should_pace_reads(self) -> bool:
-        """In a burst etcd's leader is the slowest holder. A publication must not wait, though."""
-        return self.load.has_upload_backlog and not self.load.is_publishing
+        """In a burst etcd's leader is the slowest holder. A round must not wait, though."""
+        load = self.load
+        return load.has_upload_backlog and not (load.is_publishing or self.scheduler.is_advancing)
 
     def get_membership(self) -> Membership:
         """Return the current membership; node.toml has it until etcd does."""

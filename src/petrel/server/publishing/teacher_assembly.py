@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from itertools import takewhile
 from typing import Any
@@ -125,12 +125,18 @@ class TeacherAssembly:
         store, number = self._blobs.store, self._key.round_number
         parent = await self._parents.load_state(self._key.parent_version, self._proxy_set_number)
         builder = await run_on_disk(TeacherBuilder, self._geometry, parent, store)
+        # One thread decodes a batch while another hashes and writes the batch before it.
+        appending: Awaitable[None] = spawn_task(asyncio.sleep(0))
         while builder.shard_count < self._geometry.shard_count:
             indices = range(builder.shard_count, builder.shard_count + MAX_BATCH_SLICE_COUNT)
             if batch := [self.slices[i] for i in takewhile(self.slices.__contains__, indices)]:
-                await run_on_disk(builder.append_slices, batch)
+                contents, _ = await asyncio.gather(
+                    run_on_disk(builder.decode_slices, batch), appending
+                )
+                appending = run_on_disk(builder.append_contents, contents)
             else:
                 await self._slice_added.wait()
+        await appending
         written_at, epoch = time.monotonic(), self._epoch.get_value()
         await asyncio.gather(
             *(
@@ -151,12 +157,12 @@ class TeacherBuilder:
     """Writes and hashes a version's files, in shard order.
 
     The codes are not sent between nodes: each node applies the patch to the parent's.
-    Methods block, and calls must not overlap. After an ApiError the builder is unusable.
+    Methods block, and two calls of one must not overlap. After an ApiError the builder is unusable.
     """
 
     def __init__(self, geometry: Geometry, parent: ParentState, store: BlobStore) -> None:
         self.shard_count = 0
-        """The number of slices appended so far."""
+        """The number of slices decoded so far."""
         kinds: list[BlobKind] = ["codes", "provisional", "residuals"]
         if parent.sha256 is not None and not parent.is_converted:
             kinds.append("patch")
@@ -168,16 +174,23 @@ class TeacherBuilder:
         self._counts = np.zeros((2, geometry.finding_count), np.int64)
 
     def append_slices(self, slices: list[TeacherSlice]) -> None:
+        self.append_contents(self.decode_slices(slices))
+
+    def decode_slices(self, slices: list[TeacherSlice]) -> dict[BlobKind, bytes | memoryview]:
+        """Return the part of each file that the next `slices` stand for."""
         start = self._geometry.get_image_range(self.shard_count).start
         stop = self._geometry.get_image_range(self.shard_count + len(slices) - 1).stop
         parts = {kind: b"".join(item.parts[kind] for item in slices) for kind in slices[0].parts}
         codes = get_teacher_codes(self._parent.cells[start:stop])
         apply_patch(codes, parts["patch"])
-        for kind, writer in self.writers.items():
-            writer.append(codes.reshape(-1).data if kind == "codes" else parts[kind])
-        self._labels_sha256.update(decode_codes(codes).data)
         self._counts += np.sum([(s.trusted_counts, s.provisional_counts) for s in slices], axis=0)
         self.shard_count += len(slices)
+        return {**parts, "codes": codes.reshape(-1).data}
+
+    def append_contents(self, contents: dict[BlobKind, bytes | memoryview]) -> None:
+        for kind, writer in self.writers.items():
+            writer.append(contents[kind])
+        self._labels_sha256.update(decode_codes(np.frombuffer(contents["codes"], np.uint8)).data)
 
     def get_digests(self) -> TeacherDigests:
         return TeacherDigests(

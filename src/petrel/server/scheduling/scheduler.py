@@ -36,6 +36,8 @@ class Scheduler:
         planner: RoundPlanner,
         tiles: TileReader,
     ) -> None:
+        self.is_advancing = False
+        """Whether this node is closing, extending or opening a round."""
         self._store = store
         self._monitor = monitor
         self._planner = planner
@@ -62,8 +64,12 @@ class Scheduler:
         dry_run = Transaction(self._store.snapshot)
         rounds.advance_schedule(dry_run, rule, estimate)
         if dry_run.has_writes:
-            observation = await self._monitor.observe_cluster()
-            await self._store.run_transaction(rounds.advance_schedule, rule, observation)
+            self.is_advancing = True
+            try:
+                observation = await self._monitor.observe_cluster()
+                await self._store.run_transaction(rounds.advance_schedule, rule, observation)
+            finally:
+                self.is_advancing = False
 
     async def screen_uploads(self) -> None:
         """Record once that `round.min_uploads` uploads pass. Which ones do is never stored."""
