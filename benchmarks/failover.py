@@ -15,12 +15,16 @@ import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import click
 
 from petrel.etcd.errors import EtcdError
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.etcd.supervisor.messages import RemoteMember
+from petrel.rpc.methods import Method
 from petrel.rpc.node_list import NodeRegistry
+from petrel.rpc.transport import call_once
 from petrel.server.config import NodeDirectory
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.injectors.partitions import isolate_nodes
@@ -35,11 +39,16 @@ SETTLING_SECONDS = 3
 async def move_leadership(directory: NodeDirectory, node_index: int) -> None:
     registry = NodeRegistry(directory.config.first_node_list, directory.path / "nodes.json")
     context = directory.peer_certificates.create_context(ssl.Purpose.SERVER_AUTH)
+
+    async def call_peer(index: int, method: Method[Any, Any], request: Any) -> Any:
+        address = registry.node_list.addresses[index]
+        return await call_once(address, directory.peer_certificates, method, request)
+
     for index in registry.node_list.voters:
-        admin = EtcdAdmin(registry, index, context)
+        admin = EtcdAdmin(registry, index, context, RemoteMember(call_peer, index))
         with suppress(EtcdError):  # Only the leader accepts.
             await admin.transfer_leadership(node_index)
-        await admin.close()
+        await admin.peer_port.close()
 
 
 async def close_and_wait(run: LocalRun, round_number: int) -> None:

@@ -1,6 +1,7 @@
 """Who can reach the data: replaced tokens, the internal ports, and files without a name."""
 
 import asyncio
+import contextlib
 import dataclasses
 import ssl
 from contextlib import suppress
@@ -115,15 +116,21 @@ async def complete_handshake(host, port, certificate_path=None) -> bool:
             writer.transport.abort()
 
 
-def test_internal_ports_require_a_peer_certificate(tmp_path):
+def test_internal_ports_require_a_peer_certificate_and_end_silent_connections(tmp_path):
     async def connect_to_ports(run):
         address, directory = run.nodes[0].address, tmp_path / "cluster" / "node-1"
         paths = [directory / "peer.crt", directory / "public.crt", None]
-        for port in (address.peer_port, address.etcd_client_port, address.etcd_peer_port):
+        for port in (address.peer_port, address.etcd_peer_port):
             outcomes = await asyncio.gather(
                 *map(partial(complete_handshake, address.host, port), paths)
             )
             assert outcomes == [True, False, False], f"port {port}"
+        with pytest.raises(ConnectionRefusedError):
+            await asyncio.open_connection(address.host, address.etcd_client_port)
+        for port in (address.peer_port, address.etcd_peer_port):
+            reader, writer = await asyncio.open_connection(address.host, port)
+            with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
+                await asyncio.wait_for(reader.read(), 60)
 
     report = run_scenario(connect_to_ports, tmp_path, 3, MANUAL_ROUND_SETTINGS)
     assert not report.violations, str(report)

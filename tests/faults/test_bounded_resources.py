@@ -1,13 +1,15 @@
 """Resources stay bounded over many rounds, and against one site that floods or stalls."""
 
 import asyncio
-import ssl
 import statistics
 from contextlib import suppress
 
 import pytest
 
-from petrel.etcd.client import EtcdClient, EtcdError, encode_prefix
+from petrel.etcd.client import encode_prefix
+from petrel.etcd.supervisor.messages import CALL_ETCD, EtcdCall
+from petrel.protocol.errors import ApiError
+from petrel.rpc.transport import call_once
 from petrel.server.config import NodeDirectory
 from tests.faults.clients import hostile_traffic
 from tests.faults.clients.progress import wait_until_resolved
@@ -54,14 +56,11 @@ async def describe_leftovers(run) -> str | None:
         if paths := [path for path in paths if int(path.parent.name) <= ROUND_COUNT]:
             return f"fragments of finished rounds remain: {paths[:5]}"
     certificates = NodeDirectory(run.output_directory / "cluster" / "node-0").peer_certificates
-    context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
-    client = EtcdClient(run.nodes[0].address.etcd_client_url, context)
+    call = EtcdCall("kv/range", {**encode_prefix("/"), "count_only": True})
     try:
-        response = await client.call("kv/range", {**encode_prefix("/"), "count_only": True}, 60)
-    except EtcdError as error:
+        response = await call_once(run.nodes[0].address, certificates, CALL_ETCD, call)
+    except ApiError as error:
         return str(error)
-    finally:
-        await client.close()
     print(f"etcd has {response['count']} keys")
     return f"etcd has {response['count']} keys" if int(response["count"]) > MAX_KEY_COUNT else None
 

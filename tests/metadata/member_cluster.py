@@ -212,11 +212,11 @@ class MemberCluster:
 
     @contextlib.asynccontextmanager
     async def open_admin(self, index):
-        admin = EtcdAdmin(self.create_registry(index), index, self._context)
+        admin = EtcdAdmin(self.create_registry(index), index, self._context, self.clients[index])
         try:
             yield admin
         finally:
-            await admin.close()
+            await admin.peer_port.close()
 
     async def list_members(self, index):
         async with self.open_admin(index) as admin:

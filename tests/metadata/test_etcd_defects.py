@@ -139,16 +139,10 @@ def create_executable(directory, output):
     return path
 
 
-@pytest.mark.parametrize("version", ["3.5.2", "3.5.31", "3.6.4", "3.7.0"])
-def test_unchecked_release_on_the_path_is_refused(tmp_path, monkeypatch, version):
-    create_executable(tmp_path, f"etcd Version: {version}")
-    monkeypatch.setenv("PATH", str(tmp_path))
-    with pytest.raises(EtcdBinaryError, match=f"is etcd {version}; expected 3.4.16 to"):
-        find_etcd_binary(None)
-
-
-@pytest.mark.parametrize("version", ["3.3.25", "3.4.15", "3.4.30"])
-def test_unchecked_release_yields_to_a_default_that_reads_its_data(tmp_path, monkeypatch, version):
+@pytest.mark.parametrize(
+    "version", ["3.3.25", "3.4.15", "3.4.30", "3.5.2", "3.5.38", "3.6.4", "3.7.0"]
+)
+def test_unchecked_release_on_the_path_yields_to_the_default(tmp_path, monkeypatch, version):
     path = create_executable(tmp_path, f"etcd Version: {version}")
     monkeypatch.setenv("PATH", str(tmp_path))
     assert find_etcd_binary(None).parts[-3:] == ("etcd-3.4.16", "bin", "etcd")
@@ -161,7 +155,7 @@ def test_executable_without_a_version_is_refused(tmp_path):
         find_etcd_binary(str(create_executable(tmp_path, "usage: other")))
 
 
-@pytest.mark.parametrize("version", ["3.4.16", "3.4.23", "3.5.16", "3.5.30"])
-def test_tested_release_is_accepted(tmp_path, version):
+@pytest.mark.parametrize("version", ["3.4.16", "3.4.23", "3.5.16", "3.5.30", "3.5.37"])
+def test_checked_release_is_accepted(tmp_path, version):
     path = create_executable(tmp_path, f"etcd Version: {version}")
     assert find_etcd_binary(str(path)) == path

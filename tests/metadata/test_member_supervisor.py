@@ -150,3 +150,24 @@ async def test_list_of_release_0_2_0_gets_the_recoveries_of_its_history(tmp_path
         history = MemberDirectory(cluster.get_etcd_path(0), tmp_path / "token").read_history()
         assert registry.node_list.recovery_ids == (history[1].recovery_id,)
         await cluster.write_receipts(0)
+
+
+@pytest.mark.parametrize("erased_index", [0, 1])
+async def test_erased_disk_of_two_is_declared_lost(tmp_path, erased_index):
+    async with MemberCluster(tmp_path, 2) as cluster:
+        intact = cluster.supervisors[1 - erased_index]
+        await cluster.write_receipts(0)
+        await cluster.kill(erased_index)
+        cluster.erase_disk(erased_index)
+        await cluster.wait_for_status(1 - erased_index, "cannot reach a quorum")
+        with pytest.raises(ApiError, match="start them with empty disks"):
+            await intact.require_possible_recovery()
+        cluster.start(erased_index)
+        await cluster.wait_for_status(erased_index, "petrel node declare-lost")
+        intact.declare_lost([erased_index])
+        await intact.require_possible_recovery()
+        await cluster.check_receipts()
+        await cluster.write_receipts(erased_index)
+        await cluster.kill(0, 1)
+        cluster.start(0, 1)
+        await cluster.check_receipts()

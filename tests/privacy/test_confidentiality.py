@@ -128,7 +128,8 @@ class Observer:
                     self.snapshots[f"{phase}: {name}"] = path.read_bytes().rstrip(b"\0")
             certificates = NodeDirectory(self.cluster.get_node_directory(index)).peer_certificates
             with urllib3.PoolManager(
-                ssl_context=certificates.create_context(ssl.Purpose.SERVER_AUTH)
+                ssl_context=certificates.create_context(ssl.Purpose.SERVER_AUTH),
+                server_hostname="localhost",
             ) as pool:
                 every_key = {"key": "AA==", "range_end": "AA==", "serializable": True}
                 dump = pool.request(

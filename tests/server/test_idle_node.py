@@ -15,7 +15,7 @@ def count_etcd_reads(cluster):
     """Return the number of range requests, linearizable or not, that node 0's member served."""
     certificates = NodeDirectory(cluster.get_node_directory(0)).peer_certificates
     context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
-    with urllib3.PoolManager(ssl_context=context) as pool:
+    with urllib3.PoolManager(ssl_context=context, server_hostname="localhost") as pool:
         text = pool.request("GET", f"{cluster.addresses[0].etcd_client_url}/metrics").data.decode()
     return sum(
         sample.value

@@ -10,7 +10,7 @@ from base64 import b64decode, b64encode
 from collections.abc import AsyncGenerator, Callable
 from contextlib import nullcontext
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Protocol
 
 import aiohttp
 import msgspec
@@ -29,6 +29,8 @@ METHODS_RETRIED_AFTER_ELECTION = {"kv/txn", "kv/range", "kv/deleterange"}
 # blocks every linearizable range request for 7 s, so after a failure reads go through the log.
 READ_INDEX_STALL_SECONDS = 8.0
 RANGE_PAGE_SIZE = 256
+# The name in every node's certificate that stands for its loopback addresses.
+LOCAL_HOSTNAME = "localhost"
 # A watch response is one line, and aiohttp limits a line to twice its read buffer.
 MAX_WATCH_RESPONSE_BYTES = 2**24
 
@@ -64,6 +66,11 @@ def create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=ssl_context), timeout=aiohttp.ClientTimeout(total=None)
     )
+
+
+class EtcdCaller(Protocol):
+    async def call(self, method: str, request: dict[str, Any]) -> dict[str, Any]:
+        """Call a method such as `kv/txn` once; raise EtcdError."""
 
 
 class EtcdClient:
@@ -135,6 +142,7 @@ class EtcdClient:
                     f"{self._url}/v3/{method}",
                     data=msgspec.json.encode(request),
                     headers=REQUIRE_LEADER_HEADERS if requires_leader else None,
+                    server_hostname=LOCAL_HOSTNAME,
                 ) as response,
             ):
                 body = await response.read()
@@ -191,6 +199,7 @@ class EtcdClient:
                 f"{self._url}/v3/watch",
                 json=request,
                 headers=REQUIRE_LEADER_HEADERS,
+                server_hostname=LOCAL_HOSTNAME,
                 timeout=aiohttp.ClientTimeout(connect=REQUEST_TIMEOUT_SECONDS),
                 read_bufsize=MAX_WATCH_RESPONSE_BYTES // 2,
             ) as response:

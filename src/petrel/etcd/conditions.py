@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from petrel.etcd.checksums import append_checksum
-from petrel.etcd.client import EtcdClient, KeyChange, encode_key, encode_prefix
+from petrel.etcd.client import EtcdCaller, KeyChange, encode_key, encode_prefix
 from petrel.etcd.transaction import ROOT_PREFIX, Snapshot, Transaction
 
 CONDITIONS_KEY = "/last-request/conditions"
@@ -32,7 +32,7 @@ class Outcome(NamedTuple):
 
 
 async def send_transactions(
-    client: EtcdClient, transactions: Sequence[Transaction]
+    client: EtcdCaller, transactions: Sequence[Transaction]
 ) -> list[Outcome]:
     """Send one request. All conditions are evaluated before any write. Raises EtcdError."""
     conditions = msgspec.json.encode(

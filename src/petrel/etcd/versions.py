@@ -8,13 +8,16 @@ import re
 Version = tuple[int, ...]
 VersionRange = tuple[Version, Version]
 
-ACCEPTED_RANGES: list[VersionRange] = [((3, 4, 16), (3, 4, 23)), ((3, 5, 16), (3, 5, 30))]
-"""Inclusive; both ends are tested. A node writes to etcd's private log format, so no other
-release is assumed to work."""
+ACCEPTED_RANGES: list[VersionRange] = [((3, 4, 16), (3, 4, 23)), ((3, 5, 16), (3, 5, 37))]
+"""Inclusive. A node writes to etcd's private log format, so no other release is assumed to work.
+3.5.30 is the last that the tests have run on; the later ones have the same log code."""
+
+STALLING_STREAM_RANGES: list[VersionRange] = [((3, 5, 16), (3, 5, 36))]
+"""These never time out a stream from a peer; see supervisor/stream_resets.py."""
 
 SAFE_READ_INDEX_RANGES: list[VersionRange] = [
     ((3, 4, 16), (3, 4, 16)),
-    ((3, 5, 28), (3, 5, 30)),
+    ((3, 5, 28), (3, 5, 37)),
 ]
 """Other releases resend a slow ReadIndex request under the same ID. A delayed acknowledgement of
 the first can then make a deposed leader answer a later read (etcd-io/etcd#20418)."""

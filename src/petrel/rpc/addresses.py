@@ -2,8 +2,10 @@
 
 import socket
 import ssl
+import zlib
 from dataclasses import dataclass
 from datetime import datetime
+from ipaddress import IPv4Address
 from pathlib import Path
 
 import msgspec
@@ -51,7 +53,9 @@ class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def etcd_client_url(self) -> str:
-        return format_url(self.host, self.etcd_client_port)
+        """Only its own node reaches it. Each host has its own address, as it has its own ports."""
+        offset = 1 + zlib.crc32(self.host.encode()) % (2**24 - 2)
+        return format_url(str(IPv4Address("127.0.0.0") + offset), self.etcd_client_port)
 
     @property
     def etcd_peer_url(self) -> str:

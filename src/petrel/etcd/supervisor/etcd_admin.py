@@ -1,21 +1,19 @@
 """The etcd requests that supervision needs. Each is sent once and raises EtcdError."""
 
-import asyncio
 import ssl
 from base64 import b64decode, b64encode
 from collections.abc import Collection
 from ipaddress import IPv4Address
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
-import aiohttp
 import msgspec
 
 from petrel.etcd.checksums import is_damaged
-from petrel.etcd.client import EtcdClient, EtcdError, create_session, encode_key
+from petrel.etcd.client import EtcdCaller, EtcdError, encode_key
 from petrel.etcd.conditions import send_transactions
 from petrel.etcd.errors import EtcdFailure
 from petrel.etcd.node_table import NODE_LIST
-from petrel.etcd.supervisor.messages import KeyHash
+from petrel.etcd.supervisor.peer_port import PeerPort
 from petrel.etcd.supervisor.replacement_rules import Member, ReplacementRecord
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.rpc.node_list import NodeList, NodeRegistry
@@ -23,8 +21,6 @@ from petrel.rpc.node_list import NodeList, NodeRegistry
 BARRIER_KEY = encode_key("/membership/barrier")
 RECORD_KEY = "/membership/replacement"
 DETACHED_TIMELINE_KEY = encode_key("/membership/detached-timeline")
-HASH_TIMEOUT_SECONDS = 10.0
-PROBE_TIMEOUT_SECONDS = 1.0
 
 Record = TypeVar("Record")
 
@@ -46,16 +42,12 @@ class RaftPosition(NamedTuple):
 class EtcdAdmin:
     """A connection to the member of one node."""
 
-    def __init__(self, registry: NodeRegistry, node_index: int, context: ssl.SSLContext) -> None:
-        address = registry.node_list.addresses[node_index]
+    def __init__(
+        self, registry: NodeRegistry, node_index: int, context: ssl.SSLContext, client: EtcdCaller
+    ) -> None:
+        self.peer_port = PeerPort(registry.node_list.addresses[node_index].etcd_peer_url, context)
         self._registry = registry
-        self._peer_url = address.etcd_peer_url
-        self._peer_session = create_session(context)
-        self._client = EtcdClient(address.etcd_client_url, context)
-
-    async def close(self) -> None:
-        await self._client.close()
-        await self._peer_session.close()
+        self._client = client
 
     async def has_leader(self) -> bool:
         """Return whether the member follows a leader, without any traffic between members."""
@@ -65,10 +57,6 @@ class EtcdAdmin:
         except EtcdError:
             return False
         return True
-
-    async def catch_up(self) -> None:
-        """Return once the member has applied every write that was committed before this call."""
-        await self._client.get_revision()
 
     async def commit_barrier(self) -> Barrier:
         """Commit and apply a new log entry.
@@ -95,11 +83,6 @@ class EtcdAdmin:
             Member(int(m["ID"]), node_indices.get(m["peerURLs"][0]), m.get("isLearner", False))
             for m in response["members"]
         ]
-
-    async def read_voter_ids(self) -> dict[str, int]:
-        """Return the IDs by peer URL. Unlike the client port, the peer port needs no quorum."""
-        members = await self._call_peer_port("/members", None, PROBE_TIMEOUT_SECONDS)
-        return {m["peerURLs"][0]: m["id"] for m in members or [] if not m.get("isLearner")}
 
     async def read_record(self) -> tuple[ReplacementRecord, int]:
         """Return the replacement record and its revision."""
@@ -168,27 +151,6 @@ class EtcdAdmin:
                 request = {"targetID": str(member.member_id)}
                 await self._client.call("maintenance/transfer-leadership", request)
 
-    async def compute_key_hash(self, revision: int = 0) -> KeyHash:
-        """Hash the keys up to `revision`, or up to the current one.
-
-        Before 3.6 the JSON gateway cannot reach HashKV, so this uses the peer port.
-        """
-        response = await self._call_peer_port(
-            "/members/hashkv", {"revision": revision}, HASH_TIMEOUT_SECONDS
-        )
-        return KeyHash(
-            revision or response["header"]["revision"],
-            response.get("compact_revision", 0),
-            response.get("hash", 0),
-        )
-
-    async def is_peer_port_open(self) -> bool:
-        try:
-            await self._call_peer_port("/version", None, PROBE_TIMEOUT_SECONDS)
-        except EtcdError:
-            return False
-        return True
-
     async def _read_key(self, key: str, default: Record) -> tuple[Record, int]:
         response = await self._client.call("kv/range", {"key": encode_key(key)})
         for entry in response.get("kvs", []):
@@ -196,17 +158,3 @@ class EtcdAdmin:
                 raise EtcdError(f"the record {key} fails its checksum")
             return msgspec.json.decode(value, type=type(default)), int(entry["mod_revision"])
         return default, 0
-
-    async def _call_peer_port(self, path: str, request: object, timeout_seconds: float) -> Any:
-        if self._peer_session.closed:
-            raise EtcdError(f"etcd {path} failed: the client is closed")
-        try:
-            async with (
-                asyncio.timeout(timeout_seconds),
-                self._peer_session.get(
-                    self._peer_url + path, json=request, raise_for_status=True
-                ) as response,
-            ):
-                return msgspec.json.decode(await response.read())
-        except (aiohttp.ClientError, OSError) as error:
-            raise EtcdError(f"etcd {path} failed: {type(error).__name__}") from error

@@ -37,11 +37,10 @@ def find_etcd_binary(configured_binary: str | None) -> Path:
             f"{path} is etcd {etcd_versions.format_version(version)}; expected "
             f"{etcd_versions.format_accepted_ranges()}"
         )
-        # conda-forge's build cannot open what a later minor release has written.
-        if configured_binary or version >= (3, 5):
+        if configured_binary:
             raise EtcdBinaryError(
-                f"{problem}. Set etcd_binary in node.toml to such a release. With neither that "
-                f"nor etcd on PATH, the node installs {CONDA_ETCD_VERSION}"
+                f"{problem}. Set etcd_binary in node.toml to such a release. Without that "
+                f"setting, the node installs {CONDA_ETCD_VERSION}"
             )
         logger.warning("etcd on path ignored", reason=problem)
     elif configured_binary:

@@ -60,7 +60,7 @@ class EtcdOptions:
         options = {
             "name": names[node.etcd_peer_url],
             "data-dir": data_directory,
-            "listen-client-urls": format_url(bind_address, node.etcd_client_port),
+            "listen-client-urls": node.etcd_client_url,
             "listen-peer-urls": format_url(bind_address, node.etcd_peer_port),
             "advertise-client-urls": node.etcd_client_url,
             "initial-advertise-peer-urls": node.etcd_peer_url,

@@ -11,7 +11,7 @@ from petrel.etcd.supervisor import branches, timelines, wal
 from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
 from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
 from petrel.etcd.supervisor.messages import ConfirmRecovery, RecoveryReport, StartMember
-from petrel.etcd.supervisor.start_rules import LogState, StartGate, has_current_voters
+from petrel.etcd.supervisor.start_rules import StartGate, has_current_voters
 from petrel.etcd.supervisor.timelines import History, LogEnd
 
 logger = structlog.get_logger()
@@ -133,8 +133,9 @@ class LocalMember:
             self.gate = self.gate.join_recovery(recovery_id)
             tail = await self._read_usable_tail()
             self.last_report_time = time.monotonic()
+            missing_log = branches.BLANK_LOG if self.directory.may_start_blank() else None
             return RecoveryReport(
-                self._get_reported_log(tail),
+                tail.state if tail else missing_log,
                 self.directory.can_bootstrap(),
                 self.history,
                 tail.commit_index if tail else 0,
@@ -159,7 +160,8 @@ class LocalMember:
             if not self.gate.is_in_recovery(request.recovery_id):
                 return False
             tail = await self._read_usable_tail()
-            if self._get_reported_log(tail) != request.log or self.is_excluded:
+            expected_log = None if request.log == branches.BLANK_LOG else request.log
+            if (tail.state if tail else None) != expected_log or self.is_excluded:
                 return False
             await self._store_history(request.history)
             if tail is not None:
@@ -169,16 +171,12 @@ class LocalMember:
             await asyncio.to_thread(self.directory.discard_member)
             cluster_id, member_id = request.cluster_id, request.member_id
             if cluster_id is not None and member_id is not None:
+                await asyncio.to_thread(self.directory.mark_blank)
                 await asyncio.to_thread(self.directory.create_member, cluster_id, member_id)
             await asyncio.to_thread(self.directory.write_marker, VoterMarker(member_id))
             self.corruption_reason = None
             await self._start_process(is_new_cluster=request.log is None)
             return True
-
-    def _get_reported_log(self, tail: wal.LogTail | None) -> LogState | None:
-        if tail is not None:
-            return tail.state
-        return branches.BLANK_LOG if self.directory.may_start_blank() else None
 
     async def _start_from_log(
         self, tail: wal.LogTail, min_term: int, cluster_id: int | None

@@ -7,7 +7,7 @@ etcd/nodes.json    the newest node list that the node knows, once that has chang
 etcd/history.json  the timelines that the node knows
 etcd/diverged      present only if member/ holds commits that the cluster lacks; it has the reason
 etcd/branch        present only if member/ holds a branch, which the node's next start moves away
-etcd/blank         present from that move until the node's next member has applied a commit
+etcd/blank         present from that move, or a start without a log, until the next commit
 etcd/probe         synced at intervals, to time the disk
 etcd/member/       etcd's own files
 """
@@ -107,6 +107,9 @@ class MemberDirectory:
 
     def mark_branch(self) -> None:
         self._write_file(self.path / BRANCH_FILE, b"")
+
+    def mark_blank(self) -> None:
+        self._write_file(self.path / BLANK_FILE, b"")
 
     def may_start_blank(self) -> bool:
         """Return whether a recovery may use the node's vote although it has no log."""

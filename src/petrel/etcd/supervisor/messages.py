@@ -3,10 +3,11 @@
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from contextlib import aclosing, suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
+from petrel.etcd.errors import EtcdError
 from petrel.etcd.supervisor.start_rules import LogState
 from petrel.etcd.supervisor.timelines import History, select_history
 from petrel.protocol.errors import ApiError
@@ -77,6 +78,11 @@ class KeyHash(msgspec.Struct, frozen=True):
     checksum: int
 
 
+class EtcdCall(msgspec.Struct):
+    method: str
+    request: dict[str, Any]
+
+
 GET_STATUS = Method(50, Empty, SupervisorStatus, TIMEOUT_SECONDS)
 """No rule for starting a member depends on it."""
 GET_CANDIDACY = Method(51, Empty, bool, TIMEOUT_SECONDS)
@@ -93,9 +99,25 @@ CONFIRM_RECOVERY = Method(55, ConfirmRecovery, bool, TIMEOUT_SECONDS)
 START_MEMBER = Method(56, StartMember, bool, TIMEOUT_SECONDS)
 SYNC_NODE_LIST = Method(57, NodeList, bool, TIMEOUT_SECONDS)
 """Replies, once the node has synced this list or a later one, whether its member serves."""
+CALL_ETCD = Method(59, EtcdCall, dict[str, Any], TIMEOUT_SECONDS + 0.5)
+"""Passes a request to the node's member, whose client port listens on loopback only."""
 
 PeerCall = Callable[[int, Method[Any, Any], Any], Awaitable[Any]]
 """Calls a node's handler of a method, or raises ApiError within a few seconds."""
+
+
+class RemoteMember(NamedTuple):
+    """The member of another node."""
+
+    call_peer: PeerCall
+    node_index: int
+
+    async def call(self, method: str, request: dict[str, Any]) -> dict[str, Any]:
+        try:
+            reply = await self.call_peer(self.node_index, CALL_ETCD, EtcdCall(method, request))
+        except ApiError as error:
+            raise EtcdError(error.detail) from error
+        return dict(reply)
 
 
 class SupervisorPeers:

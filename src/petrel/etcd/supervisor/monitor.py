@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import random
 import time
+from collections.abc import Callable
 
 import structlog
 
-from petrel.etcd.client import EtcdError
+from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.branches import is_branch
 from petrel.etcd.supervisor.damage import is_damage_report
@@ -24,7 +25,9 @@ from petrel.etcd.supervisor.resource_errors import (
 )
 from petrel.etcd.supervisor.start_rules import get_quorum_size
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
+from petrel.etcd.supervisor.stream_resets import reset_stalled_streams
 from petrel.etcd.supervisor.timeline_guard import TimelineGuard
+from petrel.etcd.versions import STALLING_STREAM_RANGES, is_in_ranges, parse_version
 from petrel.placement.membership import get_fault_tolerance
 from petrel.rpc.methods import Empty
 
@@ -59,7 +62,8 @@ class MemberMonitor:
         self,
         member: LocalMember,
         process: EtcdProcess,
-        admin: EtcdAdmin,
+        client: EtcdClient,
+        get_admin: Callable[[int], EtcdAdmin],
         peers: SupervisorPeers,
     ) -> None:
         self.process = process
@@ -68,7 +72,9 @@ class MemberMonitor:
         self.is_verified = False
         self.status = MemberStatus(MemberState.STARTING)
         self._member = member
-        self._admin = admin
+        self._client = client
+        self._get_admin = get_admin
+        self._admin = get_admin(peers.node_index)
         self._peers = peers
         self._hash_lock = asyncio.Lock()
         self._last_hash: KeyHash | None = None
@@ -88,6 +94,7 @@ class MemberMonitor:
             self._detect_stall,
             self._guard_timeline,
             self._guard_node_list,
+            self._reset_stalled_streams,
         )
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(retry_after_resource_errors(check)) for check in checks]
@@ -117,13 +124,15 @@ class MemberMonitor:
             if is_recent and self._last_hash and self._last_hash.revision == revision:
                 return self._last_hash
             try:
-                await self._admin.catch_up()
+                await self._client.get_revision()
             except EtcdError:
                 return None
             # etcd refuses a revision that it has compacted, even if it is the current one.
             for requested_revision in (revision, 0):
                 with contextlib.suppress(EtcdError):
-                    self._last_hash = await self._admin.compute_key_hash(requested_revision)
+                    self._last_hash = await self._admin.peer_port.compute_key_hash(
+                        requested_revision
+                    )
                     self._last_hash_time = time.monotonic()
                     return self._last_hash
         return None
@@ -169,6 +178,17 @@ class MemberMonitor:
                     break
             await registry.wait_for_change(node_list)
         await self.process.kill()
+
+    async def _reset_stalled_streams(self) -> None:
+        version = None
+        while version is None or not self.is_verified:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            with contextlib.suppress(EtcdError):
+                version = parse_version(await self._admin.peer_port.read_version())
+        if is_in_ranges(version, STALLING_STREAM_RANGES):
+            await reset_stalled_streams(
+                self._peers, lambda index: self._get_admin(index).peer_port, lambda: self.has_leader
+            )
 
     async def _verify_data(self) -> None:
         """etcd's database has no checksums, so compare its content with the other members'."""
@@ -226,7 +246,7 @@ class MemberMonitor:
         if match_count == 0:
             return True
         quorum_size = get_quorum_size(self._peers.node_count)
-        own_hash = await self._admin.compute_key_hash()
+        own_hash = await self._admin.peer_port.compute_key_hash()
         peer_hashes = []
         async with self._peers.stream_replies(
             node_indices, messages.GET_HASH, own_hash.revision

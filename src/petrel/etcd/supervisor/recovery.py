@@ -49,6 +49,10 @@ NODE_LIST_DELAY_SECONDS = 1.0
 logger = structlog.get_logger()
 
 
+def collect_lost_nodes(statuses: dict[int, SupervisorStatus]) -> set[int]:
+    return set[int]().union(*(status.lost_nodes for status in statuses.values()))
+
+
 def get_blocking_reason(
     voters: Set[int], statuses: dict[int, SupervisorStatus], lost_nodes: set[int]
 ) -> MemberStatus | None:
@@ -59,20 +63,27 @@ def get_blocking_reason(
             return MemberStatus(MemberState.WAITING_FOR_FIRST_START, str(missing_nodes))
         return None
     log_count = sum(status.has_log for status in statuses.values())
+    empty_nodes = sorted(i for i, s in statuses.items() if not s.has_log and not s.is_diverged)
+    # A node whose disk is declared lost adds its vote, without a log.
+    vote_count = log_count + len(lost_nodes.intersection(empty_nodes)) if log_count else 0
     quorum_size = get_quorum_size(len(voters))
-    if log_count >= quorum_size and not unreachable_nodes:
+    if vote_count >= quorum_size and not unreachable_nodes:
         return None
-    if log_count >= quorum_size:
+    if vote_count >= quorum_size:
         return MemberStatus(MemberState.WAITING_FOR_NEWEST_DATA, str(unreachable_nodes))
-    empty_nodes = sorted(index for index, status in statuses.items() if not status.has_log)
-    causes = {"do not answer": unreachable_nodes, "have no usable data": empty_nodes}
+    unusable_nodes = sorted(index for index, status in statuses.items() if not status.has_log)
+    causes = {"do not answer": unreachable_nodes, "have no usable data": unusable_nodes}
     details = " and ".join(f"nodes {nodes} {cause}" for cause, nodes in causes.items() if nodes)
     if log_count == 0 and not unreachable_nodes:
         details += "; mount the volumes, or see 'The first start' in docs/operations.md"
+    elif log_count:
+        details = (
+            f"{details or 'the others are declared lost'}. If their data is gone for good, start "
+            "them with empty disks, and run `petrel node declare-lost` for them"
+        )
     return MemberStatus(
         MemberState.WAITING_FOR_QUORUM,
-        f"{log_count} of the required {quorum_size} nodes have etcd data; "
-        f"{details or 'the others are declared lost'}",
+        f"{log_count} of the required {quorum_size} nodes have etcd data; {details}",
     )
 
 
@@ -113,7 +124,7 @@ class RecoveryCoordinator:
     ) -> MemberStatus:
         """`statuses` are of the voters of `node_list`, include this node and show no leader."""
         voters = node_list.voters
-        lost_nodes = set[int]().union(*(status.lost_nodes for status in statuses.values()))
+        lost_nodes = collect_lost_nodes(statuses)
         if blocking_reason := get_blocking_reason(voters, statuses, lost_nodes):
             self.reset_timer()
             return blocking_reason
@@ -134,6 +145,7 @@ class RecoveryCoordinator:
         rank = sum(index < self._peers.node_index for index in coordinators)
         is_first = rank == 0 or waited_seconds > (1 + rank) * GRACE_PERIOD_SECONDS * backoff_factor
         if is_first and now > self._member.last_report_time + RETRY_DELAY_SECONDS * backoff_factor:
+            lost_nodes -= {index for index, status in statuses.items() if status.is_diverged}
             await self._recover(node_list, list(statuses), lost_nodes)
         if self._lacks_changed_log:
             return MemberStatus(MemberState.WAITING_FOR_CHANGED_LOG, str(sorted(voters)))
@@ -155,6 +167,8 @@ class RecoveryCoordinator:
         self._lacks_changed_log = logs is None
         if logs is None:
             return
+        if any(logs.values()):
+            logs |= {i: BLANK_LOG for i in lost_nodes & logs.keys() if logs[i] is None}
         ranking = [index for index in rank_logs(logs) if logs[index] != BLANK_LOG]
         base = (logs[ranking[0]] if ranking else None) or LogState(0, 0, 0)
         history = select_history((reports[i].history for i in ranking), base.last_term) or {}
@@ -196,7 +210,8 @@ class RecoveryCoordinator:
             first_index = pending_indices.pop(0)
             await start_member(first_index)
             for _ in range(FIRST_MEMBER_POLL_COUNT):
-                if await self._get_admin(first_index).is_peer_port_open():
+                with suppress(EtcdError):
+                    await self._get_admin(first_index).peer_port.read_version()
                     break
                 await asyncio.sleep(0.02)
         await asyncio.gather(*map(start_member, pending_indices))
@@ -212,7 +227,7 @@ class RecoveryCoordinator:
         for _ in range(REPLAY_POLL_COUNT):
             await asyncio.sleep(REPLAY_POLL_SECONDS)
             with suppress(EtcdError):
-                voter_ids = await self._get_admin(node_index).read_voter_ids()
+                voter_ids = await self._get_admin(node_index).peer_port.read_voter_ids()
                 if voter_ids and voter_ids == previous_ids:
                     break
                 previous_ids = voter_ids

@@ -10,7 +10,7 @@ from typing import Any
 
 import structlog
 
-from petrel.etcd.client import EtcdError
+from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
@@ -19,6 +19,7 @@ from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.member_directory import MemberDirectory
 from petrel.etcd.supervisor.messages import SupervisorStatus
 from petrel.etcd.supervisor.monitor import MemberMonitor
+from petrel.etcd.supervisor.recovery import collect_lost_nodes, get_blocking_reason
 from petrel.etcd.supervisor.resource_errors import retry_after_resource_errors
 from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from petrel.etcd.supervisor.starter import MemberStarter
@@ -71,6 +72,7 @@ class MemberSupervisor:
             messages.CONFIRM_RECOVERY: LocalMember.confirm_recovery,
             messages.START_MEMBER: LocalMember.start_in_recovery,
             messages.SYNC_NODE_LIST: self._sync_node_list,
+            messages.CALL_ETCD: lambda _, call: self._client.call(call.method, call.request),
         }
         self.handlers = {
             method: partial(self._handle_request, handler) for method, handler in handlers.items()
@@ -82,7 +84,9 @@ class MemberSupervisor:
         self._changer = VoterChanger(self._peers, self._get_admin, lambda: self.is_serving)
         self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
+        self._call_peer = call_peer
         self._admins: dict[int, EtcdAdmin] = {}
+        self._client: EtcdClient
         self._member: LocalMember | None = None
         self._monitor: MemberMonitor | None = None
         self._starter: MemberStarter | None = None
@@ -143,11 +147,13 @@ class MemberSupervisor:
     def declare_lost(self, node_indices: list[int]) -> None:
         """Let the pending recovery go ahead without these nodes. Raises ApiError.
 
-        The declaration ends with the outage, and has no effect on a node that answers.
+        The declaration ends with the outage, and has no effect on a node that answers with a log.
         """
-        if not node_indices or not set(node_indices) <= set(self._peers.other_indices):
+        has_log = self._member is None or self._member.has_usable_log()
+        candidates = self._peers.other_indices if has_log else sorted(self._peers.voters)
+        if not node_indices or not set(node_indices) <= set(candidates):
             raise InvalidInputError(
-                f"node_indices is {node_indices}; expected some of {self._peers.other_indices}"
+                f"node_indices is {node_indices}; expected some of {candidates}"
             )
         if self._member is None:
             raise UnavailableError(self._status.format_message())
@@ -155,6 +161,14 @@ class MemberSupervisor:
             raise ConflictError("etcd has a quorum, so no recovery is waiting")
         logger.warning("nodes declared lost", node_indices=node_indices)
         self._member.lost_nodes |= set(node_indices)
+
+    async def require_possible_recovery(self) -> None:
+        """Raise ConflictError if too few nodes have data or are declared lost for a quorum."""
+        voters = self._peers.voters
+        statuses = await self._peers.collect_replies(voters, messages.GET_STATUS, Empty())
+        reason = get_blocking_reason(voters, statuses, collect_lost_nodes(statuses))
+        if reason and reason.state is MemberState.WAITING_FOR_QUORUM:
+            raise ConflictError(f"the declaration is not enough. {reason.format_message()}")
 
     async def run(self) -> None:
         """Supervise the member until cancelled, and stop it then.
@@ -166,6 +180,8 @@ class MemberSupervisor:
         self._status = MemberStatus(MemberState.WAITING_FOR_LOCK)
         async with self._directory.acquire_lock() as lock_descriptor:
             member = LocalMember(self._options, self._directory, binary, lock_descriptor)
+            address = self._peers.registry.node_list.addresses[self._peers.node_index]
+            self._client = EtcdClient(address.etcd_client_url, self._ssl_context)
             self._member = member
             self._status = MemberStatus(MemberState.CONTACTING_PEERS)
             try:
@@ -179,8 +195,9 @@ class MemberSupervisor:
             finally:
                 self._member = self._monitor = None
                 await member.close()
+                await self._client.close()
                 while self._admins:
-                    await self._admins.popitem()[1].close()
+                    await self._admins.popitem()[1].peer_port.close()
 
     async def _supervise(self, member: LocalMember) -> None:
         self._starter = starter = MemberStarter(
@@ -209,8 +226,8 @@ class MemberSupervisor:
 
     async def _monitor_process(self, member: LocalMember, process: EtcdProcess) -> bool:
         """Return, once the process has ended, whether it had verified its data."""
-        admin = self._get_admin(self._peers.node_index)
-        self._monitor = monitor = MemberMonitor(member, process, admin, self._peers)
+        monitor = MemberMonitor(member, process, self._client, self._get_admin, self._peers)
+        self._monitor = monitor
         await monitor.run()
         if process is member.process:
             monitor.classify_exit()
@@ -279,8 +296,10 @@ class MemberSupervisor:
 
     def _get_admin(self, node_index: int) -> EtcdAdmin:
         if node_index not in self._admins:
+            is_own = node_index == self._peers.node_index
+            client = self._client if is_own else messages.RemoteMember(self._call_peer, node_index)
             self._admins[node_index] = EtcdAdmin(
-                self._peers.registry, node_index, self._ssl_context
+                self._peers.registry, node_index, self._ssl_context, client
             )
         return self._admins[node_index]
 
