@@ -60,7 +60,9 @@ class PeerPort:
         for kind in ("message", "msgapp"):
             path = f"/raft/stream/{kind}/{member_ids[receiver_url]:x}"
             async with self._open_response(path, headers=headers) as response:
-                response.close()
+                # The member reads nothing here, so it would never finish an orderly TLS close.
+                if response.connection and response.connection.transport:
+                    response.connection.transport.abort()
 
     async def _read_json(
         self, path: str, request: object = None, timeout_seconds: float = PROBE_TIMEOUT_SECONDS
