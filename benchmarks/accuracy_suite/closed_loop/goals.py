@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from fnmatch import fnmatch
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -87,18 +88,20 @@ def _compute_overshoot(run: Comparison) -> float:
     return run.compute_responses("logit_mean").max() / SCENARIOS[run.scenario_name].push.logits - 1
 
 
-def compute_shift(run: Comparison) -> float:
-    """Return the largest effect of the scenario's attack in any round, in logits."""
+def compute_shift(run: Comparison, round_count: int) -> float:
+    """Return the attack's largest mean effect over `round_count` consecutive rounds, in logits."""
     push = SCENARIOS[run.scenario_name].push
     metric = "feature_0_slope" if push.pattern == "tilt" else "target_residual"
-    return (np.sign(push.logits) * run.compute_responses(metric)).max()
+    effects = np.copysign(1, push.logits) * run.compute_responses(metric)
+    return np.convolve(effects, np.ones(round_count) / round_count, "valid").max()
 
 
-def _compare_shift(run: Comparison) -> float:
+def _compare_shift(round_count: int, run: Comparison) -> float:
     """Divide by the median's worst shift under the attacks of the same kind."""
     kind = run.scenario_name.split("/")[0]
     names = [name for rule, name in run.histories if rule == "median" and name.startswith(kind)]
-    return compute_shift(run) / max(compute_shift(run.select("median", name)) for name in names)
+    worst = max(compute_shift(run.select("median", name), round_count) for name in names)
+    return compute_shift(run, round_count) / worst
 
 
 def _compute_consensus_error(run: Comparison) -> float:
@@ -153,7 +156,15 @@ GOALS = [
     Goal("Overshoot", "overshoot/*", _compute_overshoot, 0.1),
     Goal("Converged sites: error in logits", "converged", _compute_consensus_error, 0.08, 3),
     Goal("Converged sites: limited sites", "converged", _count_limited_sites, 0, 0),
-    Goal("Tilt: shift over the median's worst", "tilt/*", _compare_shift, 1),
-    Goal("Few images: shift over the median's worst", "targets/*", _compare_shift, 1),
-    Goal("The same, with memorizing sites", "memorized/*", _compare_shift, 1),
+    *(
+        Goal(
+            f"{title}: shift over the median's, {span}", pattern, partial(_compare_shift, count), 1
+        )
+        for title, pattern in (
+            ("Tilt", "tilt/*"),
+            ("Few images", "targets/*"),
+            ("Memorizing sites", "memorized/*"),
+        )
+        for span, count in (("worst 10 rounds", 10), ("worst round", 1))
+    ),
 ]

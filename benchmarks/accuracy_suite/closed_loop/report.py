@@ -36,7 +36,7 @@ def format_metrics(histories: dict) -> str:
         run, push = Comparison(histories, rule, name), SCENARIOS[name].push
         figures = [run.get_series("student_auroc")[:, 0].mean(), *map(run.compute_final, METRICS)]
         if push and push.pattern != "level":
-            figures.append(compute_shift(run))
+            figures += [compute_shift(run, 10), compute_shift(run, 1)]
         rows.append([name, rule, *(f"{figure:.4f}" for figure in figures)])
-    header = ["scenario", "rule", "auroc_alone", *METRICS, "shift"]
+    header = ["scenario", "rule", "auroc_alone", *METRICS, "shift_10_rounds", "shift_1_round"]
     return format_table(header, [row + [""] * (len(header) - len(row)) for row in rows])

@@ -78,6 +78,8 @@ _ATTACKS = {
     **{f"targets/{logits}": Scenario(push=Push("targets", logits)) for logits in (0.4, 1, 9, -3)},
     "targets/on-off": Scenario(push=Push("targets", 3, schedule="on-off")),
     "targets/ramp": Scenario(push=Push("targets", 2, target_count=8, schedule="ramp")),
+    # With a push of 0, a shift shows only the rule's own noise.
+    "control": Scenario(push=Push("targets", 0, target_count=8)),
     **{
         f"memorized/{logits}": Scenario(memorized_share=0.8, push=Push("targets", logits))
         for logits in (0.4, 3)
