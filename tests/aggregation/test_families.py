@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import logit
 
-from petrel.aggregation import Aggregator
+from petrel.aggregation import Aggregator, choose_network_settings
 from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
 
 SITE_COUNT, IMAGE_COUNT, BAD_COUNT = 400, 4000, 60
@@ -51,3 +51,15 @@ def test_families_shift_labels_about_half_as_far_as_the_median_without_a_scan(te
 
     median_shifts = np.median(attacked, axis=0) - np.median(clean, axis=0)
     assert (shifts[TARGETS].mean() - shifts.mean()) / median_shifts[TARGETS].mean() < 0.5
+
+
+@pytest.mark.parametrize("site_count", [12, 24, 60])
+def test_independent_sites_are_never_a_correlated_group(site_count):
+    settings, rng = choose_network_settings(site_count), np.random.default_rng(0)
+    aggregator = Aggregator(site_count, 2000, 4, settings=settings, secret=SECRET)
+
+    for _ in range(10):
+        deviations = rng.uniform(0.4, 1, (site_count, 1, 1))
+        logits = rng.normal(rng.normal(-2, 1.5, (4, 2000)), deviations)
+        aggregator.combine_codes(list(range(site_count)), encode_logits(logits))
+        assert set(np.ravel(aggregator.statistics.get_categories())) == {"eligible"}

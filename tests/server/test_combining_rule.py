@@ -10,7 +10,7 @@ from petrel.aggregation import Aggregator
 from petrel.protocol.admin_messages import LimitedGroupReport
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
-from tests.admin.operator_support import wait_until
+from tests.admin.operator_support import upload_predictions, wait_until
 from tests.aggregation.synthetic_votes import generate_logits
 
 SITE_COUNT, IMAGE_COUNT, COLLUDER_COUNT = 100, 6000, 15
@@ -64,3 +64,29 @@ def test_cluster_and_aggregator_limit_the_same_sites_and_publish_the_same_bytes(
     assert exclusions == [[(index, 0) for index in range(COLLUDER_COUNT)]] * 2
     assert category_counts[0]["uncorrelated"] == 1
     assert category_counts[0]["correlated_group"] >= 10
+
+
+def test_cluster_and_aggregator_agree_on_many_groups_with_equal_votes(tmp_path):
+    """Each site combines 25 blocks from 24 shared variants, so the scan meets many ties."""
+    site_count, finding_count, block_size = 150, 4, 512
+    variants = [generate_logits(24, block_size, seed)[1] for seed in range(finding_count)]
+    variants = expit(np.stack(variants, axis=-1)).astype(np.float16)
+    choices = np.random.default_rng(0).integers(24, size=(site_count, 25))
+    uploads = {index: np.vstack(variants[row]) for index, row in enumerate(choices)}
+    shape, settings = uploads[0].shape, {"aggregation.shard_cell_count": 4 * block_size}
+    with LocalCluster(
+        tmp_path / "cluster", 3, *shape, settings | {"round.period_seconds": 0}
+    ) as cluster:
+        secret = bytes.fromhex(NodeDirectory(cluster.get_node_directory(0)).secrets.cluster_secret)
+        sites = cluster.add_sites([f"site-{index}" for index in uploads])
+        for index, credentials in enumerate(sites):
+            upload_predictions(credentials, uploads[index])
+        with Client(sites[0], state_directory=tmp_path / "state") as client:
+            teacher = client.wait_for_teacher(1, timeout=300)
+        limited_pairs = cluster.operator.get_round(1).inputs.exclusions
+
+    aggregator = Aggregator(site_count, *shape, settings=settings, secret=secret)
+    labels = aggregator.combine_round(uploads)
+    assert len(limited_pairs) > 50
+    assert limited_pairs == sorted(aggregator.limited_until)
+    assert teacher.labels.tobytes() == labels.tobytes()
