@@ -1,6 +1,7 @@
 """The smoothing state that the next round builds on, decoded before that round closes."""
 
 import hashlib
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -21,6 +22,7 @@ from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.node_load import NodeLoad
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.teacher_slices import STATE_DTYPE, decode_state
+from petrel.storage.blob_store import BlobKind, BlobName
 
 
 @dataclass(frozen=True)
@@ -95,6 +97,13 @@ class ParentStateCache:
             patch = await self._blobs.read_range(provisional)
         return await run_on_cpu(_estimate_state, codes, patch)
 
+    async def _decode_cells(self, blobs: Mapping[BlobKind, BlobName], residuals: BlobName) -> State:
+        """No copy outlives its use, so this needs under 4 bytes per cell."""
+        read = self._blobs.read_range
+        all_codes = await run_on_cpu(np.copy, np.frombuffer(await read(blobs["codes"]), np.uint8))
+        await run_on_cpu(apply_patch, all_codes, await read(blobs["provisional"]))
+        return await run_on_cpu(decode_state, all_codes, await read(residuals))
+
     async def _read_ancestor_state(self, version: Version, proxy_set: ProxySet) -> ParentState:
         """Replace the state of a version whose codes a restore has lost."""
         number = version.state_parent_version or 0
@@ -124,10 +133,7 @@ class ParentStateCache:
         elif name.kind == "state":
             cells = await run_on_cpu(_convert_state, await self._blobs.read_range(name))
         else:
-            content = await self._blobs.read_range(name)
-            codes = await self._blobs.read_range(teacher_blobs["codes"])
-            provisional = await self._blobs.read_range(teacher_blobs["provisional"])
-            cells = await run_on_cpu(_decode_files, codes, provisional, content)
+            cells = await self._decode_cells(teacher_blobs, name)
         cells = await self._arrange_cells(cells, version, proxy_set)
         cells.flags.writeable = False
         sha256 = await run_on_cpu(lambda: hashlib.sha256(cells.data).hexdigest())
@@ -142,12 +148,6 @@ def _get_key(version: Version, proxy_set: ProxySet) -> tuple[str | None, ...]:
     return *digests, manifest.proxy_set, proxy_set.id
 
 
-def _decode_files(codes: bytes, provisional: bytes, residuals: bytes) -> State:
-    all_codes = np.frombuffer(codes, np.uint8).copy()
-    apply_patch(all_codes, provisional)
-    return decode_state(all_codes, residuals)
-
-
 def _convert_state(content: bytes) -> State:
     """Convert in blocks, because the conversion needs 20 bytes per cell."""
     blocks = np.array_split(np.frombuffer(content, STATE_DTYPE), len(content) // 2**20 + 1)
@@ -159,5 +159,8 @@ def _estimate_state(content: bytes, provisional: bytes | None) -> State:
     all_codes = codes.copy()
     if provisional is not None:
         apply_patch(all_codes, provisional)
-    blocks = (np.array_split(array, len(codes) // 2**20 + 1) for array in (codes, all_codes))
-    return np.concatenate(list(map(estimate_state, *blocks)))
+    state = np.empty(len(codes), STATE_DTYPE)
+    for start in range(0, len(codes), 2**20):
+        cells = slice(start, start + 2**20)
+        state[cells] = estimate_state(codes[cells], all_codes[cells])
+    return state
