@@ -4,6 +4,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from petrel.client.agent.learner import Learner
     from petrel.client.errors import (
         HistoryForkError,
         NotSavedError,
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
 __all__ = [
     "Client",
     "HistoryForkError",
+    "Learner",
     "NotSavedError",
     "OutcomeUnknownError",
     "PetrelError",
@@ -33,5 +35,6 @@ def __getattr__(name: str) -> Any:
     """Import on first use, so that `petrel --help` does not load NumPy."""
     if name not in __all__:
         raise AttributeError(f"module 'petrel' has no attribute {name!r}")
-    module_name = {"Client": "site", "Teacher": "teacher"}.get(name, "errors")
+    module_names = {"Client": "site", "Learner": "agent.learner", "Teacher": "teacher"}
+    module_name = module_names.get(name, "errors")
     return getattr(importlib.import_module(f"petrel.client.{module_name}"), name)

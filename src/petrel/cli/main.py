@@ -7,6 +7,7 @@ from typing import Any
 import click
 
 COMMANDS: dict[str, tuple[str, str]] = {
+    "agent": ("agent:agent", "Take part in every round, unattended, with the site's model."),
     "upload": ("upload:upload", "Upload a site's predictions and print the receipt."),
     "download": ("download:download", "Download and verify the teacher."),
     "validate": ("validate:validate", "Check a prediction file without uploading it."),

@@ -1,0 +1,1 @@
+"""`petrel agent`: a site's unattended participation in every round."""

@@ -1,0 +1,96 @@
+"""Which checkpoints a site keeps, and what each was trained on. Nothing here does I/O.
+
+Invariant: the checkpoints form one chain. Each was trained on a prefix of `versions`, the first on
+none of them and the last on all.
+"""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from petrel.protocol.messages import Retraction
+
+MAX_LISTED_RETRACTION_COUNT = 100
+MIN_CHECKPOINT_COUNT = 3
+"""The initial checkpoint, the best and the latest."""
+DEFAULT_CHECKPOINT_COUNT = 8
+
+
+class Checkpoint(Struct, frozen=True):
+    """`number` is never reused. `version_count` is the length of its prefix of the versions."""
+
+    number: int
+    version_count: int
+    score: float
+
+
+class Lineage(Struct, frozen=True):
+    """`versions` are the teacher versions that the latest checkpoint was trained on, in order."""
+
+    checkpoints: list[Checkpoint] = []
+    versions: list[int] = []
+    next_number: int = 0
+    last_retracted_version: int = 0
+    """Of the retractions that have been applied."""
+
+    @property
+    def latest(self) -> Checkpoint:
+        return self.checkpoints[-1]
+
+    @property
+    def best(self) -> Checkpoint:
+        """Of equal scores, the earliest."""
+        return max(self.checkpoints, key=lambda checkpoint: checkpoint.score)
+
+
+def add_checkpoint(lineage: Lineage, version: int | None, score: float, max_count: int) -> Lineage:
+    """Append a checkpoint trained on `version`, or the initial one, and keep `max_count`."""
+    versions = lineage.versions if version is None else [*lineage.versions, version]
+    lineage = replace(
+        lineage,
+        checkpoints=[*lineage.checkpoints, Checkpoint(lineage.next_number, len(versions), score)],
+        versions=versions,
+        next_number=lineage.next_number + 1,
+    )
+    while len(lineage.checkpoints) > max_count:
+        dropped = _select_dispensable(lineage)
+        lineage = replace(lineage, checkpoints=[c for c in lineage.checkpoints if c != dropped])
+    return lineage
+
+
+def _select_dispensable(lineage: Lineage) -> Checkpoint:
+    """Return the checkpoint that leaves the smallest gap for its age.
+
+    The gaps then grow with age, so what a rollback loses is in proportion to what is retracted.
+    """
+    chain = lineage.checkpoints
+
+    def compute_relative_gap(index: int) -> float:
+        gap = chain[index + 1].version_count - chain[index - 1].version_count
+        return gap / (len(lineage.versions) - chain[index].version_count)
+
+    indices = [index for index in range(1, len(chain) - 1) if chain[index] != lineage.best]
+    return chain[min(indices, key=compute_relative_gap)]
+
+
+def apply_retractions(lineage: Lineage, retractions: Sequence[Retraction]) -> Lineage:
+    """Drop every checkpoint that descends from a retracted version. Idempotent."""
+    if not retractions:
+        return lineage
+    ranges = [range(each.first_version, each.last_version + 1) for each in retractions]
+    is_list_cut = len(retractions) >= MAX_LISTED_RETRACTION_COUNT
+    if is_list_cut and retractions[0].last_version > lineage.last_retracted_version:
+        # A retraction that the manifest no longer lists could cover any earlier version.
+        ranges.append(range(retractions[0].last_version))
+    clean_count = next(
+        (i for i, version in enumerate(lineage.versions) if any(version in r for r in ranges)),
+        len(lineage.versions),
+    )
+    checkpoints = [each for each in lineage.checkpoints if each.version_count <= clean_count]
+    return replace(
+        lineage,
+        checkpoints=checkpoints,
+        versions=lineage.versions[: checkpoints[-1].version_count],
+        last_retracted_version=retractions[-1].last_version,
+    )

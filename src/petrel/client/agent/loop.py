@@ -1,0 +1,231 @@
+"""The agent's loop: read the cluster's state, take one step, and retry what fails."""
+
+import logging
+import math
+import time
+from contextlib import suppress
+from datetime import UTC, datetime
+from typing import Any
+
+from msgspec.structs import replace
+
+from petrel.client.agent.directory import AgentDirectory, Health
+from petrel.client.agent.learner import Learner, LearnerError
+from petrel.client.agent.lineage import DEFAULT_CHECKPOINT_COUNT, apply_retractions
+from petrel.client.agent.model import CheckpointedModel
+from petrel.client.agent.steps import Step, compute_retry_seconds, select_step
+from petrel.client.errors import ProblemError, RoundAbandonedError, TeacherTimeoutError
+from petrel.client.predictions import Predictions
+from petrel.client.proxy_set import fetch_proxy_set_info
+from petrel.client.site import Client
+from petrel.client.site_report import list_lasting_problems
+from petrel.client.teacher import Teacher
+from petrel.protocol.codes import NAN_CODE
+from petrel.protocol.errors import PetrelError
+from petrel.protocol.messages import Manifest, RoundInfo
+
+MAX_WAIT_SECONDS = 60.0
+"""No wait lasts longer before the agent looks for retractions and updates its health."""
+MIN_WAIT_SECONDS = 0.2
+MAX_LEARNER_ATTEMPT_COUNT = 4
+NEW_PROXY_SET_WARNING = (
+    "The cluster has a new proxy set; the agent continues on the accepted one. Fetch the images of "
+    "`petrel proxy-set export --newest` (see `petrel proxy-set describe`), let the learner handle "
+    "any added finding, and then run `petrel proxy-set accept`."
+)
+
+logger = logging.getLogger(__name__)
+
+
+class AgentError(PetrelError):
+    """The agent has stopped, because no retry can help."""
+
+
+class Agent:
+    """The caller must hold the directory's lock."""
+
+    def __init__(
+        self,
+        client: Client,
+        learner: Learner,
+        directory: AgentDirectory,
+        max_checkpoint_count: int = DEFAULT_CHECKPOINT_COUNT,
+    ) -> None:
+        self.state = directory.read_state()
+        self.skipped_teacher_count = 0
+        """The teachers on which every attempt of the learner failed."""
+        self._client = client
+        self._directory = directory
+        self._model = CheckpointedModel(learner, directory, max_checkpoint_count)
+        self._is_prepared = False
+        self._predictions: Predictions | None = None
+        self._finished_round_count = 0
+        self._distill_error: str | None = None
+        self._error: str | None = None
+        self._warnings: list[str] = []
+
+    def run_rounds(self, round_count: float = math.inf) -> None:
+        """Return once the site's uploads have counted in `round_count` published rounds.
+
+        Every failure is retried. A finite run raises AgentError instead if the cluster refuses the
+        token, or the learner keeps failing.
+        """
+        failure_count = refusal_count = 0
+        try:
+            while self._finished_round_count < round_count:
+                try:
+                    self._take_step()
+                    failure_count, refusal_count, self._error = 0, 0, None
+                except (PetrelError, OSError) as error:
+                    failure_count += 1
+                    refusal_count += _is_refusal(error)
+                    self._report_failure(error)
+                    if isinstance(error, AgentError):
+                        raise
+                    if refusal_count >= MAX_LEARNER_ATTEMPT_COUNT and round_count < math.inf:
+                        raise AgentError(f"stopped after {refusal_count} attempts") from error
+                    time.sleep(compute_retry_seconds(failure_count))
+            # The last teacher may have been retracted during the training.
+            with suppress(PetrelError):
+                self._roll_back(self._client.get_latest_manifest())
+        finally:
+            self._write_health("stopped")
+
+    def _take_step(self) -> None:
+        if not self._is_prepared:
+            self._prepare_state()
+        self._roll_back(self._client.get_latest_manifest())
+        current = self._client.get_current_round()
+        number = self.state.round or current.round
+        receipt = self._client.get_receipt(number)
+        step = select_step(number, receipt, current, self._predictions is not None)
+        self._write_health(step.value)
+        match step:
+            case Step.PREDICT:
+                self._predict_scores()
+            case Step.WAIT_FOR_WINDOW:
+                _wait_for_window(current)
+            case Step.UPLOAD:
+                self._commit_state(round=number)
+                saved = self._client.upload_predictions(self._predictions, round_number=number)
+                self._predictions = None
+                logger.info("The upload is saved in round %d.", saved.round)
+            case Step.WAIT_FOR_TEACHER:
+                self._commit_state(round=number)
+                self._predictions = None
+                with suppress(TeacherTimeoutError, RoundAbandonedError):
+                    self._use_teacher(self._client.wait_for_teacher(number, MAX_WAIT_SECONDS))
+            case Step.LEAVE_ROUND:
+                logger.warning("Round %d %s.", number, "was abandoned" if receipt else "was missed")
+                self._commit_state(round=None)
+
+    def _prepare_state(self) -> None:
+        self._write_health("starting")
+        site = self._client.get_site()
+        if (self.state.cluster_id, self.state.site) not in [
+            (None, None),
+            (site.cluster_id, site.site),
+        ]:
+            raise AgentError(
+                f"{self._directory.path} belongs to the site {self.state.site!r} of the cluster "
+                f"{self.state.cluster_id}; choose another with --agent-directory"
+            )
+        lineage = self._model.prepare_lineage(self.state.lineage)
+        self._commit_state(cluster_id=site.cluster_id, site=site.site, lineage=lineage)
+        self._directory.update_derived_files(lineage)
+        self._is_prepared = True
+
+    def _roll_back(self, manifest: Manifest | None) -> None:
+        previous = self.state.lineage
+        lineage = apply_retractions(previous, manifest.retractions if manifest else [])
+        if manifest and lineage.latest != previous.latest:
+            self._predictions = None
+            logger.warning(
+                "Teacher versions were retracted (%r). Returning to checkpoint %d, which was "
+                "trained on none of them; replace any copy of a later one.",
+                manifest.retractions[-1].reason,
+                lineage.latest.number,
+            )
+        self._commit_state(lineage=lineage)
+
+    def _predict_scores(self) -> None:
+        proxy_set = self._client.get_proxy_set()
+        self._warnings = list_lasting_problems(self._client.transport)
+        if fetch_proxy_set_info(self._client.transport).id != proxy_set.id:
+            logger.warning("%s", NEW_PROXY_SET_WARNING)
+            self._warnings.append(NEW_PROXY_SET_WARNING)
+        self._predictions = self._model.predict_scores(self.state.lineage, proxy_set)
+
+    def _use_teacher(self, teacher: Teacher) -> None:
+        self._roll_back(teacher.manifest)
+        self._write_health("distilling")
+        if teacher.version in self.state.lineage.versions or (teacher.codes == NAN_CODE).all():
+            logger.warning("Teacher version %d has no new labels.", teacher.version)
+            self._commit_state(round=None)
+        elif not self._distill_teacher(teacher):
+            logger.error("Skipping teacher version %d.", teacher.version)
+            self.skipped_teacher_count += 1
+            self._commit_state(round=None)
+        self._finished_round_count += 1
+
+    def _distill_teacher(self, teacher: Teacher) -> bool:
+        """Return False if every attempt failed. The site then still votes in the next round."""
+        for attempt_number in range(1, MAX_LEARNER_ATTEMPT_COUNT + 1):
+            if attempt_number > 1:
+                time.sleep(compute_retry_seconds(attempt_number - 1))
+            try:
+                lineage = self._model.distill_teacher(self.state.lineage, teacher)
+                break
+            except LearnerError as error:
+                self._distill_error = str(error)
+                self._report_failure(error)
+        else:
+            return False
+        self._distill_error = None
+        self._commit_state(
+            lineage=lineage, round=None, last_round=teacher.round, last_round_at=datetime.now(UTC)
+        )
+        logger.info(
+            "Version %d gave checkpoint %d, with score %.4f. The best is %d, with a gain of %+.4f.",
+            *(teacher.version, lineage.latest.number, lineage.latest.score, lineage.best.number),
+            lineage.best.score - lineage.checkpoints[0].score,
+        )
+        return True
+
+    def _commit_state(self, **changes: Any) -> None:
+        previous, state = self.state, replace(self.state, **changes)
+        if state == previous:
+            return
+        # After a failed write, the next step derives the other files again.
+        was_prepared, self._is_prepared = self._is_prepared, False
+        self._directory.write_state(state)
+        self.state = state
+        if state.lineage != previous.lineage:
+            self._directory.update_derived_files(state.lineage)
+        self._is_prepared = was_prepared
+
+    def _report_failure(self, error: Exception) -> None:
+        self._error = str(error)
+        cause = error.__cause__ if isinstance(error, LearnerError) else None
+        logger.error("%s", error, exc_info=cause)
+        self._write_health("retrying")
+
+    def _write_health(self, activity: str) -> None:
+        error = self._error or self._distill_error
+        rounds = self.state.last_round, self.state.last_round_at
+        health = Health(error is None, activity, datetime.now(UTC), *rounds, error, self._warnings)
+        try:
+            self._directory.write_health(health)
+        except OSError as write_error:
+            logger.warning("Cannot write the health file: %s", write_error)
+
+
+def _wait_for_window(current: RoundInfo) -> None:
+    delay_seconds = (current.opens_at - current.server_time).total_seconds()
+    time.sleep(min(max(delay_seconds, MIN_WAIT_SECONDS), MAX_WAIT_SECONDS))
+
+
+def _is_refusal(error: Exception) -> bool:
+    """Whether only a change at the site can end the failure, as opposed to an outage."""
+    is_denied = isinstance(error, ProblemError) and error.status in (401, 403)
+    return is_denied or isinstance(error, LearnerError)

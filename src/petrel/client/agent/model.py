@@ -1,0 +1,84 @@
+"""A learner together with its checkpoints."""
+
+import logging
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from petrel.client.agent.directory import AgentDirectory
+from petrel.client.agent.learner import Learner, LearnerError, translate_learner_errors
+from petrel.client.agent.lineage import Checkpoint, Lineage, add_checkpoint
+from petrel.client.errors import PredictionError
+from petrel.client.predictions import Predictions, load_predictions
+from petrel.client.proxy_set import ProxySet
+from petrel.client.teacher import Teacher
+
+logger = logging.getLogger(__name__)
+
+
+class CheckpointedModel:
+    """Each method starts from a saved checkpoint, so a failed call leaves no trace in the model.
+
+    A returned lineage takes effect once the caller commits it. All methods raise LearnerError.
+    """
+
+    def __init__(self, learner: Learner, directory: AgentDirectory, max_count: int) -> None:
+        self._learner = learner
+        self._directory = directory
+        self._max_count = max_count
+        self._loaded_number: int | None = None
+
+    def prepare_lineage(self, lineage: Lineage) -> Lineage:
+        """Save the initial model, or score the checkpoints again if the validation has changed."""
+        if not lineage.checkpoints:
+            return self._save_checkpoint(lineage, None)
+        if math.isclose(self._score_checkpoint(lineage.latest), lineage.latest.score, rel_tol=1e-6):
+            return lineage
+        logger.info("The latest checkpoint's score has changed, so all are evaluated again.")
+        checkpoints = [replace(c, score=self._score_checkpoint(c)) for c in lineage.checkpoints]
+        return replace(lineage, checkpoints=checkpoints)
+
+    def predict_scores(self, lineage: Lineage, proxy_set: ProxySet) -> Predictions:
+        with self._use_checkpoint(lineage.latest), translate_learner_errors("predict"):
+            scores = self._learner.predict(proxy_set)
+        try:
+            return load_predictions(scores, proxy_set)
+        except PredictionError as error:
+            raise LearnerError(f"predict returned invalid predictions: {error}") from None
+
+    def distill_teacher(self, lineage: Lineage, teacher: Teacher) -> Lineage:
+        with self._use_checkpoint(lineage.latest):
+            with translate_learner_errors("distill"):
+                self._learner.distill(teacher)
+            lineage = self._save_checkpoint(lineage, teacher.version)
+        self._loaded_number = lineage.latest.number
+        return lineage
+
+    @contextmanager
+    def _use_checkpoint(self, checkpoint: Checkpoint) -> Iterator[None]:
+        loaded_number, self._loaded_number = self._loaded_number, None
+        if loaded_number != checkpoint.number:
+            path = self._directory.get_checkpoint_path(checkpoint.number)
+            with translate_learner_errors(f"load({path})"):
+                self._learner.load(path)
+        yield
+        self._loaded_number = checkpoint.number
+
+    def _score_checkpoint(self, checkpoint: Checkpoint) -> float:
+        with self._use_checkpoint(checkpoint):
+            return self._evaluate_learner()
+
+    def _evaluate_learner(self) -> float:
+        with translate_learner_errors("evaluate"):
+            score = float(self._learner.evaluate())
+        if not math.isfinite(score):
+            raise LearnerError(f"evaluate returned {score}; expected a finite number")
+        return score
+
+    def _save_checkpoint(self, lineage: Lineage, version: int | None) -> Lineage:
+        lineage = add_checkpoint(lineage, version, self._evaluate_learner(), self._max_count)
+        with translate_learner_errors("save"):
+            self._directory.write_checkpoint(lineage.latest.number, self._learner.save)
+        return lineage

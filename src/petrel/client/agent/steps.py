@@ -1,0 +1,39 @@
+"""The agent's next step in a round, decided without I/O.
+
+The cluster's receipts, not the agent's memory, say whether the site has voted. A restarted agent
+therefore never uploads into a round twice, and never repeats an upload in a later one.
+"""
+
+from enum import Enum
+
+from petrel.protocol.messages import Receipt, RoundInfo
+
+MAX_RETRY_SECONDS = 60
+
+
+class Step(Enum):
+    """Each value is the `activity` in the health file."""
+
+    PREDICT = "predicting"
+    WAIT_FOR_WINDOW = "waiting for the round"
+    UPLOAD = "uploading"
+    WAIT_FOR_TEACHER = "waiting for the teacher"
+    LEAVE_ROUND = "leaving a missed or abandoned round"
+
+
+def select_step(
+    round_number: int, receipt: Receipt | None, current: RoundInfo, has_predictions: bool
+) -> Step:
+    """`receipt` is the site's in the agent's round, and must have been read after `current`."""
+    if receipt is not None and receipt.round_state != "abandoned":
+        return Step.WAIT_FOR_TEACHER
+    if receipt is not None or round_number != current.round:
+        return Step.LEAVE_ROUND
+    if not has_predictions:
+        return Step.PREDICT
+    # An upload cannot be replaced. Waiting lets a retraction before the window still change it.
+    return Step.UPLOAD if current.state == "open" else Step.WAIT_FOR_WINDOW
+
+
+def compute_retry_seconds(failure_count: int) -> float:
+    return float(min(2 ** (failure_count - 1), MAX_RETRY_SECONDS))

@@ -1,0 +1,139 @@
+"""The agent's decisions and its directory, without a cluster."""
+
+import itertools
+import json
+import os
+import random
+from pathlib import Path
+
+import pytest
+
+from petrel.client.agent import lineage as lineage_module
+from petrel.client.agent.directory import AgentDirectory, AgentState
+from petrel.client.agent.lineage import Lineage, add_checkpoint, apply_retractions
+from petrel.client.errors import StateError
+from petrel.protocol.messages import Retraction
+from petrel.server.publishing.retractor import MAX_LISTED_RETRACTION_COUNT
+
+
+def train_on(versions, max_count=8, score=lambda version: 0.0):
+    lineage = add_checkpoint(Lineage(), None, 0.0, max_count)
+    for version in versions:
+        lineage = add_checkpoint(lineage, version, score(version), max_count)
+    return lineage
+
+
+def retract(first_version, last_version):
+    return Retraction(first_version, last_version, None, "test")
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_kept_checkpoints_are_bounded_clean_and_include_the_initial_and_the_best(seed):
+    generator = random.Random(seed)
+    max_count = generator.randint(3, 8)
+    lineage, retractions, ancestors = train_on([], max_count), [], {0: set()}
+    for version in range(1, 300):
+        if generator.random() < 0.05:
+            retractions.append(retract(max(1, version - generator.randint(0, 30)), version))
+            retracted = set(range(retractions[-1].first_version, version + 1))
+            clean = [each for each in lineage.checkpoints if not ancestors[each.number] & retracted]
+            lineage = apply_retractions(lineage, retractions)
+            assert lineage.checkpoints == clean
+        elif generator.random() < 0.9:
+            previous, score = lineage, generator.random()
+            lineage = add_checkpoint(lineage, version, score, max_count)
+            assert lineage.latest.number not in ancestors
+            ancestors[lineage.latest.number] = ancestors[previous.latest.number] | {version}
+            assert lineage.best.score == max(score, previous.best.score)
+        assert lineage.checkpoints[0].number == 0 and len(lineage.checkpoints) <= max_count
+        for each in lineage.checkpoints:
+            assert set(lineage.versions[: each.version_count]) == ancestors[each.number]
+        assert apply_retractions(lineage, retractions) == lineage
+
+
+@pytest.mark.parametrize("retracted_count", [1, 3, 10, 30, 100])
+def test_rollback_after_a_year_loses_in_proportion_to_the_retraction(retracted_count):
+    lineage = apply_retractions(train_on(range(1, 8761)), [retract(8761 - retracted_count, 8760)])
+    assert 8760 - len(lineage.versions) <= 15 * retracted_count
+
+
+def test_retractions_that_the_manifest_no_longer_lists_are_assumed():
+    assert lineage_module.MAX_LISTED_RETRACTION_COUNT == MAX_LISTED_RETRACTION_COUNT
+    retractions = [retract(2 * index, 2 * index) for index in range(5, 106)]
+    assert apply_retractions(train_on([1, 2]), retractions[1:]).versions == []
+    informed = apply_retractions(train_on([1, 2]), retractions[:50])
+    assert apply_retractions(informed, retractions[1:]).versions == [1, 2]
+
+
+class CrashError(BaseException):
+    pass
+
+
+def commit_checkpoint(directory, lineage, version):
+    lineage = add_checkpoint(lineage, version, version or 0, 3)
+
+    def save(path):
+        (path / "model.json").write_text(json.dumps(lineage.versions))
+
+    directory.write_checkpoint(lineage.latest.number, save)
+    commit_lineage(directory, lineage)
+    return lineage
+
+
+def commit_lineage(directory, lineage):
+    directory.write_state(AgentState(lineage=lineage))
+    directory.update_derived_files(lineage)
+
+
+def run_until_crash(directory, lineage, operation_count):
+    """Return whether the run had more than `operation_count` changes of the file system."""
+    counter = itertools.count()
+
+    def crash_before(function):
+        def call(*arguments, **options):
+            if next(counter) >= operation_count:
+                raise CrashError
+            return function(*arguments, **options)
+
+        return call
+
+    with pytest.MonkeyPatch.context() as patch:
+        for name in ("mkdir", "rename", "replace", "unlink", "rmdir", "fsync"):
+            patch.setattr(os, name, crash_before(getattr(os, name)))
+        try:
+            lineage = commit_checkpoint(directory, lineage, 3)
+            commit_lineage(directory, apply_retractions(lineage, [retract(3, 3)]))
+        except CrashError:
+            return True
+    return False
+
+
+def test_directory_recovers_from_a_crash_before_every_operation(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+    for operation_count in itertools.count():
+        directory, lineage = AgentDirectory(tmp_path / str(operation_count)), Lineage()
+        with directory.lock_agent():
+            for version in (None, 1, 2):
+                lineage = commit_checkpoint(directory, lineage, version)
+            has_crashed = run_until_crash(directory, lineage, operation_count)
+            lineage = directory.read_state().lineage
+            directory.update_derived_files(lineage)
+        models = {
+            path.parent.name: json.loads(path.read_text())
+            for path in map(Path, directory.path.rglob("model.json"))
+        }
+        expected = {str(c.number): lineage.versions[: c.version_count] for c in lineage.checkpoints}
+        assert models == expected | {"best": expected[str(lineage.best.number)]}
+        if not has_crashed:
+            break
+    assert operation_count > 30
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [('{"format_version": 2}', "newer release"), ("{", "move the directory")],
+)
+def test_unreadable_state_is_never_replaced(tmp_path, content, message):
+    (tmp_path / "state.json").write_text(content)
+    with pytest.raises(StateError, match=message):
+        AgentDirectory(tmp_path).read_state()
