@@ -13,6 +13,8 @@ SLOW_TESTS := \
 	tests/admin/test_node_commands.py \
 	tests/admin/test_openapi.py \
 	tests/admin/test_proxy_set_update.py \
+	tests/agent/test_agents.py \
+	tests/agent/test_example.py \
 	tests/client/test_site_installation.py \
 	tests/dashboard \
 	tests/history/test_pages.py \

@@ -1,10 +1,10 @@
 """Write synthetic inputs for docs/tutorial.md into the current directory.
 
-    python create_trial_data.py template.csv SITE... [--shuffle SITE]
+    python create_trial_data.py CLINIC... [--shuffle CLINIC]
 
-`features.npy` stands in for the images of the template. `SITE.csv` holds the predictions of a model
-that is the true linear model plus an error of the site's own. `validation.npz` stands in for a
-site's labelled private images.
+Each image is noise, and each finding is a faint shape in it. The operator gets `proxy-set.csv` and
+`description.toml`. One site gets the files of image_learner.py, with few labelled images.
+`CLINIC.csv` stands for the predictions of another site's model: the truth plus an error of its own.
 """
 
 import argparse
@@ -12,39 +12,69 @@ import csv
 from pathlib import Path
 
 import numpy as np
-from scipy.special import expit
+from PIL import Image, ImageDraw
 
-FEATURE_COUNT = 16
-VALIDATION_IMAGE_COUNT = 2000
+IMAGE_PIXELS = 64
+IMAGE_COUNTS = {"proxy": 2000, "train": 60, "validation": 300}
+PREVALENCE = 0.25
+FINDINGS = {"Nodule": "A small disc", "Cavity": "A ring", "Fracture": "A diagonal line"}
+DESCRIPTION = """\
+images = "The directory proxy/ has one PNG file for each image ID."
+preparation = "Grayscale, 64 x 64 pixels. Resize the whole image; do not crop it."
+
+[findings]
+"""
 
 
-def create_trial_data(
-    template_path: Path, site_names: list[str], shuffled_site: str | None
-) -> None:
-    with template_path.open(newline="", encoding="utf-8") as file:
-        header, *rows = csv.reader(file)
+def draw_image(labels: np.ndarray, generator: np.random.Generator) -> Image.Image:
+    image = Image.new("L", (IMAGE_PIXELS, IMAGE_PIXELS))
+    canvas = ImageDraw.Draw(image)
+    disc, ring, line = generator.integers(12, IMAGE_PIXELS - 12, (3, 2)).tolist()
+    if labels[0]:
+        canvas.circle(disc, 4, fill=60)
+    if labels[1]:
+        canvas.circle(ring, 10, outline=60, width=2)
+    if labels[2]:
+        canvas.line([line[0] - 10, line[1] - 10, line[0] + 10, line[1] + 10], fill=60, width=2)
+    return Image.fromarray(generator.normal(np.array(image) + 90.0, 20).clip(0, 255).astype("u1"))
+
+
+def write_table(path: str, id_name: str, ids: list[str], rows: list[list]) -> None:
+    with Path(path).open("w", newline="", encoding="utf-8") as file:
+        lines = [[name, *row] for name, row in zip(ids, rows, strict=True)]
+        csv.writer(file).writerows([[id_name, *FINDINGS], *lines])
+
+
+def write_images(name: str, generator: np.random.Generator) -> tuple[list[str], np.ndarray]:
+    """Return the file names, and the labels [image, finding]."""
+    labels = generator.binomial(1, PREVALENCE, (IMAGE_COUNTS[name], len(FINDINGS)))
+    file_names = [f"{index:04d}.png" for index in range(len(labels))]
+    Path(name).mkdir(exist_ok=True)
+    for file_name, row in zip(file_names, labels, strict=True):
+        draw_image(row, generator).save(Path(name, file_name))
+    return file_names, labels
+
+
+def create_trial_data(clinic_names: list[str], shuffled_clinic: str | None) -> None:
     generator = np.random.default_rng(0)
-    features = generator.normal(size=(len(rows), FEATURE_COUNT))
-    true_weights = generator.normal(scale=0.5, size=(FEATURE_COUNT, len(header) - 1))
-    np.save("features.npy", features)
-    for site_name in site_names:
-        weights = true_weights + generator.normal(scale=0.2, size=true_weights.shape)
-        probabilities = expit(features @ weights - 2).round(6)
-        if site_name == shuffled_site:
+    for name in ("train", "validation"):
+        file_names, labels = write_images(name, generator)
+        write_table(f"{name}.csv", "path", [f"{name}/{f}" for f in file_names], labels.tolist())
+    image_ids, labels = write_images("proxy", generator)
+    write_table("proxy-set.csv", "image_id", image_ids, [[]] * len(image_ids))
+    definitions = "".join(f'{name} = "{text}"\n' for name, text in FINDINGS.items())
+    Path("description.toml").write_text(DESCRIPTION + definitions)
+    # All models find the same images hard.
+    shared_logits = generator.normal(4.0 * labels - 3, 1)
+    for name in clinic_names:
+        probabilities = (1 / (1 + np.exp(-generator.normal(shared_logits, 1)))).round(6)
+        if name == shuffled_clinic:
             generator.shuffle(probabilities)
-        with Path(f"{site_name}.csv").open("w", newline="", encoding="utf-8") as file:
-            writer = csv.writer(file)
-            writer.writerow(header)
-            for row, values in zip(rows, probabilities.tolist(), strict=True):
-                writer.writerow([row[0], *values])
-    features = generator.normal(size=(VALIDATION_IMAGE_COUNT, FEATURE_COUNT))
-    labels = generator.binomial(1, expit(features @ true_weights - 2))
-    np.savez("validation.npz", features=features, labels=labels)
+        write_table(f"{name}.csv", "image_id", image_ids, probabilities.tolist())
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description="Write features.npy and one CSV file per site.")
-    parser.add_argument("template_path", type=Path)
-    parser.add_argument("site_names", nargs="+")
-    parser.add_argument("--shuffle", dest="shuffled_site", help="This site's rows are misaligned.")
+    parser = argparse.ArgumentParser(description="Write the tutorial's images and tables.")
+    parser.add_argument("clinic_names", nargs="+")
+    parser.add_argument("--shuffle", dest="shuffled_clinic", help="Its rows are misaligned.")
     create_trial_data(**vars(parser.parse_args()))

@@ -1,4 +1,4 @@
-"""The site's commands, and the example job, run as processes."""
+"""The site's commands, run as processes."""
 
 import io
 import json
@@ -7,7 +7,6 @@ import subprocess
 import sys
 import threading
 from collections import Counter
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -19,7 +18,6 @@ from petrel.client.transport import order_endpoints
 from petrel.protocol.credentials import Credentials
 from tests.client.network import SiteShell, create_predictions, wait_for_process
 
-EXAMPLES = Path(__file__).parents[2] / "examples"
 PREDICTIONS = create_predictions(1000)
 
 
@@ -206,50 +204,3 @@ def test_sites_spread_over_the_nodes_and_fail_over_to_all_others():
     ]
     assert set(Counter(order[0] for order in orders).values()) == {67}
     assert len({order[1] for order in orders if order[0] == urls[0]}) == 8
-
-
-def test_example_job_scores_uploads_waits_and_distills(network, credentials, shell, tmp_path):
-    torch = pytest.importorskip("torch")
-    shell.environment["OMP_NUM_THREADS"] = "1"
-    np.save(tmp_path / "features.npy", np.nan_to_num(np.log(PREDICTIONS / (1 - PREDICTIONS))))
-    job = shell.start(sys.executable, EXAMPLES / "hourly_job.py", "features.npy", "student.pt")
-    network.wait_for_receipt(credentials, job)
-    network.close_round()
-    result = wait_for_process(job)
-    assert result.returncode == 0, result.stderr
-    losses = [float(line.split()[-1]) for line in result.stdout.splitlines() if "loss" in line]
-    assert losses[-1] < losses[0]
-    weights = torch.load(tmp_path / "student.pt")
-    assert all(tensor.isfinite().all() for tensor in weights.values())
-
-
-def test_example_job_distills_from_the_latest_teacher_after_a_missed_round(
-    network, credentials, shell, tmp_path, monkeypatch, capsys
-):
-    pytest.importorskip("torch")
-    monkeypatch.syspath_prepend(EXAMPLES)
-    monkeypatch.setenv("PETREL_CREDENTIALS", shell.environment["PETREL_CREDENTIALS"])
-    from hourly_job import run_job
-
-    teacher = network.publish_round()
-    Client(credentials).upload_predictions(PREDICTIONS)  # So the job's upload is refused.
-    features = np.nan_to_num(np.log(PREDICTIONS / (1 - PREDICTIONS)))
-    np.save(tmp_path / "features.npy", features)
-    np.savez(tmp_path / "validation.npz", features=features, labels=features > -2)
-    paths = [tmp_path / name for name in ("features.npy", "student.pt", "validation.npz")]
-    assert run_job(*paths) == 1
-    output = capsys.readouterr().out
-    assert f"teacher version {teacher.version}\n" in output
-    assert float(output.split("a gain of ")[1]) > 0.1
-
-
-@pytest.mark.parametrize("is_published", [[True, False], [False, False]])
-def test_masked_loss_has_finite_gradients(monkeypatch, is_published):
-    torch = pytest.importorskip("torch")
-    monkeypatch.syspath_prepend(EXAMPLES)
-    from distillation_loss import compute_distillation_loss
-
-    logits = torch.zeros(1, 2, requires_grad=True)
-    mask = torch.tensor([is_published])
-    compute_distillation_loss(logits, torch.where(mask, 0.25, torch.nan), mask).backward()
-    assert logits.grad.tolist() == [[0.25 if is_published[0] else 0, 0]]
