@@ -14,7 +14,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "receipt": ("receipt:receipt", "Verify the signature of a saved receipt."),
     "report": ("report:report", "Show a site's receipts and any lasting problem with its uploads."),
     "check": ("check:check", "Test a site's DNS, proxy, TLS, credentials and proxy set."),
-    "proxy-set": ("proxy_set:proxy_set", "Export, accept or update the images and findings."),
+    "proxy-set": ("proxy_set:proxy_set", "Export, describe or change the images and findings."),
     "demo": ("demo:demo", "Run a local cluster with simulated sites, and write a report."),
     "simulate": ("simulate:simulate", "Run simulated sites against a cluster."),
     "cluster": ("cluster:cluster", "Create a cluster's files, or run a cluster on this machine."),

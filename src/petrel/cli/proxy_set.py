@@ -3,27 +3,31 @@
 from importlib import import_module
 from importlib.util import find_spec
 from pathlib import Path
+from textwrap import indent
 
 import click
 
 from petrel.cli.client_support import pass_client
 from petrel.cli.options import print_json
-from petrel.client.proxy_set import ProxySet
+from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info
 from petrel.client.site import Client
 from petrel.files.atomic_writes import replace_atomically
 
-UPDATE_MODULE = "petrel.cli.proxy_set_update"
+OPERATOR_MODULE = "petrel.cli.proxy_set_update"
+OPERATOR_COMMANDS = {"set-description": "set_description", "update": "update"}
 
 
 class ProxySetGroup(click.Group):
-    """It has `update` only in the full distribution, and imports that on use."""
+    """It has the operator's commands only in the full distribution, and imports them on use."""
 
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return [*super().list_commands(ctx), *(["update"] if find_spec(UPDATE_MODULE) else [])]
+        names = OPERATOR_COMMANDS if find_spec(OPERATOR_MODULE) else []
+        return [*super().list_commands(ctx), *names]
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        if cmd_name == "update" and find_spec(UPDATE_MODULE):
-            command: click.Command = import_module(UPDATE_MODULE).update
+        if cmd_name in OPERATOR_COMMANDS and find_spec(OPERATOR_MODULE):
+            module = import_module(OPERATOR_MODULE)
+            command: click.Command = getattr(module, OPERATOR_COMMANDS[cmd_name])
             return command
         return super().get_command(ctx, cmd_name)
 
@@ -92,6 +96,21 @@ def accept(client: Client, proxy_set_id: str | None, as_json: bool) -> None:
             f"Uploads and teachers now have the {accepted.image_count} images x "
             f"{len(accepted.findings)} findings of proxy set {accepted.id}."
         )
+
+
+@proxy_set.command()
+@pass_client(retry_seconds=10)
+def describe(client: Client, as_json: bool) -> None:
+    """Show where the images are, how to prepare them, and what each finding means."""
+    description = client.get_proxy_set_description()
+    if as_json:
+        print_json(description)
+        return
+    sections = {"Images": description.images, "Preparation": description.preparation}
+    for finding in fetch_proxy_set_info(client.transport).findings:
+        sections[f"Finding {finding}"] = description.findings.get(finding, "")
+    for title, text in sections.items():
+        click.echo(f"{title}:\n{indent(text.strip() or 'Not described; ask the operator.', '  ')}")
 
 
 def _summarize_set(described: ProxySet) -> dict[str, object]:

@@ -1,8 +1,9 @@
-"""`petrel proxy-set update`. The site distribution does not have this module."""
+"""The operator's commands of `petrel proxy-set`, which the site distribution does not have."""
 
 from pathlib import Path
 
 import click
+import msgspec
 
 from petrel.cli.column_options import finding_names_option, pass_column_options
 from petrel.cli.operator_support import (
@@ -12,6 +13,7 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.client.operator import OperatorClient
+from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange
 from petrel.provisioning.proxy_sets import read_proxy_set
 from petrel.tables.options import ColumnOptions
@@ -52,6 +54,28 @@ def update(
     click.echo("Storing the set on a majority of the nodes.", err=True)
     change = client.update_proxy_set(request)
     return change, _describe_change(change, "applies")
+
+
+@click.command("set-description")
+@click.argument(
+    "path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path)
+)
+@pass_operator_client
+def set_description(client: OperatorClient, path: Path) -> Output:
+    """Replace the text that sites read with `petrel proxy-set describe`. For operators.
+
+    FILE is TOML, with the strings `images` and `preparation`, and a table `findings` with one
+    string for each finding. Once an upload is saved, this needs the cluster key.
+    """
+    try:
+        description = msgspec.toml.decode(path.read_text("utf-8-sig"), type=ProxySetDescription)
+    except (msgspec.DecodeError, UnicodeError, OSError) as error:
+        raise click.ClickException(f"{path}: {error}") from error
+    description = client.set_proxy_set_description(description)
+    return (
+        description,
+        f"Saved the description, which defines {len(description.findings)} findings.",
+    )
 
 
 def _describe_change(change: ProxySetChange, verb: str) -> str:

@@ -27,6 +27,7 @@ from petrel.protocol.errors import InvalidInputError
 from petrel.protocol.history_messages import SiteHistories, VersionHistory, VersionSummary
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
 from petrel.protocol.node_messages import MembershipReport, NewNode, NodeRemoval
+from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange, ProxySetUpdate, StoredImageIds
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
 
@@ -99,6 +100,10 @@ class OperatorClient:
     def update_proxy_set(self, update: ProxySetUpdate, is_preview: bool = False) -> ProxySetChange:
         """Replace the proxy set from the next round, or only describe that."""
         return self._post("proxy-set", replace(update, is_preview=is_preview), ProxySetChange)
+
+    def set_proxy_set_description(self, description: ProxySetDescription) -> ProxySetDescription:
+        """Replace what the sites read about the images and the findings."""
+        return self._post("proxy-set/description", description, ProxySetDescription)
 
     def list_findings(self) -> list[messages.FindingReport]:
         """Return each finding's roster size and quorum in the newest round."""
@@ -354,12 +359,10 @@ class OperatorClient:
     def _get(self, path: str, response_type: type[T]) -> T:
         return self.transport.send_request("GET", f"/v1/admin/{path}").decode(response_type)
 
-    def _post(self, path: str, request: messages.Request | None, response_type: type[T]) -> T:
+    def _post(self, path: str, request: msgspec.Struct | None, response_type: type[T]) -> T:
         return self._send_signed(f"/v1/admin/{path}", request, response_type)
 
-    def _send_signed(
-        self, path: str, request: messages.Request | None, response_type: type[T]
-    ) -> T:
+    def _send_signed(self, path: str, request: msgspec.Struct | None, response_type: type[T]) -> T:
         """Sign with the cluster key, if any. The cluster names the challenge if it needs one."""
         challenge, headers = "", {}
         body = b"" if request is None else msgspec.json.encode(request)

@@ -28,6 +28,7 @@ from petrel.client.validation import ValidationReport
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest, Receipt, RoundInfo, SiteInfo
+from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.site_report import SiteReport
 
 StrPath = str | os.PathLike[str]
@@ -115,6 +116,11 @@ class Client:
     def get_newest_proxy_set(self) -> ProxySet:
         """Return the set of the next round, which the site may not have accepted yet."""
         return self.get_proxy_set(fetch_proxy_set_info(self.transport).id)
+
+    def get_proxy_set_description(self) -> ProxySetDescription:
+        """Return the operator's text on the images and findings. Its fields may be empty."""
+        response = self.transport.send_request("GET", "/v1/proxy-set/description")
+        return response.decode(ProxySetDescription)
 
     def accept_proxy_set(self, proxy_set_id: str | None = None) -> ProxySet:
         """Give all later uploads and teachers of this site the order of a later set.

@@ -29,6 +29,8 @@ from petrel.protocol.privacy_settings import list_weakened_settings
 MAX_CHANGED_FRACTION = 0.15
 PROTECTED_TABLES: dict[str, Table[Any]] = {
     "the proxy set": records.PROXY_SETS,
+    # It could direct the sites to images that were chosen to probe their models.
+    "the proxy set's description": records.PROXY_SET_DESCRIPTION,
     "the reference labels": records.NEXT_REFERENCE_LABELS,
     "the record of lost histories": records.LOST_HISTORIES,
     "the nodes": NODE_LIST,

@@ -16,6 +16,7 @@ from petrel.metadata.publication import require_current_copies
 from petrel.metadata.records import ProxySet, ReferenceLabelSet, Round
 from petrel.metadata.reference_labels import store_reference_labels
 from petrel.protocol.errors import ConflictError
+from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange
 
 
@@ -37,6 +38,14 @@ def record_first_proxy_set(
     """Refer to the first set's image IDs. Idempotent. Raises ApiError."""
     if transaction.get(records.PROXY_SETS, 0) is None:
         _put_proxy_set(transaction, first, acknowledgements)
+
+
+def set_description(
+    transaction: Transaction, description: ProxySetDescription, actor: str, now: datetime
+) -> None:
+    if transaction.get(records.PROXY_SET_DESCRIPTION) != description:
+        transaction.put(records.PROXY_SET_DESCRIPTION, "", description)
+        record_action(transaction, now, actor, "proxy-set.set-description")
 
 
 class LabelConversion(NamedTuple):

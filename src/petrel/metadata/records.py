@@ -11,6 +11,7 @@ from petrel.etcd.transaction import Table
 from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import Fork, KeyGeneration, LostHistory, Pause
 from petrel.protocol.messages import Manifest, RoundState
+from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.settings import Settings
 
 FORMAT_VERSION = 3
@@ -299,6 +300,7 @@ class KeyRun(Struct, frozen=True):
 CLUSTER = Table("cluster", Cluster)
 PROXY_SETS = Table("proxy-sets", ProxySet)
 """By number. node.toml describes set 0 until its image IDs are stored."""
+PROXY_SET_DESCRIPTION = Table("proxy-set-description", ProxySetDescription)
 ACCEPTED_PROXY_SETS = Table("accepted-proxy-sets", int)
 """By site name: the number of the last set that it accepted, if any."""
 SETTINGS = Table("settings", Settings)
