@@ -36,7 +36,7 @@ def draw_image(labels: np.ndarray, generator: np.random.Generator) -> Image.Imag
         canvas.circle(ring, 10, outline=60, width=2)
     if labels[2]:
         canvas.line([line[0] - 10, line[1] - 10, line[0] + 10, line[1] + 10], fill=60, width=2)
-    return Image.fromarray(generator.normal(np.array(image) + 90.0, 20).clip(0, 255).astype("u1"))
+    return Image.fromarray(generator.normal(np.array(image) + 90.0, 32).clip(0, 255).astype("u1"))
 
 
 def write_table(path: str, id_name: str, ids: list[str], rows: list[list]) -> None:

@@ -136,7 +136,11 @@ class ImageLearner:
         self.heads = torch.load(directory / "heads.pt")
 
     def embed_proxy_images(self, image_ids):
-        return embed_images(tuple(self.directory / "proxy" / image_id for image_id in image_ids))
+        # The operator chooses the IDs, so none may lead to a private image.
+        paths = list(map(Path, image_ids))
+        if any(path.anchor or ".." in path.parts for path in paths):
+            raise ValueError("an image ID of the proxy set names a file outside proxy/")
+        return embed_images(tuple(self.directory / "proxy" / path for path in paths))
 
     def get_labels(self, finding):
         return self.labels.get(finding, torch.full((len(self.features),), torch.nan))

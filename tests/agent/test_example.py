@@ -46,3 +46,5 @@ def test_added_reordered_and_withheld_findings(tmp_path, monkeypatch):
     assert load_predictions(learner.predict(proxy_set), proxy_set).list_abstained_findings() == [
         "Added"
     ]
+    with pytest.raises(ValueError, match="outside proxy/"):
+        learner.predict(ProxySet("id", 1, ["Nodule"], b"../train/0000.png\n"))

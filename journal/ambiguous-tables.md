@@ -1,0 +1,38 @@
+# Refusing ambiguous tables
+
+## Problem
+
+The [table reader](table-reader.md) refused doubtful files with a remedy, and nobody had tried the remedies. Following them gave silent misreads:
+
+| File | Printed remedy | Result |
+|---|---|---|
+| `id,filename,Edema`, where `id` counts the rows and the images are `0001`, `0002`, ... | `--ignore-column filename` | Scores under the wrong images |
+| A list of images without a header | `--id-column scan_001.png` | The first image is lost |
+| Two concatenated files with their columns in another order | Delete the second header | Swapped findings |
+| `Edema,prob_Edema` | Ignore the second | Labels uploaded as scores |
+| One value of 7 among probabilities | `--input-scale logits` | Every value changed |
+| `name,Oedema` with `no` | `--ignore-column Oedema` | The site is approved for everything |
+
+Without any remedy, a `Prevalence` row became an image, rows that `sort` had moved above the header were skipped as a title, and a column `findings` with `*` overrode a `no` beside it.
+
+## Decision
+
+A remedy is printed only when it is right for every file that gets it. Otherwise the message states the ambiguity, and asks for a corrected file. Checks that a remedy could bypass also look at ignored columns.
+
+A footer cannot be recognized by a list of words, since it may be in any language. In a proxy set, a first or last row is refused if its ID has a form (digits, spaces, signs, an extension) that no other ID has, or a number where all others have 0 and 1.
+
+## What failed
+
+- **Refusing an irregular ID anywhere in the table** was dropped before it was built. One in 2,500 random 8-digit hexadecimal IDs has no digit, and the operator cannot rename images. At the two ends, the chance is about one in the number of rows, and moving the row is a way out.
+- **Testing the values whatever the ID** refused a correct table whose first row said `1.0` where another said `yes`. An ID that is an image's file name is now exempt.
+- **Treating every yes-or-no column of a site list as an approval** refused `City` with the values `X` and `Y`. Contact details are exempt by name.
+
+## What remains
+
+Site names have no common form. In a list of names alone, a note that directly follows the sites, and has none of the usual words, becomes a site. It gets a credentials file that nobody uses.
+
+Generated variants of seven samples (290 files) showed no silent misread after these changes. They did show that a title above a table of one column is now refused, because it cannot be told from a row.
+
+## Guesses from agreement
+
+`petrel validate` called 3 of 24 correct files invalid, with "the columns are probably swapped" (a prototype measurement). A weak head correlates with another finding more than with its own, and two such heads were enough. A swap now needs a cycle of mutual best matches, which any permutation of columns has and a chain of weak heads lacks. A verdict on one column is only a warning.
