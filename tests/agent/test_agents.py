@@ -152,7 +152,7 @@ def site(network, tmp_path, cleanup):
     return AgentSite(tmp_path / "site", credentials, cleanup)
 
 
-def test_failed_training_leaves_no_trace_and_changed_validation_is_noticed(network, site):
+def test_failing_learner_leaves_no_trace_and_prevents_no_rollback(network, site):
     (site.directory / "raise-predict").write_text("1")
     (site.directory / "raise-distill").write_text("1")
     site.start_agent("--rounds=1")
@@ -172,6 +172,12 @@ def test_failed_training_leaves_no_trace_and_changed_validation_is_noticed(netwo
     assert site.list_saved_models() == [[], [first], [first]]
     assert site.read_json("report.json")["initial_score"] == 8
     assert "distill failed" in site.read_json("health.json")["error"]
+
+    network.operator.retract_teachers(first, "poisoned")
+    (site.directory / "raise-load").write_text("4")
+    site.start_agent("--rounds=1")
+    assert site.process.wait(120) == 1
+    assert site.list_saved_models() == [[], []]
 
 
 def test_second_agent_and_another_site_are_refused(network, site, tmp_path, cleanup):

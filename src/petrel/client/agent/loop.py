@@ -130,6 +130,10 @@ class Agent:
                 f"{self._directory.path} belongs to the site {self.state.site!r} of the cluster "
                 f"{self.state.cluster_id}; choose another with --agent-directory"
             )
+        if self.state.lineage.checkpoints:
+            # A poisoned model must leave `best` even if the learner fails from here on.
+            self._roll_back(self._client.get_latest_manifest())
+            self._directory.update_derived_files(self.state.lineage)
         lineage = self._model.prepare_lineage(self.state.lineage)
         self._commit_state(cluster_id=site.cluster_id, site=site.site, lineage=lineage)
         self._directory.update_derived_files(lineage)
