@@ -13,6 +13,7 @@ from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotFoundError
 from petrel.protocol.messages import ProxySetInfo, SiteInfo
+from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.votes import get_rounding_phase
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.access import ALL_ROLES, SITES, Caller
@@ -51,6 +52,15 @@ class ProxySetHandlers:
         """That set's image IDs, in the row order of uploads and teachers."""
         proxy_set = self._select_current_set(request, caller)
         return await self._send_image_ids(request, proxy_set, is_immutable=False)
+
+    @route("GET", "/v1/proxy-set/description", ALL_ROLES)
+    async def get_description(self) -> ProxySetDescription:
+        """Where the images are, how to prepare them, and what the findings mean.
+
+        Every field is empty until the operator sets a description.
+        """
+        snapshot = await self.store.read_snapshot()
+        return snapshot.get(records.PROXY_SET_DESCRIPTION) or ProxySetDescription()
 
     @route("GET", "/v1/proxy-sets/{id}", ALL_ROLES)
     async def get_proxy_set(self, id: ProxySetId) -> ProxySetInfo:

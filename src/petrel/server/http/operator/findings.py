@@ -3,13 +3,17 @@
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.proxy_sets import set_description
 from petrel.metadata.reference_labels import replace_reference_labels
 from petrel.metadata.rounds import RoundRule, get_newest_round
 from petrel.protocol.admin_messages import FindingReport
-from petrel.protocol.errors import ConflictError
+from petrel.protocol.errors import ConflictError, InvalidInputError
+from petrel.protocol.names import match_findings
+from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.reference_labels import (
     NEGATIVE,
     POSITIVE,
@@ -32,6 +36,20 @@ class FindingHandlers:
     keyring: Keyring
     rule: RoundRule
     actions: OperatorActions
+
+    @operator_route("POST", "proxy-set/description")
+    async def set_description(
+        self, caller: Caller, body: ProxySetDescription
+    ) -> ProxySetDescription:
+        """Replace the description. Once an upload is saved, this needs the cluster key."""
+        await self.store.read_snapshot()
+        findings = self.proxy_sets.get_newest_set().findings
+        definitions = {match_findings([n], findings)[0]: text for n, text in body.findings.items()}
+        if len(definitions) < len(body.findings):
+            raise InvalidInputError("findings defines one finding under two spellings")
+        description = replace(body, findings=definitions)
+        await self.actions.run_action(caller, set_description, description)
+        return description
 
     @operator_route("GET", "findings")
     async def list_findings(self) -> list[FindingReport]:
