@@ -164,7 +164,7 @@ class Services:
             peers, store, self.scan_worker, keyring, checker.check_round, load
         )
         publisher = Publisher(config, peers, store, workspaces, blobs, keyring, keys, scanner)
-        self.retractor = Retractor(archive, parents, blobs, keys)
+        self.retractor = Retractor(archive, parents, blobs, keys, budget)
         self.health: NodeHealth = NodeHealth(
             peers,
             store,

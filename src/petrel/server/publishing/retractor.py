@@ -1,5 +1,6 @@
 """Building the version that replaces retracted ones: an earlier state under a new number."""
 
+import math
 from datetime import datetime
 from functools import partial
 
@@ -11,7 +12,7 @@ from petrel.aggregation.state import State, has_later_first_release
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import high_water_marks, publication
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.records import Version
+from petrel.metadata.records import ProxySet, Version
 from petrel.placement.geometry import Geometry
 from petrel.protocol.accounting import describe_retraction_privacy
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
@@ -24,10 +25,15 @@ from petrel.server.methods import TeacherDigests
 from petrel.server.publishing.parent_state import ParentState, ParentStateCache
 from petrel.server.publishing.teacher_assembly import TeacherBuilder, describe_files
 from petrel.server.publishing.teacher_slices import encode_slice
+from petrel.server.resources import MEBIBYTE, ResourceBudget
 from petrel.storage.blob_store import BlobName
 
 SECTION_CELL_COUNT = 2**18
 MAX_LISTED_RETRACTION_COUNT = 100
+RUNTIME_BYTES = 400 * MEBIBYTE
+"""For the interpreter, its worker processes and etcd."""
+BYTES_PER_CELL, CONVERSION_BYTES_PER_CELL = 6, 4
+"""For two states and the files of one, and for the conversion of one to another proxy set."""
 
 
 class Retractor:
@@ -37,11 +43,13 @@ class Retractor:
         parents: ParentStateCache,
         blobs: ReplicatedBlobs,
         keys: ClusterKeys,
+        budget: ResourceBudget,
     ) -> None:
         self._archive = archive
         self._parents = parents
         self._blobs = blobs
         self._keys = keys
+        self._budget = budget
 
     async def build_replacement(
         self, snapshot: Snapshot, latest: Manifest, first_version: int, reason: str, now: datetime
@@ -49,14 +57,16 @@ class Retractor:
         """Return the signed child of `latest`, and the nodes that synced it. Raises ApiError."""
         restored = await self._find_restored_version(snapshot, latest, first_version)
         proxy_set = self._parents.get_next_proxy_set()
+        if restored is not None:
+            self._check_memory(restored.manifest, proxy_set)
         parent = await self._parents.load_state(latest.version, proxy_set.number)
         if restored is None:
-            state = np.zeros_like(parent.cells)
+            state = np.broadcast_to(np.uint16(0), parent.cells.shape)
         else:
             state = await self._parents.restore_state(restored, proxy_set)
         digests, names = await self._write_files(state, parent, latest.round)
         acknowledgements = await self._blobs.distribute_blobs(names)
-        repeats_first_releases = await run_on_cpu(has_later_first_release, state, parent.cells)
+        repeats_first_releases = await run_on_cpu(_repeats_first_releases, state, parent.cells)
         privacy = describe_retraction_privacy(latest.privacy, repeats_first_releases)
         restored_number = restored.manifest.version if restored else None
         retraction = Retraction(first_version, latest.version, restored_number, reason)
@@ -72,6 +82,19 @@ class Retractor:
         )
         document = msgspec.Raw(msgspec.json.encode(self._keys.sign_replacement(manifest)))
         return Version(document, digests.files["residuals"], restored_number), acknowledgements
+
+    def _check_memory(self, restored: Manifest, proxy_set: ProxySet) -> None:
+        is_converted = restored.proxy_set != proxy_set.id
+        cell_bytes = math.prod(proxy_set.shape) * (
+            BYTES_PER_CELL + is_converted * CONVERSION_BYTES_PER_CELL
+        )
+        min_mib = (RUNTIME_BYTES + cell_bytes) // MEBIBYTE + 1
+        if min_mib > (mib := (self._budget.memory_bytes - self._budget.cache_bytes) // MEBIBYTE):
+            raise ConflictError(
+                f"restoring version {restored.version} needs {min_mib} MiB of memory besides "
+                f"cache_mib, and this node has {mib} MiB; restart it with more, or retract "
+                "version 1 to withhold every label"
+            )
 
     async def _find_restored_version(
         self, snapshot: Snapshot, latest: Manifest, first_version: int
@@ -110,3 +133,10 @@ class Retractor:
             for kind, writer in builder.writers.items()
         ]
         return builder.get_digests(), names
+
+
+def _repeats_first_releases(state: State, parent_state: State) -> bool:
+    """Compare by sections, because the comparison needs 6 bytes per cell."""
+    count = state.size // SECTION_CELL_COUNT + 1
+    sections = (np.array_split(cells, count) for cells in (state, parent_state))
+    return any(map(has_later_first_release, *sections))
