@@ -1,4 +1,4 @@
-"""The operator API for what makes a finding trusted: its roster's quorum, and reference labels."""
+"""The operator API for the findings: their description, quorums and reference labels."""
 
 from dataclasses import dataclass
 
