@@ -6,6 +6,8 @@ transport, etcd and its supervisor are replaced.
 
 import asyncio
 import random
+from collections import defaultdict
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -14,10 +16,15 @@ from petrel.protocol.errors import UnavailableError
 from petrel.provisioning.cluster_directory import create_cluster_directory, get_node_path
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.provisioning.proxy_sets import create_synthetic_proxy_set
+from petrel.rpc.client import PeerClient
+from petrel.rpc.methods import ConnectionKind
 from petrel.rpc.peers import Peers
+from petrel.server import resources
+from petrel.server.byte_workers import worker as byte_worker
 from petrel.server.config import NodeDirectory
 from petrel.server.loops import run_loop
-from petrel.server.node import list_steps, register_peer_methods
+from petrel.server.node import list_steps, register_peer_methods, run_byte_workers
+from petrel.server.processes.remote import RemoteObject
 from petrel.server.services import Services
 from tests.metadata.simulated_etcd import (
     IntactMember,
@@ -58,12 +65,8 @@ class ServingSupervisor(IntactMember):
         return SimpleNamespace(format_message=str)
 
 
-class SimulatedPeers(Peers):
+class SimulatedCalls:
     """Delays and loses requests and replies. A cut-off node reaches only itself."""
-
-    def __init__(self, cluster, directory, registry):
-        super().__init__(directory.config.node_index, registry, directory.peer_certificates)
-        self._cluster = cluster
 
     async def exchange(self, node_index, method, request, payload=()):
         if node_index == self.node_index:
@@ -71,20 +74,15 @@ class SimulatedPeers(Peers):
         message, data = msgspec.msgpack.encode(request), memoryview(b"".join(payload))
         await self._cross_network(node_index)
         peer = self._cluster.nodes[node_index].peers
+        if method.connection_kind is ConnectionKind.FRAGMENTS:
+            peer = self._cluster.generator.choice(self._cluster.worker_peers[node_index])
         # As over a connection, the handler outlives a cancelled call.
-        reply, parts = await asyncio.shield(peer._dispatch_request(method.id, message, data))
+        reply, parts = await asyncio.shield(
+            peer.handlers.dispatch_request(method.id, message, data)
+        )
         data = memoryview(b"".join(parts))
         await self._cross_network(node_index)
         return msgspec.msgpack.decode(reply, type=method.reply_type), data
-
-    async def update_statuses(self):
-        while True:
-            for index, node in enumerate(self._cluster.nodes):
-                if self._can_reach(index):
-                    self._record_status(node.health.get_status())
-                elif self.statuses.pop(index, None):
-                    self._notify_subscribers()
-            await asyncio.sleep(self._cluster.generator.uniform(0.2, 1))
 
     def _can_reach(self, node_index):
         pair = {self.node_index, node_index}
@@ -97,12 +95,37 @@ class SimulatedPeers(Peers):
             raise UnavailableError(f"a message to or from node {node_index} is lost")
 
 
+class SimulatedWorkerPeers(SimulatedCalls, PeerClient):
+    def __init__(self, cluster, node_index, certificates):
+        super().__init__(node_index, certificates)
+        self._cluster = cluster
+        cluster.worker_peers[node_index].append(self)
+
+
+class SimulatedPeers(SimulatedCalls, Peers):
+    def __init__(self, cluster, directory, registry):
+        super().__init__(directory.config.node_index, registry, directory.peer_certificates)
+        self._cluster = cluster
+
+    async def update_statuses(self):
+        while True:
+            for index, node in enumerate(self._cluster.nodes):
+                if self._can_reach(index):
+                    self._record_status(node.health.get_status())
+                elif self.statuses.pop(index, None):
+                    self._notify_subscribers()
+            await asyncio.sleep(self._cluster.generator.uniform(0.2, 1))
+
+
 class SimulatedCluster:
     """Must be created in `InlineExecutorLoop`."""
 
-    def __init__(self, path, node_count, shape, settings, generator: random.Random):
+    def __init__(self, path, node_count, shape, settings, generator: random.Random, monkeypatch):
+        monkeypatch.setattr(byte_worker, "PeerClient", partial(SimulatedWorkerPeers, self))
+        monkeypatch.setattr(resources, "MAX_BYTE_WORKER_COUNT", 2)
         self.generator = generator
         self.cut_off_nodes = set()
+        self.worker_peers = defaultdict(list)
         self.etcd = SimulatedEtcd(lambda changes: None)
         addresses = plan_addresses(["localhost"] * node_count, 7000)
         create_cluster_directory(path, addresses, create_synthetic_proxy_set(*shape), settings)
@@ -118,8 +141,19 @@ class SimulatedCluster:
             steps = [loop for loop in list_steps(node) if loop.step.__name__ not in PROCESS_STEPS]
             loops += [node.store.run(), node.schedule_monitor.run(), node.peers.update_statuses()]
             loops.append(node.compute_pool.run())
+            loops.append(run_byte_workers(node))
             loops += [run_loop(step, node.store, node.peers) for step in steps]
         return list(map(group.create_task, loops))
+
+    async def select_writer(self, node):
+        worker = self.generator.choice(node.byte_workers.workers)
+        return RemoteObject(await worker.wait_for_channel(), "writer")
+
+    def kill_byte_worker(self):
+        """Close a random worker's channel, which is all that its node sees of its end."""
+        worker = self.generator.choice(self.generator.choice(self.nodes).byte_workers.workers)
+        if worker.channel is not None:
+            worker.channel.close()
 
     def _connect(self, directory, data_path, registry):
         etcd = UnreliableClient(self.etcd, self.generator)

@@ -19,6 +19,7 @@ from petrel.server.listener.cpu_accounts import (
     REQUEST_SECONDS,
     CpuScheduler,
 )
+from petrel.server.listener.handshake_queue import HandshakeQueue
 from petrel.server.listener.pools import FairPool
 from petrel.server.listener.registry import ConnectionRegistry
 
@@ -101,7 +102,7 @@ def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
         assert registry.can_start_handshake() != is_busy
 
 
-@pytest.mark.parametrize(("site_count", "expected_limit"), [(200, 2048), (1667, 3334)])
+@pytest.mark.parametrize(("site_count", "expected_limit"), [(100, 1024), (833, 1666)])
 def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_limit):
     registry = ConnectionRegistry(CpuScheduler(lambda: 0), lambda: site_count)
     connections = [Mock() for _ in range(expected_limit + 1)]
@@ -127,9 +128,11 @@ async def test_waiting_handshakes_of_a_suspect_address_go_last():
         for source in ["127.0.0.2", "127.0.0.2", "127.0.0.1"]:
             client = socket.create_connection(listening_socket.getsockname(), 10, (source, 0))
             stack.enter_context(client).sendall(b"\x16")
-        acceptor = Acceptor(listening_socket, registry, start_connection, Mock())
-        task = asyncio.create_task(acceptor.run())
+        queue = HandshakeQueue(registry, start_connection, Mock())
+        acceptor = Acceptor(listening_socket, queue.add_sockets, lambda: 0)
+        tasks = [asyncio.create_task(loop) for loop in (acceptor.run(), queue.run())]
         addresses = [await started_addresses.get() for _ in range(3)]
-        task.cancel()
-        await asyncio.wait([task])
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
     assert addresses == ["127.0.0.1", "127.0.0.2", "127.0.0.2"]

@@ -47,16 +47,14 @@ def test_failed_loop_is_logged_and_ends_the_process_even_if_cleanup_hangs(tmp_pa
 
 
 NODE_WITH_STALLED_UPLOAD = """
-import gc, os, signal, sys, types
+import gc, os, signal, sys
 from pathlib import Path
 from petrel.server import node
 
 list_loops = node._list_loops
 
 def add_stalled_upload(services):
-    services.gateway.sessions["stalled"] = types.SimpleNamespace(
-        is_busy=True, is_storing=False, has_ended=True, state=None, offset=0
-    )
+    services.gateway.has_attempts = lambda: True
     return list_loops(services)
 
 def report_trim():

@@ -10,9 +10,10 @@ from cryptography.exceptions import InvalidTag
 from petrel.protocol.errors import UnavailableError
 from petrel.rpc.acceptor import PeerAcceptor
 from petrel.rpc.channel import TAG_SIZE, RecordCipher
-from petrel.rpc.connection import FRAME_HEADER, Connection
+from petrel.rpc.client import open_connection
+from petrel.rpc.connection import FRAME_HEADER, start_connection
 from petrel.rpc.handshake import create_client_context, create_server_context
-from petrel.rpc.transport import open_connection
+from petrel.rpc.methods import ConnectionKind
 from petrel.simulation.local_cluster import reserve_ports
 from tests.metadata.member_cluster import create_peer_certificates
 
@@ -56,12 +57,12 @@ async def connect_through_relay(directory, dispatch):
         acceptor = PeerAcceptor(
             ("127.0.0.1", port),
             create_server_context(certificates),
-            lambda channel: Connection(channel, dispatch),
+            lambda accepted, channel: start_connection(accepted, channel, dispatch),
         )
         server = await asyncio.start_server(relay.relay_connection, "127.0.0.1", port + 1)
         async with asyncio.timeout(TIMEOUT_SECONDS):
             context = create_client_context(certificates)
-            connection = await open_connection("localhost", port + 1, context, dispatch)
+            connection = await open_connection("localhost", port + 1, context, ConnectionKind.BULK)
             yield connection, relay
         connection.close()
         server.close()

@@ -21,14 +21,21 @@ from petrel.protocol.errors import (
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.rpc import failure_detector
 from petrel.rpc.acceptor import MAX_HANDSHAKE_COUNT
-from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, Empty, Method, NodeStatus
+from petrel.rpc.client import PeerTimeoutError, call_once
+from petrel.rpc.methods import (
+    EXCHANGE_STATUS,
+    PROBE_BULK_CONNECTION,
+    ConnectionKind,
+    Empty,
+    Method,
+    NodeStatus,
+)
 from petrel.rpc.peers import Peers
-from petrel.rpc.transport import PeerTimeoutError, call_once
 from petrel.simulation.local_cluster import reserve_ports
 from tests.metadata.member_cluster import create_peer_certificates, create_registry
 
 TIMEOUT_SECONDS = 120
-BULK_METHOD = Method(99, Empty, Empty, 1, is_bulk=True)
+BULK_METHOD = Method(99, Empty, Empty, 1, ConnectionKind.BULK)
 SO_ATTACH_FILTER = 26
 
 
@@ -123,7 +130,7 @@ async def test_peer_whose_kernel_acknowledges_is_not_suspected_before_the_timeou
         for connection in connections:
             connection._transport.pause_reading()
         await asyncio.sleep(2)
-        assert nodes[0]._connections[1, False].has_pending_requests
+        assert nodes[0]._connections[1, ConnectionKind.CONTROL].has_pending_requests
         assert all(connection.is_open for connection in connections)
 
 
@@ -152,7 +159,7 @@ async def test_bulk_connection_that_stalls_alone_is_replaced(certificates, monke
     async with run_two_nodes(certificates) as nodes:
         nodes[1].register_call(BULK_METHOD, lambda _: asyncio.sleep(0, Empty()))
         await wait_for_bulk_reply()
-        stalled_connection = nodes[0]._connections[1, True]
+        stalled_connection = nodes[0]._connections[1, ConnectionKind.BULK]
         stalled_connection._transport.pause_reading()
         await wait_for_bulk_reply()
         assert not stalled_connection.is_open
@@ -177,7 +184,7 @@ async def test_error_of_a_peer_keeps_its_type_code_and_detail(certificates):
                 await nodes[0].call(1, method, case_index)
             assert caught.type is expected_type
             assert (caught.value.code, caught.value.detail) == (error.code, error.detail)
-        with pytest.raises(IncompatibleError, match="node 1 has no peer method 99"):
+        with pytest.raises(IncompatibleError, match="the peer has no method 99"):
             await nodes[0].call(1, BULK_METHOD, Empty())
         with pytest.raises(IncompatibleError, match="Expected `int`, got `str`"):
             await nodes[0].call(1, method, "text")

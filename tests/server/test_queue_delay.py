@@ -2,11 +2,13 @@
 
 import asyncio
 import socket
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 from petrel.server.listener.acceptor import Acceptor
+from petrel.server.listener.handshake_queue import HandshakeQueue
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.reports import RecentMaximum
+from petrel.server.upload.messages import UploadActivity
 
 
 def test_maximum_forgets_old_values_but_not_the_smaller_ones_after_them():
@@ -17,8 +19,8 @@ def test_maximum_forgets_old_values_but_not_the_smaller_ones_after_them():
 
 
 async def test_waiting_socket_is_reported_before_it_has_a_session():
-    monitor = ScheduleMonitor(Mock(), {}, lambda: True)
-    registry = Mock(bulk_count=0, connections=(), parked_since={})
+    monitor = ScheduleMonitor(Mock(), AsyncMock(return_value=UploadActivity()), lambda: True)
+    registry = Mock(bulk_count=0, connections=(), deferred_closes={})
     registry.can_start_handshake.return_value = False
     waits = asyncio.Queue()
 
@@ -26,19 +28,19 @@ async def test_waiting_socket_is_reported_before_it_has_a_session():
         accepted.close()
         waits.put_nowait(queue_seconds)
 
+    queue = HandshakeQueue(registry, start_connection, monitor.record_queue_delay)
     with (
         socket.create_server(("127.0.0.1", 0)) as listening_socket,
         socket.create_connection(listening_socket.getsockname(), 10) as client,
     ):
         client.sendall(b"\x16")
-        acceptor = Acceptor(
-            listening_socket, registry, start_connection, monitor.record_queue_delay
-        )
-        task = asyncio.create_task(acceptor.run())
+        acceptor = Acceptor(listening_socket, queue.add_sockets, lambda: 0)
+        tasks = [asyncio.create_task(loop) for loop in (acceptor.run(), queue.run())]
         async with asyncio.timeout(60):
             while (await monitor.create_report(None)).upload_delay_seconds < 0.1:
                 await asyncio.sleep(0.01)
             registry.can_start_handshake.return_value = True
             assert await waits.get() >= 0.1
-        task.cancel()
-        await asyncio.wait([task])
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)

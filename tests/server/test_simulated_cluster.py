@@ -1,4 +1,4 @@
-"""Seeded rounds of the real gateway and publisher, with lost messages and cut-off nodes."""
+"""Seeded rounds of the real gateway and publisher, with lost messages, nodes and workers."""
 
 import asyncio
 import hashlib
@@ -21,7 +21,8 @@ from petrel.protocol.errors import ApiError
 from petrel.protocol.settings import Settings, override_settings
 from petrel.server.blobs.receipts import compute_key_digests
 from petrel.server.blobs.teacher_blobs import get_teacher_blobs
-from petrel.server.upload.session import BodyDescription
+from petrel.server.methods import ResumeRequest
+from petrel.server.upload.messages import BodyDescription
 from tests.server.simulated_cluster import InlineExecutorLoop, SimulatedCluster
 
 NODE_COUNT, SITE_COUNT, ROUND_COUNT, SHAPE = 5, 6, 4, (96, 2)
@@ -47,9 +48,9 @@ def create_predictions(site_index, upload_index):
 class Scenario:
     """Each site uploads once per round, and sends each upload again after its receipt."""
 
-    def __init__(self, path, generator):
+    def __init__(self, path, generator, monkeypatch):
         self.generator = generator
-        self.cluster = SimulatedCluster(path, NODE_COUNT, SHAPE, SETTINGS, generator)
+        self.cluster = SimulatedCluster(path, NODE_COUNT, SHAPE, SETTINGS, generator, monkeypatch)
         self.predictions = defaultdict(dict)
         """By the round of the receipt, and the site's index."""
         self.error_counts = Counter()
@@ -75,12 +76,14 @@ class Scenario:
         body = buffer.getvalue()
         number = rounds.get_newest_round(await node.store.read_snapshot()).number
         digest = compute_key_digests(node.keyring, name, key)
-        session = await node.gateway.start_upload(
+        started = await node.gateway.start_upload(
             attempts.UploadRequest(name, f"{site_index:064x}", number, key, digest),
             BodyDescription("", len(body), hashlib.sha256(body).hexdigest()),
+            await self.cluster.select_writer(node),
         )
-        await node.gateway.append_chunk(session, 0, body[:300], is_last=False)
-        outcome = await node.gateway.append_chunk(session, 300, body[300:], is_last=True)
+        for offset, chunk in [(0, body[:300]), (300, body[300:])]:
+            step = ResumeRequest(name, started.progress.upload_id, offset)
+            outcome = await node.resume_router.resume_upload(node.peers.node_index, step, chunk)
         return json.loads(outcome.receipt)
 
     async def run_site(self, site_index):
@@ -101,6 +104,11 @@ class Scenario:
             count = self.generator.randint(0, NODE_COUNT // 2)
             self.cluster.cut_off_nodes = set(self.generator.sample(range(NODE_COUNT), count))
 
+    async def kill_byte_workers(self):
+        while True:
+            await asyncio.sleep(self.generator.uniform(0, 1))
+            self.cluster.kill_byte_worker()
+
     async def read_labels(self, version):
         async def read_codes(node):
             manifest = await node.archive.find_manifest(await node.store.read_snapshot(), version)
@@ -119,6 +127,7 @@ class Scenario:
                 await asyncio.sleep(1)
             await self.call_with_retries(self.enrol_sites)
             tasks.append(group.create_task(self.cut_off_nodes()))
+            tasks.append(group.create_task(self.kill_byte_workers()))
             await asyncio.gather(*map(self.run_site, range(SITE_COUNT)))
             labels = [await self.read_labels(index + 1) for index in range(ROUND_COUNT)]
             for task in tasks:
@@ -131,7 +140,7 @@ def run_scenario(seed, path, scenario_class=Scenario):
     random.seed(seed)
 
     async def create_scenario():
-        return scenario_class(path, generator)
+        return scenario_class(path, generator, monkeypatch)
 
     with (
         pytest.MonkeyPatch.context() as monkeypatch,

@@ -7,7 +7,6 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from blake3 import blake3
 
 from petrel.aggregation import select_sample_indices
 from petrel.metadata.records import Attempt, ProxySet, Round
@@ -18,7 +17,7 @@ from petrel.server import methods
 from petrel.server.resources import ResourceBudget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.upload import priority
-from petrel.server.upload.body_reader import BodyReader
+from petrel.server.upload.messages import BodyDescription, StoragePlan
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
 from petrel.server.upload.priority import PrioritySemaphore, get_priority
 from petrel.storage.encryption import Keyring
@@ -60,8 +59,12 @@ def body():
 def create_pipeline(resources, attempt_id, length):
     plan = PLANNER.get_plan(ROUND)
     upload = PLANNER.describe_attempt(ROUND, 0, Attempt(attempt_id, 0, (0, 1, 2, 3, 4)))
-    reader = BodyReader(plan.geometry, "application/octet-stream", length)
-    return Pipeline(resources, plan, SAMPLE_INDICES, upload, reader, blake3())
+    storage = StoragePlan(upload, bytes(32), SAMPLE_INDICES, None, plan.geometry)
+    return Pipeline(resources, storage, BodyDescription("application/octet-stream", length, None))
+
+
+def create_resources(peers, budget, directory):
+    return PipelineResources(peers, budget, directory, lambda node_index: None)
 
 
 @pytest.fixture
@@ -80,7 +83,7 @@ def send_body(body):
 
 
 async def test_simultaneous_uploads_finish_one_after_another(tmp_path, body, send_body):
-    resources = PipelineResources(RecordingPeers(), ResourceBudget(2, 2**33, 0), tmp_path)
+    resources = create_resources(RecordingPeers(), ResourceBudget(2, 2**33, 0), tmp_path)
     chunks, finished_at = [], []
 
     async def upload(index):
@@ -95,9 +98,9 @@ async def test_simultaneous_uploads_finish_one_after_another(tmp_path, body, sen
 async def test_stalled_uploads_stay_within_the_budget_and_change_no_other(
     tmp_path, send_body, core_count
 ):
-    alone = PipelineResources(RecordingPeers(), ResourceBudget(2, 2**33, 0), tmp_path)
+    alone = create_resources(RecordingPeers(), ResourceBudget(2, 2**33, 0), tmp_path)
     await send_body(alone, "complete")
-    resources = PipelineResources(RecordingPeers(), ResourceBudget(core_count, 0, 0), tmp_path)
+    resources = create_resources(RecordingPeers(), ResourceBudget(core_count, 0, 0), tmp_path)
     resources.free_buffer_bytes = 2**20
     for index in range(8):
         await send_body(resources, str(index), stop_offset=10 * CHUNK_BYTES)
@@ -161,7 +164,7 @@ async def test_overdue_requests_get_a_bounded_share_and_the_oldest_goes_first():
 
 async def test_slow_holders_stop_the_input_and_admit_uploads_in_turn(tmp_path, body, send_body):
     peers = RecordingPeers(yield_count=200)
-    resources = PipelineResources(peers, ResourceBudget(2, 0, 0), tmp_path)
+    resources = create_resources(peers, ResourceBudget(2, 0, 0), tmp_path)
     resources.transfer_slots = PrioritySemaphore(1)
     started, open_counts = set(), []
 

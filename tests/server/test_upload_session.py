@@ -1,10 +1,15 @@
-"""The state transitions of an upload on its gateway."""
+"""The end of an upload's session in the worker that writes it."""
+
+import asyncio
 
 import pytest
 
-from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.server.upload.session import BodyDescription, UploadSession
-from petrel.server.upload.states import Aborted, Storing, VerifyingRetry
+from petrel.protocol.errors import ApiError, ErrorCode, ErrorRecord, NotDurableError
+from petrel.server.upload.messages import AttemptPlan, BodyDescription
+from petrel.server.upload.session import UploadSession
+
+PLAN = AttemptPlan("attempt", "site", BodyDescription("", None, None), 100, 0, None)
+CLOSED = ErrorRecord(ErrorCode.ROUND_CLOSED, "first")
 
 
 class CountingPipeline:
@@ -14,27 +19,41 @@ class CountingPipeline:
         self.close_count += 1
 
 
-@pytest.fixture
-def session():
-    return UploadSession("attempt", None, BodyDescription("", None, None), 100)
-
-
-async def test_aborted_upload_releases_its_pipeline_once_and_never_stores_again(session):
-    pipeline = CountingPipeline()
-    session.change_state(Storing(0, pipeline))
-    session.change_state(Aborted())
-    with pytest.raises(ValueError, match="from Aborted to Storing"):
-        session.change_state(Storing(0, pipeline))
+async def test_aborted_upload_releases_its_pipeline_once_and_never_stores_again():
+    pipeline, causes = CountingPipeline(), []
+    session = UploadSession(PLAN, pipeline, causes.append)
+    await session.stop_storing()
     async with session.continue_at(0):
         await session.add_chunk(b"only hashed")
     session.end()
-    assert (pipeline.close_count, session.offset) == (1, 11)
+    session.end()
+    assert (pipeline.close_count, session.offset, causes) == (1, 11, [None])
 
 
-async def test_ended_upload_keeps_its_first_error(session):
-    session.change_state(VerifyingRetry(3))
-    session.end(ApiError(ErrorCode.ROUND_CLOSED, "first"))
+async def test_ended_upload_keeps_its_first_error():
+    session = UploadSession(PLAN, None, lambda cause: None)
+    session.end(CLOSED)
     session.end()
     with pytest.raises(ApiError, match="first"):
         async with session.continue_at(0):
             pass
+
+
+async def test_gateway_ends_an_upload_only_after_the_chunk_in_progress():
+    pipeline = CountingPipeline()
+    session = UploadSession(PLAN, pipeline, lambda cause: None)
+    async with session.continue_at(0):
+        ending = asyncio.create_task(session.end_after_chunk(CLOSED))
+        await asyncio.sleep(0)
+        assert pipeline.close_count == 0
+    await ending
+    assert pipeline.close_count == 1
+
+
+async def test_failed_chunk_ends_the_upload_and_reports_its_cause():
+    causes = []
+    session = UploadSession(PLAN, None, causes.append)
+    with pytest.raises(NotDurableError):
+        async with session.continue_at(0):
+            raise NotDurableError("too few holders")
+    assert causes == [ErrorCode.NOT_DURABLE]

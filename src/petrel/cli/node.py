@@ -43,7 +43,7 @@ def declare_lost(node_directory: Path, node_indices: tuple[int, ...]) -> None:
     NODE_DIRECTORY is that of a running node. The lost nodes, and those whose disk was erased or
     restored from an older copy, must together be a minority; see docs/recovery.md.
     """
-    from petrel.rpc.transport import call_once
+    from petrel.rpc.client import call_once
     from petrel.server.methods import DECLARE_LOST
 
     # A node without a quorum cannot know which tokens are revoked, so this uses the peer port,

@@ -8,7 +8,7 @@ import socket
 import ssl
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from petrel.rpc.addresses import create_listening_socket
@@ -24,6 +24,9 @@ HANDSHAKE_TIMEOUT_SECONDS = 10.0
 # Of one address. Its further connections in that second are closed before any TLS.
 MAX_FAILURES_PER_SECOND = 32
 
+SocketServer = Callable[[socket.socket, Channel], Awaitable[object]]
+"""Takes over a socket after its handshake."""
+
 
 class PeerAcceptor:
     """Listens until `close`. Raises OSError if `address` cannot be bound."""
@@ -32,11 +35,11 @@ class PeerAcceptor:
         self,
         address: tuple[str, int],
         tls_context: ssl.SSLContext,
-        create_protocol: Callable[[Channel], asyncio.BaseProtocol],
+        serve_socket: SocketServer,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._tls_context = tls_context
-        self._create_protocol = create_protocol
+        self._serve_socket = serve_socket
         self._handshakes: dict[socket.socket, str] = {}
         """The source host of each, oldest first."""
         self._failure_counts = Counter[str]()
@@ -90,9 +93,8 @@ class PeerAcceptor:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 channel = await accept_channel(accepted, self._tls_context)
-            await self._loop.connect_accepted_socket(
-                lambda: self._create_protocol(channel), accepted
-            )
+            self._handshakes.pop(accepted, None)
+            await self._serve_socket(accepted, channel)
         except OSError:
             accepted.close()
             if host := self._handshakes.get(accepted):

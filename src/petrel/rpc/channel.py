@@ -1,11 +1,12 @@
 """A peer connection's mutual TLS handshake, and the encryption of the frames that follow it.
 
-After it has verified the client's certificate, the server sends one fresh key per direction
-through TLS. Both sides then leave TLS, whose 16 KiB records would each cost several calls and GIL
-releases, and encrypt whole frames with AES-GCM (journal/burst.md).
+Through TLS, the client sends one byte that names the connection's kind, and the server answers with
+one fresh key per direction. Both sides then leave TLS, whose 16 KiB records would each cost several
+calls and GIL releases, and encrypt whole frames with AES-GCM (journal/burst.md). Unlike a TLS
+session, the two keys can move to another process.
 
-Invariant: the client is silent until it has the keys, and the server until it has a request, so no
-read of the handshake can consume a frame.
+Invariant: the client sends no frame until it has the keys, and the server none until it has a
+request, so no read of the handshake can consume a frame.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from petrel.rpc import handshake
+from petrel.rpc.methods import ConnectionKind
 
 KEY_SIZE = 32
 NONCE_SIZE = 12
@@ -53,10 +55,13 @@ class RecordCipher:
         return plaintext
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, repr=False)
 class Channel:
-    sending_cipher: RecordCipher
-    receiving_cipher: RecordCipher
+    """The result of a handshake. Only one Connection may use the keys, or nonces would repeat."""
+
+    kind: ConnectionKind
+    sending_key: bytes
+    receiving_key: bytes
 
 
 class VersionMismatchError(ConnectionError):
@@ -72,19 +77,25 @@ async def accept_channel(peer_socket: socket.socket, context: ssl.SSLContext) ->
     """`peer_socket` must be non-blocking. Raises OSError."""
     session = _TlsSession(peer_socket, context, None)
     await session.complete_handshake()
+    kind = await session.run_operation(partial(session.tls.read, 1))
+    if kind not in set(ConnectionKind):
+        raise ConnectionError(f"the peer asked for the unknown connection kind {kind!r}")
     client_key, server_key = secrets.token_bytes(KEY_SIZE), secrets.token_bytes(KEY_SIZE)
     await session.run_operation(partial(session.tls.write, client_key + server_key))
-    return Channel(RecordCipher(server_key), RecordCipher(client_key))
+    return Channel(ConnectionKind(kind), server_key, client_key)
 
 
-async def open_channel(peer_socket: socket.socket, context: ssl.SSLContext, host: str) -> Channel:
+async def open_channel(
+    peer_socket: socket.socket, context: ssl.SSLContext, host: str, kind: ConnectionKind
+) -> Channel:
     """`peer_socket` must be non-blocking. Raises OSError."""
     session = _TlsSession(peer_socket, context, host)
     await session.complete_handshake()
+    await session.run_operation(partial(session.tls.write, kind.value))
     keys = await session.run_operation(partial(session.tls.read, 2 * KEY_SIZE))
     if len(keys) != 2 * KEY_SIZE:
         raise ConnectionError(f"{host} sent {len(keys)} bytes of keys; expected {2 * KEY_SIZE}")
-    return Channel(RecordCipher(keys[:KEY_SIZE]), RecordCipher(keys[KEY_SIZE:]))
+    return Channel(kind, keys[:KEY_SIZE], keys[KEY_SIZE:])
 
 
 def allocate_buffer(size: int) -> memoryview:

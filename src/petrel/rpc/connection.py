@@ -15,7 +15,7 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 
 from petrel.protocol.errors import ApiError, ErrorRecord, UnavailableError
-from petrel.rpc.channel import TAG_SIZE, Channel, allocate_buffer
+from petrel.rpc.channel import TAG_SIZE, Channel, RecordCipher, allocate_buffer
 from petrel.rpc.tasks import spawn_task
 
 FRAME_HEADER = struct.Struct("<BQII")
@@ -38,7 +38,8 @@ class Connection(asyncio.BufferedProtocol):
         self.received_at = 0.0
         self.request_count = 0
         self.report_loss: Callable[[], None] = lambda: None
-        self._channel = channel
+        self._sending_cipher = RecordCipher(channel.sending_key)
+        self._receiving_cipher = RecordCipher(channel.receiving_key)
         self._dispatch = dispatch
         self._peer_address: tuple[str, int] | None = None
         self._transport: asyncio.Transport | None = None
@@ -106,7 +107,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         self._received_size = 0
         try:
-            record = self._channel.receiving_cipher.decrypt_record(self._buffer)
+            record = self._receiving_cipher.decrypt_record(self._buffer)
         except InvalidTag:
             self.close()
             return
@@ -148,5 +149,15 @@ class Connection(asyncio.BufferedProtocol):
             header = FRAME_HEADER.pack(
                 frame_type, request_id, len(message), len(body) - len(message)
             )
-            encrypt_record = self._channel.sending_cipher.encrypt_record
+            encrypt_record = self._sending_cipher.encrypt_record
             self._transport.writelines([encrypt_record(header), encrypt_record(body)])
+
+
+async def start_connection(
+    peer_socket: socket.socket, channel: Channel, dispatch: Dispatcher
+) -> Connection:
+    """Take over a socket whose handshake has resulted in `channel`. Raises OSError."""
+    _, connection = await asyncio.get_running_loop().create_connection(
+        lambda: Connection(channel, dispatch), sock=peer_socket
+    )
+    return connection

@@ -13,10 +13,10 @@ from contextlib import suppress
 import structlog
 
 from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.rpc.client import PeerClient, PeerTimeoutError
 from petrel.rpc.connection import Connection
 from petrel.rpc.methods import EXCHANGE_STATUS, PROBE_BULK_CONNECTION, Empty, NodeStatus
 from petrel.rpc.tasks import spawn_task
-from petrel.rpc.transport import PeerTimeoutError, PeerTransport
 
 MAX_RETRANSMISSION_COUNT = 2
 """Consecutive timeouts. The kernel adapts each to the round-trip time; two take at least 0.6 s."""
@@ -33,7 +33,7 @@ class FailureDetector:
     """Watches one pair of open connections."""
 
     def __init__(
-        self, transport: PeerTransport, node_index: int, control: Connection, bulk: Connection
+        self, transport: PeerClient, node_index: int, control: Connection, bulk: Connection
     ) -> None:
         self._transport = transport
         self._node_index = node_index

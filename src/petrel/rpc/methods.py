@@ -4,6 +4,7 @@ Method IDs are unique across this module, `etcd/supervisor/messages.py` and `ser
 """
 
 from dataclasses import dataclass
+from enum import Enum
 from typing import Generic, TypeVar
 
 from msgspec import Struct
@@ -14,15 +15,22 @@ Request = TypeVar("Request")
 Reply = TypeVar("Reply")
 
 
+class ConnectionKind(bytes, Enum):
+    """Each kind has its own connection, so that large payloads do not delay other calls."""
+
+    CONTROL = b"C"
+    BULK = b"B"
+    FRAGMENTS = b"F"
+    """A byte worker of the other node serves it."""
+
+
 @dataclass(frozen=True)
 class Method(Generic[Request, Reply]):
-    """Bulk methods use their own connection, so that they do not delay the others."""
-
     id: int
     request_type: type[Request]
     reply_type: type[Reply]
     timeout_seconds: float
-    is_bulk: bool = False
+    connection_kind: ConnectionKind = ConnectionKind.CONTROL
 
 
 class Empty(Struct, frozen=True):
@@ -55,6 +63,6 @@ class NodeStatus(Struct, frozen=True, array_like=True):
 
 
 EXCHANGE_STATUS = Method(2, NodeStatus, NodeStatus, 2)
-PROBE_BULK_CONNECTION = Method(3, Empty, Empty, 10, is_bulk=True)
+PROBE_BULK_CONNECTION = Method(3, Empty, Empty, 10, ConnectionKind.BULK)
 EXCHANGE_NODE_LIST = Method(58, NodeList, NodeList, 2)
 """Both nodes keep the newer list."""

@@ -14,7 +14,7 @@ import structlog
 
 from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc import handshake
-from petrel.rpc.addresses import PeerCertificates
+from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.failure_detector import FailureDetector
 from petrel.rpc.methods import (
     EXCHANGE_NODE_LIST,
@@ -32,7 +32,6 @@ MAX_STATUS_REQUESTS_PER_SECOND = 40
 REQUESTER_PREFERENCE_FACTOR = 1.25
 """The higher index of a pair waits this much longer, so that their requests do not cross."""
 UPGRADE_POLL_SECONDS = 0.02
-SUSPENSION_SECONDS = 10.0
 
 logger = structlog.get_logger()
 
@@ -46,7 +45,6 @@ class Peers(PeerTransport):
         """The last status of each reachable node."""
         self._contact_times: dict[int, float] = {}
         self._subscribers: set[asyncio.Event] = set()
-        self._suspended_until: dict[int, float] = {}
         self._interval_seconds = SAMPLE_INTERVAL_SECONDS
         self._exchange_requests = defaultdict[int, asyncio.Event](asyncio.Event)
 
@@ -102,6 +100,10 @@ class Peers(PeerTransport):
             logged_reason = reason
             await asyncio.sleep(UPGRADE_POLL_SECONDS)
 
+    def get_reachable_addresses(self) -> dict[int, NodeAddress]:
+        addresses = dict(enumerate(self.registry.node_list.addresses))
+        return {index: addresses[index] for index in self.statuses if index in addresses}
+
     def list_operational_nodes(self) -> list[int]:
         return sorted(index for index, status in self.statuses.items() if status.is_operational)
 
@@ -120,13 +122,6 @@ class Peers(PeerTransport):
             return not status.is_ready, status.has_slow_disk, status.usable_bytes == 0
 
         return min(self.list_operational_nodes(), key=get_rank, default=None)
-
-    def suspend_node(self, node_index: int) -> None:
-        """Avoid a node that was slow or failed to store data, where others suffice."""
-        self._suspended_until[node_index] = time.monotonic() + SUSPENSION_SECONDS
-
-    def is_suspended(self, node_index: int) -> bool:
-        return time.monotonic() < self._suspended_until.get(node_index, 0)
 
     async def _sample_status(
         self, get_status: Callable[[], NodeStatus], get_interval_seconds: Callable[[], float]
@@ -216,5 +211,6 @@ class Peers(PeerTransport):
         return has_changed
 
     def _notify_subscribers(self) -> None:
+        self.set_reachable_nodes(self.get_reachable_addresses())
         for event in self._subscribers:
             event.set()

@@ -27,6 +27,7 @@ from petrel.protocol.settings import Settings
 from petrel.protocol.signing_keys import SigningKey
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.node_list import NodeList, create_node_list
+from petrel.server.listener.tls import TlsIdentity
 
 CONFIG_FILE = "node.toml"
 SECRETS_FILE = "secrets.toml"
@@ -147,4 +148,7 @@ class NodeDirectory:
             raise ConfigError(f"{path} is not a valid node directory: {error}") from error
         self.peer_certificates = PeerCertificates(
             path / PEER_AUTHORITY_FILE, path / PEER_CERTIFICATE_FILE, path / PEER_KEY_FILE
+        )
+        self.tls_identity = TlsIdentity(
+            path / PUBLIC_CERTIFICATE_FILE, path / PUBLIC_KEY_FILE, self.config.tls_group
         )

@@ -4,8 +4,8 @@ from msgspec import Struct
 
 from petrel.protocol.admin_messages import NodeReport
 from petrel.protocol.messages import UploadProgress
+from petrel.rpc.methods import ConnectionKind, Method
 from petrel.rpc.methods import Empty as Empty
-from petrel.rpc.methods import Method
 from petrel.server.scheduling.reports import ScheduleReport
 from petrel.storage.blob_store import BlobKind, BlobName
 from petrel.storage.fragment_store import AttemptKey, Extent
@@ -130,29 +130,29 @@ class SearchTask(Struct, frozen=True):
 
 FragmentList = list[tuple[AttemptKey, Extent]]
 
-WRITE_FRAGMENTS = Method(4, FragmentList, Empty, 30, is_bulk=True)
+WRITE_FRAGMENTS = Method(4, FragmentList, Empty, 30, ConnectionKind.FRAGMENTS)
 SYNC_FRAGMENTS = Method(5, SyncRequest, int, 60)
 """Replies with the storage epoch."""
-READ_FRAGMENTS = Method(6, FragmentList, list[bool], 30, is_bulk=True)
+READ_FRAGMENTS = Method(6, FragmentList, list[bool], 30, ConnectionKind.FRAGMENTS)
 """Replies with which fragments the payload contains."""
-WRITE_BLOB = Method(7, BlobName, int, 30, is_bulk=True)
+WRITE_BLOB = Method(7, BlobName, int, 30, ConnectionKind.BULK)
 """Replies with the storage epoch."""
-READ_BLOB = Method(8, BlobRange, Empty, 10, is_bulk=True)
+READ_BLOB = Method(8, BlobRange, Empty, 10, ConnectionKind.BULK)
 FETCH_BLOBS = Method(60, list[BlobName], int, 120)
 """Replies with the storage epoch."""
-RESUME_UPLOAD = Method(9, ResumeRequest, UploadOutcome, 120, is_bulk=True)
+RESUME_UPLOAD = Method(9, ResumeRequest, UploadOutcome, 120, ConnectionKind.BULK)
 EXEMPT_ATTEMPT = Method(70, FailedAttempt, Empty, 10)
 """The cluster failed this attempt, so it does not count against its site's budget."""
 ANALYZE_FINDING = Method(10, AnalysisRequest, bytes, 120)
 COMBINE_SHARD = Method(11, ShardRequest, Empty, 300)
-STORE_TEACHER_SLICE = Method(12, SliceHeader, Empty, 30, is_bulk=True)
+STORE_TEACHER_SLICE = Method(12, SliceHeader, Empty, 30, ConnectionKind.BULK)
 SYNC_TEACHER = Method(13, BuildKey, SyncOutcome, 120)
 DISCARD_TEACHER = Method(14, BuildKey, Empty, 5)
 LIST_CACHED_SHARDS = Method(15, int, frozenset[int], 5)
 """By round number."""
-FIT_SCAN_MODEL = Method(22, ScanTask, bytes, 120, is_bulk=True)
-SELECT_IMAGES = Method(20, SelectionTask, Empty, 300, is_bulk=True)
-READ_SELECTION = Method(21, SearchTask, Empty, 60, is_bulk=True)
+FIT_SCAN_MODEL = Method(22, ScanTask, bytes, 120, ConnectionKind.BULK)
+SELECT_IMAGES = Method(20, SelectionTask, Empty, 300, ConnectionKind.BULK)
+READ_SELECTION = Method(21, SearchTask, Empty, 60, ConnectionKind.BULK)
 SEARCH_GROUPS = Method(23, SearchTask, bytes, 120)
 GET_SCHEDULE_REPORT = Method(45, Empty, ScheduleReport, 2)
 HAS_KEY_GENERATION = Method(61, str, bool, 5)

@@ -15,6 +15,7 @@ from typing import Any
 
 import structlog
 import uvloop
+from aiohttp import web
 from threadpoolctl import threadpool_limits
 
 from petrel.etcd.compaction import compact_history
@@ -42,19 +43,24 @@ from petrel.metadata.records import (
     STATISTICS,
     UPLOADS,
 )
-from petrel.metadata.rounds import has_upload_activity, list_backlog, list_rounds
+from petrel.metadata.rounds import get_newest_round, has_upload_activity, list_backlog, list_rounds
 from petrel.protocol.errors import PetrelError
+from petrel.protocol.upload_body import get_max_body_size
 from petrel.server import methods
 from petrel.server.allocator import configure_allocator, trim_heap
 from petrel.server.branch_data import has_marked_branch, move_branch_data
+from petrel.server.byte_workers.worker import NodeServices, NodeView
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.http.application import create_application
-from petrel.server.http.listener import PublicListener
+from petrel.server.http.frontend.server import Frontend
+from petrel.server.http.request_server import RequestServer
+from petrel.server.listener.acceptor import Acceptor, create_public_socket
 from petrel.server.logs import configure_logging
 from petrel.server.loops import Loop, run_loop
 from petrel.server.processes.launcher import ForkingLauncher
 from petrel.server.services import Services
+from petrel.server.upload.writer import AttemptWriter
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
 
@@ -87,9 +93,6 @@ async def _serve(directory: NodeDirectory, data_directory: Path, launcher: Forki
     address = config.nodes[config.node_index]
     services = Services(directory, data_directory, launcher)
     register_peer_methods(services)
-    listener = PublicListener(
-        directory, create_application(services), services.schedule_monitor.record_queue_delay
-    )
     is_stopping = asyncio.Event()
     gc.freeze()  # Later collections then skip the objects of the imported modules.
 
@@ -104,7 +107,12 @@ async def _serve(directory: NodeDirectory, data_directory: Path, launcher: Forki
         asyncio.get_running_loop().add_signal_handler(stop_signal, request_stop, stop_signal)
     tasks: list[asyncio.Task[Any]] = []
     try:
-        loops = [await listener.start(), is_stopping.wait(), *_list_loops(services)]
+        loops = [
+            _open_public_port(services).run(),
+            run_byte_workers(services),
+            is_stopping.wait(),
+            *_list_loops(services),
+        ]
         loops.append(launcher.watch_launcher())
         logger.info("node started", endpoint=address.endpoint, **asdict(services.budget))
         tasks = [asyncio.create_task(loop) for loop in loops]
@@ -118,12 +126,36 @@ async def _serve(directory: NodeDirectory, data_directory: Path, launcher: Forki
         # A node that no longer serves must exit, so that its service manager restarts it. The
         # watchdog is a C thread, so it also covers a blocked event loop and a hung disk thread.
         faulthandler.dump_traceback_later(SHUTDOWN_TIMEOUT_SECONDS, exit=True)
-        await listener.stop()
+        await services.byte_workers.close_connections()
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         await services.etcd.close()
     return not is_stopping.is_set() and has_marked_branch(data_directory)
+
+
+def _open_public_port(services: Services) -> Acceptor:
+    """Raises OSError if the certificate cannot be read or the port cannot be bound."""
+    config, workers = services.directory.config, services.byte_workers
+    try:
+        services.directory.tls_identity.create_context()  # Each worker then creates its own.
+    except ValueError as error:
+        raise ConfigError(f"tls_group in node.toml is invalid: {error}") from error
+    port = config.nodes[config.node_index].public_port
+    listening_socket = create_public_socket(config.bind_host, port)
+    return Acceptor(listening_socket, workers.pass_public_sockets, workers.count_passed_sockets)
+
+
+async def run_byte_workers(services: Services) -> None:
+    runner = web.AppRunner(create_application(services))
+    await runner.setup()
+
+    def create_services(frontend: Frontend, writer: AttemptWriter) -> NodeServices:
+        record_queue_delay = services.schedule_monitor.record_queue_delay
+        requests = RequestServer(runner, frontend, writer, record_queue_delay)
+        return NodeServices(requests, services.gateway, services.resume_router, services.fragments)
+
+    await services.byte_workers.run(create_services)
 
 
 def register_peer_methods(services: Services) -> None:
@@ -141,8 +173,8 @@ def register_peer_methods(services: Services) -> None:
     peers.register_exchange(methods.WRITE_BLOB, services.blobs.handle_write)
     peers.register_exchange(methods.READ_BLOB, services.blobs.handle_read)
     peers.register_call(methods.FETCH_BLOBS, services.blobs.handle_fetch)
-    peers.register_exchange(methods.WRITE_FRAGMENTS, services.fragments.handle_write)
-    peers.register_exchange(methods.READ_FRAGMENTS, services.fragments.handle_read)
+    peers.serve_fragment_socket = services.byte_workers.pass_fragment_socket
+    peers.register_exchange(methods.READ_FRAGMENTS, services.fragments.files.handle_read)
     peers.register_call(methods.SYNC_FRAGMENTS, services.fragments.handle_sync)
     peers.register_call(methods.SELECT_IMAGES, services.scan_worker.select_images)
     peers.register_exchange(methods.READ_SELECTION, services.scan_worker.read_selection)
@@ -181,6 +213,8 @@ def list_steps(services: Services) -> list[Loop]:
     store, health, coordinator = services.store, services.health, services.coordinator
     fragments, blobs, quota = services.fragment_reconciler, services.blob_reconciler, services.quota
 
+    gateway, workers = services.gateway, services.byte_workers
+
     def has_fragments() -> bool:
         snapshot = store.snapshot
         return migrations.is_current(snapshot) and (
@@ -188,17 +222,30 @@ def list_steps(services: Services) -> list[Loop]:
             or any(not r.is_open and r.needs_fragments for r in list_rounds(snapshot))
         )
 
-    def has_sessions() -> bool:
-        return bool(services.gateway.sessions)
+    async def update_worker_view() -> None:
+        snapshot, addresses = store.snapshot, services.peers.get_reachable_addresses()
+        if not migrations.is_current(snapshot):
+            workers.set_view(NodeView(addresses))
+            return
+        worker_count = services.get_membership().node_count * len(workers.workers)
+        own_site_count = snapshot.count_records(SITES) // worker_count
+        # The labels are half of that size, which leaves as much for image IDs and retries.
+        free_bytes = get_max_body_size(*services.proxy_sets.get_newest_set().shape)
+        number = get_newest_round(snapshot).number
+        workers.set_view(NodeView(addresses, number, own_site_count, free_bytes))
+
+    async def poll_upload_writers() -> None:
+        await gateway.measure_activity()
 
     async def trim_heap_if_idle() -> None:
-        if not has_sessions() and not services.load.is_publishing:
+        if not gateway.has_attempts() and not services.load.is_publishing:
             await run_on_cpu(trim_heap)
 
     async def collect_garbage() -> None:
         """A node with a stalled upload is never idle, and a quiet one rarely collects cycles."""
         await store.wait_until([ROUNDS], lambda snapshot: not list_backlog(snapshot))
         await services.load.wait_for_downloads()  # A collection blocks the event loop for 60 ms.
+        workers.release_memory()
         gc.collect()
         await run_on_cpu(trim_heap)
 
@@ -268,7 +315,9 @@ def list_steps(services: Services) -> list[Loop]:
         Loop(changes.confirm_blobs, changing, pause_seconds=0.1),
         Loop(compact_if_coordinating, uploading, pause_seconds=5),
         Loop(services.attempt_budget.record_attempts, [ATTEMPTS], pause_seconds=0.1),
-        Loop(services.gateway.expire_attempts, uploading, pause_seconds=1, is_pending=has_sessions),
+        Loop(gateway.expire_attempts, uploading, pause_seconds=1, is_pending=gateway.has_attempts),
+        Loop(poll_upload_writers, [ATTEMPTS], pause_seconds=0.25, is_pending=gateway.has_attempts),
+        Loop(update_worker_view, [CLUSTER, ROUNDS, SITES, PROXY_SETS], needs_cluster=False),
         Loop(
             fragments.repair_files, [*uploading, EPOCHS], pause_seconds=1, is_pending=has_fragments
         ),

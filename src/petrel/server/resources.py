@@ -15,6 +15,8 @@ MEBIBYTE = 2**20
 # For the interpreter, etcd, the connections and the budgets other than the cache.
 BASE_MEMORY_BYTES = 1024 * MEBIBYTE
 REFERENCE_CORE_COUNT = 2
+# The node's own event loop cannot keep more of them busy.
+MAX_BYTE_WORKER_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -25,13 +27,17 @@ class ResourceBudget:
     """For the slices that the node will aggregate."""
 
     @property
+    def byte_worker_count(self) -> int:
+        return min(self.core_count, MAX_BYTE_WORKER_COUNT)
+
+    @property
     def buffer_bytes(self) -> int:
-        """For the parts of uploads that wait for their sender or for their turn."""
+        """The memory for the parts of uploads that wait for their sender or for their turn."""
         return self._scale_budget(96 * MEBIBYTE)
 
     @property
     def transfer_bytes(self) -> int:
-        """For fragments that wait for their holders."""
+        """The memory for the fragments that wait for their holders."""
         return self._scale_budget(32 * MEBIBYTE)
 
     @property

@@ -16,6 +16,8 @@ from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.receipts import Receipts
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.byte_workers.pool import ByteWorkerPool
+from petrel.server.byte_workers.worker import WorkerConfig
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import set_cpu_thread_count
 from petrel.server.config import BOOTSTRAP_TOKEN_FILE, NodeDirectory
@@ -52,8 +54,8 @@ from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
-from petrel.server.upload.pipeline import PipelineResources
 from petrel.server.upload.resumption import ResumeRouter
+from petrel.server.upload.saving import UploadSaver
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.encryption import Keyring
 
@@ -127,7 +129,18 @@ class Services:
         self.receipts = Receipts(store, blobs, archive, keyring)
         self.migration = Migration(store, blobs, archive, keyring, config.first_membership)
         self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
-        self.fragments = fragments = LocalFragments(data.fragments, epoch, budget)
+        worker_config = WorkerConfig(
+            index,
+            budget,
+            directory.tls_identity,
+            directory.peer_certificates,
+            data.fragments,
+            data.temporary_path,
+        )
+        self.byte_workers = ByteWorkerPool(launcher, worker_config)
+        self.fragments = fragments = LocalFragments(
+            data.fragments, epoch, self.byte_workers.sync_file
+        )
         self.slice_cache = cache = SliceCache(budget.cache_bytes)
         reader = FragmentReader(peers)
         self.compute_pool = pool = ComputePool(launcher, budget.core_count)
@@ -135,18 +148,10 @@ class Services:
         self.fragment_reconciler = FragmentReconciler(
             index, store, planner, epoch, fragments, reader
         )
-        self.resources = PipelineResources(peers, budget, data.temporary_path)
         self.attempt_budget = AttemptBudget(store, peers, proxy_sets.get_current_cell_count)
+        saver = UploadSaver(peers, store, proxy_sets, self.receipts, keyring, keys)
         self.gateway = Gateway(
-            proxy_sets,
-            store,
-            self.receipts,
-            planner,
-            self.resources,
-            reader,
-            keyring,
-            keys,
-            self.attempt_budget,
+            peers, store, proxy_sets, planner, reader, keyring, self.attempt_budget, saver
         )
         self.preparer = SlicePreparer(peers, store, planner, tiles, cache, load)
         self.resume_router = ResumeRouter(peers, self.gateway, keyring)
@@ -175,14 +180,14 @@ class Services:
             self.fragment_reconciler,
             data_path,
             self.get_membership,
-            lambda: self.resources.waiting_count,
+            self.gateway.count_waiting_uploads,
             lambda: join_cluster(
                 directory, data, store, planner.rule, self.schedule_monitor.get_time()
             ),
         )
         self.node_reporter = NodeReporter(directory, peers, self.health, data_path)
         self.schedule_monitor: ScheduleMonitor = ScheduleMonitor(
-            peers, self.gateway.sessions, self.health.accepts_uploads
+            peers, self.gateway.measure_activity, self.health.accepts_uploads
         )
         self.membership_changes = MembershipChanges(
             peers, store, self.blob_reconciler, epoch, self.schedule_monitor.get_time

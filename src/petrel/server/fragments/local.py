@@ -1,31 +1,34 @@
-"""The fragments on this node's disk, what is known about them, and the peer methods on them."""
+"""The fragments on this node's disk and what is known about them."""
 
-from collections.abc import Iterable, Iterator
-from functools import partial
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from petrel.protocol.errors import NotFoundError
-from petrel.rpc.connection import Payload
 from petrel.server import methods
-from petrel.server.batch_executor import BatchExecutor
-from petrel.server.concurrency import SingleFlight, run_on_disk, run_with_fsync
+from petrel.server.concurrency import SingleFlight, run_on_disk
 from petrel.server.epoch import StorageEpoch
-from petrel.server.resources import ResourceBudget
-from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore, FragmentWrite
+from petrel.server.fragments.files import FragmentFiles
+from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
 
 
 class LocalFragments:
-    """The only user of the store.
+    """`verify_and_sync` runs `FragmentStore.sync_file` in a byte worker.
 
-    A file is complete once this process has verified and synced it. It is lost once it is found
+    A file is complete once this node has verified and synced it. It is lost once it is found
     to be incomplete again: corrupt, missing, or deleted because it is not needed.
     """
 
-    def __init__(self, store: FragmentStore, epoch: StorageEpoch, budget: ResourceBudget) -> None:
+    def __init__(
+        self,
+        store: FragmentStore,
+        epoch: StorageEpoch,
+        verify_and_sync: Callable[[AttemptKey, list[Extent]], Awaitable[list[Extent]]],
+    ) -> None:
+        self.files = FragmentFiles(store, self)
+        self._verify_and_sync = verify_and_sync
         self._store = store
         self._epoch = epoch
         self._complete_files: set[AttemptKey] = set()
         self._lost_files: set[AttemptKey] = set()
-        self._write_executor = BatchExecutor[None](run_on_disk, max(1, budget.core_count // 4))
         self._syncs = SingleFlight[AttemptKey, list[Extent]]()
 
     def get_complete_files(self) -> frozenset[AttemptKey]:
@@ -56,14 +59,11 @@ class LocalFragments:
         """Yield None for a missing or corrupt one. Blocks, and may run in any thread."""
         return self._store.read_fragments(fragments)
 
-    async def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
-        await self._write_executor.submit_step(partial(self._store.write_fragments, writes))
-
     async def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
         """Verify and sync all of this node's extents of a file; return the missing ones."""
 
         async def verify_and_sync() -> list[Extent]:
-            missing = await run_with_fsync(self._store.sync_file, name, extents)
+            missing = await self._verify_and_sync(name, extents)
             if missing:
                 self._record_loss(name)
             else:
@@ -72,24 +72,9 @@ class LocalFragments:
 
         return await self._syncs.run(name, verify_and_sync)
 
-    async def handle_write(
-        self, fragments: methods.FragmentList, payload: memoryview
-    ) -> tuple[methods.Empty, Payload]:
-        writes = []
-        for name, extent in fragments:
-            writes.append((name, extent.offset, payload[: extent.size]))
-            payload = payload[extent.size :]
-        await self.write_fragments(writes)
-        return methods.Empty(), ()
-
-    async def handle_read(
-        self, fragments: methods.FragmentList, _: memoryview
-    ) -> tuple[list[bool], Payload]:
-        results = await run_on_disk(lambda: list(self.read_fragments(fragments)))
-        for (name, _extent), result in zip(fragments, results, strict=True):
-            if result is None:
-                self._record_loss(name)
-        return [r is not None for r in results], [r for r in results if r is not None]
+    async def record_missing_fragments(self, names: set[AttemptKey]) -> None:
+        for name in names:
+            self._record_loss(name)
 
     async def handle_sync(self, request: methods.SyncRequest) -> int:
         epoch = self._epoch.get_value()

@@ -117,7 +117,7 @@ class FragmentReconciler:
             ]
             await self._reader.complete_reads(reads)
             writes = ((r.name, r.stripe.extent.offset, r.get_fragment()) for r in reads)
-            await self._local.write_fragments(writes)
+            await self._local.files.write_fragments(writes)
         await self._local.sync_file(upload.name, list(stripes))
         logger.info("fragments rebuilt", round=upload.name.round_number, count=len(missing))
 

@@ -12,7 +12,8 @@ from petrel.metadata import migrations, records
 from petrel.metadata.records import Principal, Role
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
-from petrel.server.http.admission import TOKEN_SHA256, accept_body, get_connection
+from petrel.server.http.admission import TOKEN_SHA256
+from petrel.server.http.exchange import EXCHANGE
 from petrel.server.listener.token_bucket import RateLimiter
 
 PUBLIC: tuple[Role, ...] = ()
@@ -44,12 +45,8 @@ class Authorizer:
         roles: Collection[Role],
         handler: AuthorizedHandler,
         max_read_age_seconds: float,
-        accepts_body: bool,
     ) -> Handler:
-        """Call `handler` after a linearizable read, or within `max_read_age_seconds` of one.
-
-        Without `accepts_body`, the handler calls `accept_body` itself, after its own checks.
-        """
+        """Call `handler` after a linearizable read, or within `max_read_age_seconds` of one."""
 
         async def authorize_request(request: web.Request) -> web.StreamResponse:
             if (digest := request.get(TOKEN_SHA256)) is None:
@@ -65,7 +62,7 @@ class Authorizer:
             if not migrations.is_current(snapshot):
                 raise UnavailableError("the cluster is starting, or migrating its stored data")
             principal = _check_role(snapshot.get(records.TOKENS, digest), roles)
-            get_connection(request).assign_client(digest)
+            request[EXCHANGE].assign_client(digest)
             settings = get_limits(snapshot)
             self._request_limiter.consume_token(digest, settings.requests_per_second)
             if self._active_request_counts[digest] >= settings.concurrent_requests:
@@ -73,8 +70,6 @@ class Authorizer:
                     ErrorCode.RATE_LIMITED,
                     f"limits.concurrent_requests = {settings.concurrent_requests} is exceeded",
                 )
-            if accepts_body:
-                accept_body(request)
             self._active_request_counts[digest] += 1
             try:
                 return await handler(request, Caller(principal.name, digest))

@@ -3,7 +3,6 @@
 from aiohttp import web
 from cryptography import x509
 
-from petrel.protocol.upload_body import get_max_body_size
 from petrel.server.http.access import Authorizer
 from petrel.server.http.admission import SCHEDULER, STORE, admit_request
 from petrel.server.http.endpoints import EndpointHandlers
@@ -40,10 +39,7 @@ from petrel.server.services import Services
 def create_application(services: Services) -> web.Application:
     application = web.Application(middlewares=[admit_request, translate_errors])
     application[STORE] = services.store
-    # The labels are half of that size, which leaves as much for image IDs and retries.
-    application[SCHEDULER] = CpuScheduler(
-        lambda: get_max_body_size(*services.proxy_sets.get_newest_set().shape)
-    )
+    application[SCHEDULER] = CpuScheduler()
     authority_path = services.directory.peer_certificates.authority_path
     authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
     endpoints = EndpointHandlers(
@@ -75,7 +71,6 @@ def _create_handlers(services: Services) -> list[object]:
             store,
             services.gateway,
             services.resume_router,
-            services.receipts,
             keyring,
         ),
         SiteReportHandlers(store, services.receipts, services.upload_checker),

@@ -1,21 +1,17 @@
 """Streaming an immutable file, with ETag and Range."""
 
-import asyncio
 import re
-from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
-from petrel.server.http.admission import get_connection
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.http.exchange import EXCHANGE, OpenFile, describe_response
+from petrel.server.http.exchange import RangeReader as RangeReader
+from petrel.server.http.frontend.messages import FileRange
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
 from petrel.server.http.responses import create_problem_response
-from petrel.server.listener.connection import BULK_WRITE_BYTES
 
 RANGE_HEADER = Parameter("Range", "header", str, "One byte range.", is_required=False)
-
-RangeReader = Callable[[int], Awaitable[bytes | memoryview]]
-"""Returns the bytes from an offset to the end of its block; at least one."""
 
 
 def prepend_bytes(prefix: bytes, read_block: RangeReader) -> RangeReader:
@@ -58,41 +54,32 @@ async def send_file(
         headers["Content-Range"] = f"bytes {offset}-{stop - 1}/{size}"
     response = web.StreamResponse(status=206 if requested else 200, headers=headers)
     response.content_type = media_type
-    return await stream_range(request, response, offset, stop, read_block, idle_timeout_seconds)
+    file, part = OpenFile(size, read_block), FileRange(f"{media_type}/{etag}", offset, stop)
+    return await stream_range(request, response, file, part, idle_timeout_seconds)
 
 
 async def stream_range(
     request: web.Request,
     response: web.StreamResponse,
-    offset: int,
-    stop: int,
-    read_block: RangeReader,
+    file: OpenFile,
+    part: FileRange,
     idle_timeout_seconds: float,
 ) -> web.StreamResponse:
-    """Raises ApiError if it occurs before the first byte; a later one aborts the connection."""
-    response.content_length = stop - offset
-    connection = get_connection(request)
+    """Have the request's worker send `response`, with `part` of `file` as its body.
+
+    Raises ApiError if it occurs before the first byte; a later one aborts the connection.
+    """
+    exchange, head = request[EXCHANGE], await describe_response(request, response)
+    readers = exchange.open_files.setdefault(part.key, [])
+    readers.append(file)
     try:
-        while offset < stop and request.method == "GET":
-            write_size = min(connection.get_write_size(), stop - offset)
-            await connection.get_account().acquire_response_bytes(write_size)
-            block = (await read_block(offset))[:write_size]
-            if not block:
-                raise UnavailableError(
-                    f"{request.path} ends at offset {offset}; expected {stop} bytes"
-                )
-            if write_size < BULK_WRITE_BYTES:
-                block = bytes(block)  # A view would keep its whole block in memory.
-            # A reader that stops would otherwise hold its buffers and request slot for ever.
-            async with asyncio.timeout(idle_timeout_seconds):
-                await response.prepare(request)
-                await response.write(block)
-            offset += len(block)
-    except (ApiError, ConnectionError, TimeoutError) as error:
-        if isinstance(error, ApiError) and not response.prepared:
-            raise
-        if request.transport is not None:
-            request.transport.abort()
+        await exchange.frontend.send_range(
+            exchange.head.request_id, head, part, idle_timeout_seconds
+        )
+    finally:
+        readers.remove(file)
+        if not readers:
+            del exchange.open_files[part.key]
     return response
 
 

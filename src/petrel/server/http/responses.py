@@ -27,3 +27,10 @@ def create_problem_response(error: ApiError) -> web.Response:
     if isinstance(error, StaleChallengeError):
         response.headers[CHALLENGE_HEADER] = error.challenge
     return response
+
+
+def create_internal_error_response() -> web.Response:
+    error = ApiError(ErrorCode.INTERNAL_ERROR, "unexpected error; see the node's log")
+    response = create_problem_response(error)
+    response.force_close()
+    return response

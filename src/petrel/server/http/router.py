@@ -37,7 +37,7 @@ class Router:
             handler: Handler = call_handler
             if route.roles:
                 handler = self._authorizer.require_role(
-                    route.roles, call_handler, route.max_read_age_seconds, route.accepts_body
+                    route.roles, call_handler, route.max_read_age_seconds
                 )
             definitions.append(web.route(route.operation.method, route.operation.path, handler))
         return definitions

@@ -40,7 +40,6 @@ class Route:
     roles: Collection[Role]
     """Empty if the route needs no token."""
     max_read_age_seconds: float
-    accepts_body: bool
     checks_proof: bool
     parameters: Mapping[str, Parameter]
     """The handler's path, query and header parameters, by argument name."""
@@ -77,14 +76,13 @@ def route(
     raw_headers: Sequence[Parameter] = (),
     raw_body: Content | None = None,
     max_read_age_seconds: float = 0,
-    accepts_body: bool = True,
     checks_proof: bool = False,
 ) -> Callable[[Handler], Handler]:
     """Attach a Route to a method of a handler class. Its docstring is the route's summary.
 
     `responses` replaces the return annotation. `raw_headers` and `raw_body` describe what is
     read from the request directly. With `checks_proof`, the router verifies a cluster key's proof.
-    `Authorizer.require_role` defines `max_read_age_seconds` and `accepts_body`.
+    `Authorizer.require_role` defines `max_read_age_seconds`.
     """
 
     def attach_route(handler: Handler) -> Handler:
@@ -115,7 +113,6 @@ def route(
             operation,
             roles,
             max_read_age_seconds,
-            accepts_body,
             checks_proof,
             parameters,
             injected_types,

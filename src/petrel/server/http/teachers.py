@@ -22,6 +22,7 @@ from petrel.protocol.messages import MANIFEST_LENGTH_HEADER, Manifest
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.access import ALL_ROLES, Caller
+from petrel.server.http.exchange import OpenFile
 from petrel.server.http.files import (
     RANGE_HEADER,
     describe_file_responses,
@@ -29,6 +30,7 @@ from petrel.server.http.files import (
     send_file,
     stream_range,
 )
+from petrel.server.http.frontend.messages import FileRange
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content
 from petrel.server.http.responses import create_json_response
 from petrel.server.http.routes import route
@@ -144,8 +146,9 @@ class TeacherHandlers:
         patch = await self._reader.open_stored_file(version.manifest, "patch")
         response = web.StreamResponse(headers={MANIFEST_LENGTH_HEADER: str(len(document))})
         response.content_type = BINARY_MEDIA_TYPE
-        size, read_block = len(document) + patch.size, prepend_bytes(document, patch.read_block)
-        return await stream_range(request, response, 0, size, read_block, self._get_idle_timeout())
+        file = OpenFile(len(document) + patch.size, prepend_bytes(document, patch.read_block))
+        part = FileRange(f"patch/{version.manifest.signature}", 0, file.size)
+        return await stream_range(request, response, file, part, self._get_idle_timeout())
 
     async def _send_stored_file(
         self, request: web.Request, version: int, kind: BlobKind

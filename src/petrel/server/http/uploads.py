@@ -1,41 +1,32 @@
 """The routes that receive uploads, in one request or in several."""
 
-import asyncio
-import hashlib
-import secrets
-from collections.abc import Coroutine
 from dataclasses import dataclass
-from typing import Annotated, Any, TypeVar
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Snapshot
 from petrel.metadata.attempts import UploadRequest
 from petrel.metadata.rounds import get_limits
 from petrel.protocol import messages
-from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
+from petrel.protocol.errors import ApiError, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
 from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE
-from petrel.rpc.tasks import spawn_task
-from petrel.server.blobs.receipts import Receipts, compute_key_digests
+from petrel.server.blobs.receipts import compute_key_digests
 from petrel.server.http import digests
 from petrel.server.http.access import SITES, Caller
-from petrel.server.http.admission import accept_body, get_connection
+from petrel.server.http.exchange import EXCHANGE
+from petrel.server.http.frontend.messages import ResumedContent
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
 from petrel.server.http.responses import create_json_response
 from petrel.server.http.routes import Header, route
 from petrel.server.methods import ResumeRequest, UploadOutcome
 from petrel.server.upload.gateway import Gateway
+from petrel.server.upload.messages import BodyDescription
 from petrel.server.upload.resumption import ResumeRouter
-from petrel.server.upload.session import BodyDescription, UploadSession
-from petrel.server.upload.states import VerifyingRetry
 from petrel.storage.encryption import Keyring
-
-Result = TypeVar("Result")
 
 RoundNumber = Annotated[int, Meta(ge=1), "The round number, from 1."]
 UploadId = Annotated[str, "`upload_id` of the resumable upload."]
@@ -81,7 +72,6 @@ class UploadHandlers:
     store: MetadataStore
     gateway: Gateway
     resume_router: ResumeRouter
-    receipts: Receipts
     keyring: Keyring
 
     @route(
@@ -91,7 +81,6 @@ class UploadHandlers:
         responses=RECEIPTS,
         raw_headers=[REPR_DIGEST_HEADER, CONTENT_DIGEST_HEADER],
         raw_body=PREDICTIONS,
-        accepts_body=False,
     )
     async def put_upload(
         self,
@@ -102,19 +91,15 @@ class UploadHandlers:
         proxy_set_id: ProxySetHeader,
     ) -> web.Response:
         """Save predictions in one request. Every refusal but `outcome_unknown` saved nothing."""
-        session = await self._start_upload(
-            request, caller, round, key, proxy_set_id, request.content_length
-        )
+        exchange, length = request[EXCHANGE], request.content_length
+        started = await self._start_upload(request, caller, round, key, proxy_set_id, length)
         try:
-            await self.gateway.admit_body(session.attempt_id)
-            accept_body(request, is_stored=session.is_storing)
-            while chunk := await read_chunk(request, self.store.snapshot):
-                await self.gateway.append_chunk(session, session.offset, chunk, is_last=False)
-            commit = self.gateway.append_chunk(session, session.offset, b"", is_last=True)
-            return _create_outcome_response(await _shield_from_disconnect(commit))
+            outcome = await exchange.frontend.receive_body(
+                exchange.head.request_id, started.progress.upload_id, self._get_idle_timeout()
+            )
         finally:
-            if not session.is_busy:
-                session.end()
+            self.gateway.end_attempt(started.progress.upload_id)
+        return _create_outcome_response(outcome, 202)
 
     @route(
         "POST",
@@ -134,14 +119,10 @@ class UploadHandlers:
         previous_id: PreviousUploadHeader = None,
     ) -> web.Response:
         """Start a resumable upload. `Content-Type` names the format of the whole body."""
-        session = await self._start_upload(
+        started = await self._start_upload(
             request, caller, round, key, proxy_set_id, length, previous_id
         )
-        if not isinstance(state := session.state, VerifyingRetry):
-            return create_json_response(session.get_progress(), 201)
-        session.end()
-        receipt = await self.receipts.get_receipt(caller.name, state.saved_round)
-        return create_json_response(msgspec.Raw(receipt.encode_for_retry()))
+        return _create_outcome_response(started, 201)
 
     # Every waiting upload repeats this probe, and a linearizable read involves all voters.
     @route("GET", UPLOAD_PATH, SITES, max_read_age_seconds=1)
@@ -162,7 +143,6 @@ class UploadHandlers:
         raw_body=Content("The next bytes of the body.", media_types=[BINARY_MEDIA_TYPE]),
         # A chunk saves nothing, and the commit is conditional on the token.
         max_read_age_seconds=1,
-        accepts_body=False,
     )
     async def continue_upload(
         self,
@@ -179,39 +159,15 @@ class UploadHandlers:
                 f"{digests.REPR_DIGEST} belongs on the POST; a PATCH takes {digests.CONTENT_DIGEST}"
             )
         gateway_index = await self._find_gateway(caller, round, upload_id)
-        outcome = await self.resume_router.resume_upload(
-            gateway_index, ResumeRequest(caller.name, upload_id, None)
+        exchange = request[EXCHANGE]
+        content = ResumedContent(caller.name, upload_id, gateway_index, offset, declared_sha256)
+        outcome = await exchange.frontend.receive_content(
+            exchange.head.request_id, content, self._get_idle_timeout()
         )
-        length = outcome.progress.length
-        if offset != outcome.progress.offset:
-            raise ApiError(
-                ErrorCode.OFFSET_MISMATCH,
-                f"the offset is {offset}; expected {outcome.progress.offset}",
-            )
-        if offset + (request.content_length or 0) > length:
-            raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body goes past Upload-Length = {length}")
-        await _shield_from_disconnect(self.gateway.admit_body(upload_id))
-        accept_body(request, is_stored=True)
-        content_id = None if declared_sha256 is None else secrets.token_hex(8)
-        content_hash, is_complete = hashlib.sha256(), False
-        while not is_complete:
-            chunk = await read_chunk(request, self.store.snapshot)
-            if offset + len(chunk) == length:
-                # Surplus bytes must prevent the commit.
-                chunk += await read_chunk(request, self.store.snapshot)
-            is_complete = not chunk or request.content.at_eof() or offset + len(chunk) == length
-            if declared_sha256 is not None:
-                content_hash.update(chunk)
-                if is_complete:
-                    digests.check_content_digest(declared_sha256, content_hash.hexdigest())
-            elif not chunk:
-                break
-            step = ResumeRequest(caller.name, upload_id, offset, content_id, is_complete)
-            outcome = await _shield_from_disconnect(
-                self.resume_router.resume_upload(gateway_index, step, chunk)
-            )
-            offset += len(chunk)
-        return _create_outcome_response(outcome)
+        return _create_outcome_response(outcome, 202)
+
+    def _get_idle_timeout(self) -> float:
+        return get_limits(self.store.snapshot).idle_timeout_seconds
 
     async def _start_upload(
         self,
@@ -222,16 +178,16 @@ class UploadHandlers:
         proxy_set_id: str,
         length: int | None,
         previous_id: str | None = None,
-    ) -> UploadSession:
+    ) -> UploadOutcome:
         check_idempotency_key(messages.IDEMPOTENCY_KEY_HEADER, key)
-        sha256 = digests.get_upload_digest(request.headers, has_content=request.method == "PUT")
-        body = BodyDescription(request.content_type, length, sha256, proxy_set_id)
+        exchange, is_resumable = request[EXCHANGE], request.method == "POST"
+        sha256 = digests.get_upload_digest(request.headers, has_content=not is_resumable)
+        body = BodyDescription(request.content_type, length, sha256, proxy_set_id, is_resumable)
         key_digests = compute_key_digests(self.keyring, caller.name, key)
         upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digests)
-        queue_seconds = get_connection(request).queue_seconds
-        session = await self.gateway.start_upload(upload, body, previous_id)
-        session.add_wait_seconds(queue_seconds)
-        return session
+        return await self.gateway.start_upload(
+            upload, body, exchange.writer, exchange.head.queue_seconds, previous_id
+        )
 
     async def _find_gateway(self, caller: Caller, round_number: int, upload_id: str) -> int:
         find_gateway = self.resume_router.find_gateway
@@ -242,22 +198,6 @@ class UploadHandlers:
             return find_gateway(snapshot, round_number, caller.name, upload_id)
 
 
-async def read_chunk(request: web.Request, snapshot: Snapshot) -> bytes:
-    """Return the next bytes of the body, or none at its end."""
-    try:
-        if chunk := request.content.read_nowait():
-            return chunk
-        limits = get_limits(snapshot)
-        async with asyncio.timeout(limits.idle_timeout_seconds):
-            return await request.content.readany()
-    except TimeoutError:
-        raise ApiError(
-            ErrorCode.BODY_TIMEOUT, "no bytes arrived for limits.idle_timeout_seconds"
-        ) from None
-    except (ConnectionError, HttpProcessingError, web.RequestPayloadError):
-        raise ApiError(ErrorCode.TRUNCATED_BODY, "the body ended early") from None
-
-
 def check_idempotency_key(name: str, key: str) -> None:
     if not key.isprintable() or len(key.encode()) > messages.MAX_IDEMPOTENCY_KEY_BYTES:
         raise InvalidInputError(
@@ -265,12 +205,7 @@ def check_idempotency_key(name: str, key: str) -> None:
         )
 
 
-async def _shield_from_disconnect(step: Coroutine[Any, Any, Result]) -> Result:
-    """Cancellation would end the session, which a client that reconnects wants to continue."""
-    return await asyncio.shield(spawn_task(step))
-
-
-def _create_outcome_response(outcome: UploadOutcome) -> web.Response:
+def _create_outcome_response(outcome: UploadOutcome, progress_status: int) -> web.Response:
     if outcome.receipt is None:
-        return create_json_response(outcome.progress, 202)
+        return create_json_response(outcome.progress, progress_status)
     return create_json_response(msgspec.Raw(outcome.receipt), 200 if outcome.is_retry else 201)

@@ -80,7 +80,8 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._tls_context = tls_context
         self._http_protocol = http_protocol
         self._oversized_head_response = oversized_head_response
-        self._client = ANONYMOUS
+        self.client = ANONYMOUS
+        """That of the latest request that the node has identified."""
         self._state = State.HEAD
         self._head = b""
         self._head_read_count = 0
@@ -100,7 +101,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         return self.expires_at != math.inf
 
     def get_account(self) -> CpuAccount:
-        return self._registry.scheduler.get_account(self._client)
+        return self._registry.scheduler.get_account(self.client)
 
     def start_handshake(self) -> None:
         self._registry.add_connection(self)
@@ -111,22 +112,22 @@ class PublicConnection(asyncio.BufferedProtocol):
         is_in_use = self._state is State.DISCARD or not self.is_idle
         if is_in_use and (now := time.monotonic()) < self.expires_at:
             with suppress(OSError):
-                self._registry.parked_since[os.dup(self._socket.fileno())] = now
+                self._registry.deferred_closes[os.dup(self._socket.fileno())] = now
         if self._transport is not None:
             self._transport.abort()
         else:
             with suppress(OSError):
                 self._socket.shutdown(socket.SHUT_RDWR)
 
-    def begin_request(self, client: str, body_length: int | None) -> None:
+    def begin_request(self, body_length: int | None) -> None:
         """`body_length` is None for a chunked body."""
         self.request_count += 1
         self.expires_at = math.inf
         self._remaining_body_bytes = math.inf if body_length is None else body_length
-        self.assign_client(client)
+        self._registry.assign_client(self, self.client)
 
     def assign_client(self, client: str) -> None:
-        self._client = client
+        self.client = client
         is_excess = not self._registry.has_connection_slot(client)
         self._registry.assign_client(self, client)
         account, handshake_seconds = self.get_account(), self._handshake.charged_seconds
@@ -156,7 +157,7 @@ class PublicConnection(asyncio.BufferedProtocol):
     def get_write_size(self) -> int:
         """Return how many bytes of a file to write at once. A stalled reader holds about 3 times
         as many."""
-        if self._registry.request_bulk_slot(self, self._client):
+        if self._registry.request_bulk_slot(self, self.client):
             return BULK_WRITE_BYTES
         self.get_account().charge(SMALL_WRITE_SECONDS)
         return TLS_RECORD_BYTES
@@ -205,7 +206,7 @@ class PublicConnection(asyncio.BufferedProtocol):
             if not is_head and account.has_deficit and self._replenishment is None:
                 self._replenishment = spawn_task(self._replenish_account(account))
             if state is State.BODY and byte_count > MAX_HEAD_BYTES:
-                self._registry.require_bulk_slot(self, self._client)
+                self._registry.require_bulk_slot(self, self.client)
         self._update_reading()
 
     @property

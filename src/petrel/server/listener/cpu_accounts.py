@@ -69,7 +69,7 @@ class CpuAccount:
 
 
 class CpuScheduler:
-    def __init__(self, get_free_response_bytes: Callable[[], int]) -> None:
+    def __init__(self, get_free_response_bytes: Callable[[], int] = lambda: 0) -> None:
         self.loop_load = LoopLoad()
         self._get_free_response_bytes = get_free_response_bytes
         self._accounts: dict[str, CpuAccount] = {}

@@ -1,4 +1,4 @@
-"""The TLS connections of one process, and which of them gives way when a bound is reached."""
+"""The TLS connections of one worker, and which of them gives way when a bound is reached."""
 
 import time
 from collections import OrderedDict
@@ -14,17 +14,17 @@ ANONYMOUS = ""
 # For handshakes that lead to no valid token. The others are refunded.
 HANDSHAKE_CPU_FRACTION = 0.15
 # Sites wait behind a flood of new connections, so a short one is served, not queued.
-HANDSHAKE_BURST_SECONDS = 3.0
-# Each holds up to 128 KiB. If all stall, their eviction still admits 680 handshakes per second.
-MIN_ANONYMOUS_LIMIT = 2048
+HANDSHAKE_BURST_SECONDS = 1.5
+# Each holds up to 128 KiB. If all stall, their eviction still admits 340 handshakes per second.
+MIN_ANONYMOUS_LIMIT = 1024
 # Two round trips of a slow link. A younger connection is never evicted for a new one.
 AUTHENTICATION_GRACE_SECONDS = 3.0
 # An upload or download, and a liveness probe or a retry.
 RESERVED_COUNT_PER_CLIENT = 2
-SHARED_COUNT = 128
+SHARED_COUNT = 64
 # A connection that moves bulk data buffers up to 1 MiB.
 RESERVED_BULK_COUNT_PER_CLIENT = 1
-SHARED_BULK_COUNT = 32
+SHARED_BULK_COUNT = 16
 MAX_SUSPECT_ADDRESS_COUNT = 16384
 
 
@@ -36,14 +36,14 @@ class Registered(Evictable, Protocol):
 
 
 class ConnectionRegistry:
-    """`count_own_sites` returns this node's share of the enrolled sites."""
+    """`count_own_sites` returns this worker's part of the enrolled sites."""
 
     def __init__(self, scheduler: CpuScheduler, count_own_sites: Callable[[], int]) -> None:
         self.scheduler = scheduler
         self._count_own_sites = count_own_sites
         self.handshake_time = TokenBucket(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
         self.connections: set[Registered] = set()
-        self.parked_since = OrderedDict[int, float]()
+        self.deferred_closes = OrderedDict[int, float]()
         """The unread descriptors of evicted connections that were in use, without TLS state.
 
         A reset would destroy an unread refusal, and bring the client back for another handshake.

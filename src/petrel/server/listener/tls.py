@@ -9,6 +9,8 @@ import asyncio
 import ssl
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, Protocol
 
 TLS_RECORD_BYTES = 2**14
@@ -16,6 +18,25 @@ TLS_RECORD_BYTES = 2**14
 MAX_BIO_BYTES = 4 * TLS_RECORD_BYTES
 
 Bytes = bytes | bytearray | memoryview
+
+
+@dataclass(frozen=True)
+class TlsIdentity:
+    """The public port's certificate chain and key. An empty `group` permits every key exchange."""
+
+    certificate_path: Path
+    key_path: Path
+    group: str
+
+    def create_context(self) -> ssl.SSLContext:
+        """Raises OSError for the files, and ValueError for the group."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        # The SDK resumes no session, and the tickets would lengthen every handshake.
+        context.num_tickets = 0
+        context.load_cert_chain(self.certificate_path, self.key_path)
+        if self.group:
+            context.set_ecdh_curve(self.group)
+        return context
 
 
 class TlsOwner(Protocol):

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import UTC, datetime
 
@@ -21,11 +21,10 @@ from petrel.server.scheduling.reports import (
     merge_reports,
     select_clock_offset,
 )
-from petrel.server.upload.session import MAX_SENDER_PAUSE_SECONDS, UploadSession
+from petrel.server.upload.messages import UploadActivity
+from petrel.server.upload.session import MAX_SENDER_PAUSE_SECONDS
 
 SAMPLE_INTERVAL_SECONDS = 0.25
-MAX_LOOP_LAG_SECONDS = 0.05
-"""With a longer lag, the event loop limits the uploads, and their sessions cannot measure that."""
 COORDINATOR_POLL_SECONDS = 1.0
 POLL_SECONDS = 5.0
 QUIET_POLL_FACTOR = 8
@@ -37,14 +36,13 @@ class ScheduleMonitor:
     def __init__(
         self,
         peers: Peers,
-        sessions: Mapping[str, UploadSession],
+        measure_activity: Callable[[], Awaitable[UploadActivity]],
         is_serving: Callable[[], bool],
     ) -> None:
         self._peers = peers
-        self._sessions = sessions
+        self._measure_activity = measure_activity
         self._is_serving = is_serving
         self._history = ServiceHistory()
-        self._overloaded_until = 0.0
         self._queue_delay = RecentMaximum(MAX_SENDER_PAUSE_SECONDS)
         self._reports: dict[int, ReceivedReport] = {}
         self._polled_at = -UNKNOWN_SECONDS
@@ -121,11 +119,8 @@ class ScheduleMonitor:
 
     async def _sample_service(self) -> None:
         while True:
-            due_at = time.monotonic() + SAMPLE_INTERVAL_SECONDS
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
             now = time.monotonic()
-            if now - due_at > MAX_LOOP_LAG_SECONDS:
-                self._overloaded_until = now + 4 * SAMPLE_INTERVAL_SECONDS
             if self._is_serving():
                 self._history.record_service(now)
             if self._is_poll_due(now):
@@ -136,21 +131,17 @@ class ScheduleMonitor:
         return ReceivedReport(report, time.monotonic())
 
     async def create_report(self, _: Empty) -> ScheduleReport:
+        activity = await self._measure_activity()
         now, history = time.monotonic(), self._history
         if is_serving := self._is_serving():
             history.record_service(now)
-        sessions = [
-            session
-            for session in self._sessions.values()
-            if not session.has_ended and session.is_active(now)
-        ]
-        delays = [session.get_wait_seconds(now) for session in sessions]
-        delay_seconds = max([self._queue_delay.get_value(now), *delays])
-        body_ages = [now - session.received_at for session in sessions if session.received_at]
         return ScheduleReport(
             time.time(),
             now - history.recovered_at if is_serving else None,
             history.outage_seconds,
-            UNKNOWN_SECONDS if sessions and now < self._overloaded_until else delay_seconds,
-            max(body_ages, default=None),
+            max(
+                self._queue_delay.get_value(now),
+                min(activity.max_wait_seconds or 0, UNKNOWN_SECONDS),
+            ),
+            None if activity.oldest_body_at is None else now - activity.oldest_body_at,
         )

@@ -1,4 +1,4 @@
-"""Continuing an upload from the stripes of an attempt whose gateway has stopped.
+"""Continuing an upload from the stripes of an attempt whose writer has stopped.
 
 The new gateway reads those stripes, restores the body's bytes from them, and processes these like
 bytes from the site. So it encrypts under its own key, writes to its own holders and hashes the
@@ -7,7 +7,7 @@ only the rest.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from petrel.protocol.errors import ApiError
 from petrel.server.fragments.reader import FragmentReader, SliceRead
@@ -17,41 +17,44 @@ from petrel.server.upload.body_reader import BodyReader
 CONCURRENT_STRIPE_COUNT = 4
 
 
+async def read_slices(
+    fragments: FragmentReader, predecessor: StoredUpload, shards: range
+) -> list[memoryview]:
+    """Return the slices of `shards`, or none if one is unreadable. Runs in the node."""
+    sizes = map(predecessor.layout.geometry.get_slice_size, shards)
+    reads = [
+        SliceRead(predecessor, shard_index, memoryview(bytearray(size)))
+        for shard_index, size in zip(shards, sizes, strict=True)
+    ]
+    try:
+        await fragments.read_remote_slices(reads, is_urgent=False)
+    except ApiError:
+        return []
+    return [read.plaintext for read in reads]
+
+
 async def restore_body(
-    fragments: FragmentReader, predecessor: StoredUpload, reader: BodyReader, offset: int
+    read_stripe: Callable[[range], Awaitable[list[memoryview]]],
+    stripe_size: int,
+    reader: BodyReader,
+    offset: int,
 ) -> AsyncIterator[bytes]:
     """Yield the body from `offset` up to the first unreadable stripe. Requires `can_restore`.
 
     The last shard is left to the site, so that only a request with the last byte saves an upload.
     """
-    layout = predecessor.layout
-
-    async def read_stripe(shard_indices: range) -> list[SliceRead]:
-        reads = [
-            SliceRead(predecessor, i, memoryview(bytearray(layout.geometry.get_slice_size(i))))
-            for i in shard_indices
-        ]
-        try:
-            await fragments.read_remote_slices(reads, is_urgent=False)
-        except ApiError:
-            return []
-        return reads
-
-    shards = range(layout.geometry.shard_count - 1)
-    first_shards = shards[
-        reader.next_shard_index - reader.next_shard_index % layout.data_fragment_count :
-    ]
-    stripes = [
-        shards[i : i + layout.data_fragment_count]
-        for i in first_shards[:: layout.data_fragment_count]
-    ]
+    shards = range(reader.shard_count - 1)
+    first_shards = shards[reader.next_shard_index - reader.next_shard_index % stripe_size :]
+    stripes = [shards[index : index + stripe_size] for index in first_shards[::stripe_size]]
     for start in range(0, len(stripes), CONCURRENT_STRIPE_COUNT):
         group = stripes[start : start + CONCURRENT_STRIPE_COUNT]
-        for reads in await asyncio.gather(*map(read_stripe, group)):
-            if not reads:
+        for stripe, slices in zip(
+            group, await asyncio.gather(*map(read_stripe, group)), strict=True
+        ):
+            if not slices:
                 return
-            for read in reads:
-                shard_offset, data = reader.restore_shard(read.slice_index, read.plaintext)
+            for shard_index, stored_slice in zip(stripe, slices, strict=True):
+                shard_offset, data = reader.restore_shard(shard_index, stored_slice)
                 if chunk := data[offset - shard_offset :]:
                     offset += len(chunk)
                     yield chunk

@@ -40,6 +40,10 @@ class BodyReader:
         )
 
     @property
+    def shard_count(self) -> int:
+        return self._geometry.shard_count
+
+    @property
     def buffered_size(self) -> int:
         return self._unread_size + sum(rows.nbytes for rows in self._cutter.slices)
 

@@ -4,19 +4,16 @@ from contextlib import suppress
 from tempfile import TemporaryFile
 
 import numpy as np
-from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from petrel.aggregation.vote_formats import Indices
-from petrel.metadata.epochs import Acknowledgements
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.teacher_files import build_labels_header
 from petrel.protocol.votes import Probabilities
 from petrel.server.concurrency import run_on_cpu, run_on_disk
-from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader
+from petrel.server.upload.messages import BodyDescription, StoragePlan, StoredBody
 from petrel.server.upload.pipeline import Pipeline, PipelineResources
 from petrel.server.upload.priority import Priority
 from petrel.storage.disk import translate_disk_errors
@@ -32,19 +29,12 @@ class ConvertingPipeline(Pipeline):
     """
 
     def __init__(
-        self,
-        resources: PipelineResources,
-        plan: RoundPlan,
-        sample_indices: Indices,
-        upload: StoredUpload,
-        source_reader: BodyReader,
-        vote_hasher: blake3,
-        mapping: CellMapping,
+        self, resources: PipelineResources, plan: StoragePlan, body: BodyDescription
     ) -> None:
-        reader = BodyReader(plan.geometry, "", None, source_reader.rounding_phase)
-        super().__init__(resources, plan, sample_indices, upload, reader, vote_hasher)
-        self._source_reader = source_reader
-        self._mapping = mapping
+        assert plan.mapping is not None
+        super().__init__(resources, plan, BodyDescription("", None, None))
+        self._source_reader = BodyReader(plan.body_geometry, body.media_type, body.length)
+        self._mapping = plan.mapping
         self._cipher = AESGCM(AESGCM.generate_key(256))
         self._block_sizes: list[int] = []
         with translate_disk_errors():
@@ -54,11 +44,10 @@ class ConvertingPipeline(Pipeline):
         self._source_reader.add_chunk(chunk)
         await self._store_blocks()
 
-    async def finish_body(self, priority: Priority) -> tuple[str, Acknowledgements]:
+    async def finish_body(self, priority: Priority) -> StoredBody:
         self._source_reader.finish_body()
         await self._store_blocks()
-        async with self._resources.conversion_slots:
-            await self._convert_body(priority)
+        await self._convert_body(priority)
         return await super().finish_body(priority)
 
     def close(self) -> None:

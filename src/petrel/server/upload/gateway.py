@@ -1,84 +1,339 @@
-"""The life of upload attempts on this node: registration, commit, resumption and expiry."""
+"""The decisions on this node's upload attempts: registration, holders, saving and expiry.
 
+The bytes of an attempt never pass through here. One byte worker writes them (`writer.py`).
+"""
+
+import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable
-from contextlib import asynccontextmanager
-from dataclasses import replace
-from datetime import UTC, datetime
-from typing import TypeVar
+from contextlib import AbstractAsyncContextManager, nullcontext
+from dataclasses import dataclass, field, replace
 
-import msgspec
 import structlog
 
-from petrel.aggregation import create_vote_hasher
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import attempts, records
 from petrel.metadata.attempts import AlreadySaved, UploadRequest
-from petrel.metadata.records import Attempt, ProxySet, Round, SavedUpload, Site
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.records import Attempt, ProxySet, Round, Site
+from petrel.metadata.rounds import get_limits, get_newest_round
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import (
     ApiError,
     ErrorCode,
+    ErrorRecord,
     NotDurableError,
-    OutcomeUnconfirmedError,
     StorageFullError,
 )
-from petrel.protocol.messages import PROXY_SET_HEADER, Receipt
+from petrel.protocol.messages import PROXY_SET_HEADER, UploadProgress
 from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE, get_max_body_size
 from petrel.protocol.votes import get_rounding_phase
-from petrel.server.blobs.receipts import Receipts, encrypt_receipt
-from petrel.server.cluster_keys import ClusterKeys
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import spawn_task
 from petrel.server.fragments.reader import FragmentReader
 from petrel.server.methods import UploadOutcome
+from petrel.server.processes.channel import WorkerLostError
 from petrel.server.proxy_sets import ProxySets
-from petrel.server.round_plans import RoundPlanner
-from petrel.server.upload.adoption import restore_body
+from petrel.server.round_plans import RoundPlanner, StoredUpload
+from petrel.server.upload.activity import ActivityMonitor
+from petrel.server.upload.adoption import read_slices
 from petrel.server.upload.attempt_budget import AttemptBudget
-from petrel.server.upload.body_reader import BodyReader
-from petrel.server.upload.conversion import ConvertingPipeline
-from petrel.server.upload.pipeline import Pipeline, PipelineResources
-from petrel.server.upload.session import BodyDescription, UploadSession
-from petrel.server.upload.states import Aborted, Storing, VerifyingRetry
+from petrel.server.upload.messages import AttemptPlan, BodyDescription, StoragePlan, UploadActivity
+from petrel.server.upload.saving import UploadSaver
+from petrel.server.upload.session import create_missing_upload_error
+from petrel.server.upload.writer import AttemptWriter
 from petrel.storage.encryption import Keyring
 
-Outcome = TypeVar("Outcome")
-
-# So many uploads begin at once, which lets slow senders start early. Each holds up to 1 MiB.
-MAX_UNQUEUED_SESSION_COUNT = 96
-
 logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class Registering:
+    """The transaction that makes the attempt live is pending, or its writer has yet to start."""
+
+    waiting_since: float
+
+
+@dataclass(frozen=True)
+class Storing:
+    """The attempt is live. It may adopt the stripes of `predecessor`."""
+
+    site_index: int
+    plan: StoragePlan
+    predecessor: StoredUpload | None
+
+
+class Saving:
+    """The body is complete, and only `save_upload` decides the outcome."""
+
+
+class Aborted:
+    """The body is only hashed, because the attempt that replaced this one may save the key."""
+
+
+@dataclass
+class LocalAttempt:
+    """In the state AlreadySaved, the body is only hashed, for comparison with the receipt."""
+
+    request: UploadRequest
+    body: BodyDescription
+    writer: AttemptWriter
+    state: Registering | Storing | AlreadySaved | Saving | Aborted
+    id: str = field(default_factory=lambda: secrets.token_hex(16))
 
 
 class Gateway:
     def __init__(
         self,
-        proxy_sets: ProxySets,
+        peers: Peers,
         store: MetadataStore,
-        receipts: Receipts,
+        proxy_sets: ProxySets,
         planner: RoundPlanner,
-        resources: PipelineResources,
         fragments: FragmentReader,
         keyring: Keyring,
-        keys: ClusterKeys,
         budget: AttemptBudget,
+        saver: UploadSaver,
     ) -> None:
-        self.sessions: dict[str, UploadSession] = {}
-        """By attempt ID, from before the attempt's registration until it is no longer live."""
-        self._proxy_sets = proxy_sets
+        self._peers = peers
         self._store = store
-        self._receipts = receipts
+        self._proxy_sets = proxy_sets
         self._planner = planner
-        self._resources = resources
         self._fragments = fragments
-        self._peers = resources.peers
         self._keyring = keyring
-        self._keys = keys
         self._budget = budget
+        self._saver = saver
+        self._attempts: dict[str, LocalAttempt] = {}
+        """By ID, from before the registration until the writer has ended the attempt."""
+        self._activity = ActivityMonitor(self._end_attempts_of)
+        self._conversion_lock = asyncio.Lock()
+        """A body of another proxy set is in memory as a whole while it is converted."""
 
-    def find_proxy_set(self, body: BodyDescription) -> ProxySet:
+    def has_attempts(self) -> bool:
+        return bool(self._attempts)
+
+    def count_waiting_uploads(self) -> int:
+        """Return the count of the last `measure_activity`."""
+        return self._activity.waiting_count if self._attempts else 0
+
+    async def measure_activity(self) -> UploadActivity:
+        """Poll the writers, which also makes them end their idle attempts."""
+        if not self._attempts:
+            return UploadActivity()
+        now, local_attempts = time.monotonic(), self._attempts.values()
+        states = [attempt.state for attempt in local_attempts]
+        return await self._activity.poll_writers(
+            {attempt.writer for attempt in local_attempts},
+            [now - state.waiting_since for state in states if isinstance(state, Registering)],
+            get_limits(self._store.snapshot).idle_timeout_seconds,
+        )
+
+    def get_writer(self, attempt_id: str) -> AttemptWriter:
+        """Raises UPLOAD_NOT_FOUND."""
+        return self._get_attempt(attempt_id).writer
+
+    async def start_upload(
+        self,
+        request: UploadRequest,
+        body: BodyDescription,
+        writer: AttemptWriter,
+        queue_seconds: float = 0,
+        previous_id: str | None = None,
+    ) -> UploadOutcome:
+        """Register an attempt for `writer`, unless the key has a receipt. Raises ApiError.
+
+        A resumable upload then gets that receipt at once. The attempt may adopt the stripes of the
+        attempt `previous_id`, if that declared the same body.
+        """
+        self._saver.check_keys()
+        max_body_size = get_max_body_size(*self._find_proxy_set(body).shape)
+        # A .npy body cannot be smaller than its cells, even if its length is unknown.
+        min_length = body.length or (0 if body.media_type in MAGIC_BY_MEDIA_TYPE else max_body_size)
+        if min_length > max_body_size:
+            raise ApiError(
+                ErrorCode.BODY_TOO_LARGE,
+                f"the body has {body.length} bytes; a float16 or float32 array of this proxy set "
+                f"has at most {max_body_size}",
+            )
+        self._budget.charge_start(request)
+        self._budget.check_attempt(request.site_name, min_length, None)
+        waiting_since = time.monotonic() - queue_seconds
+        attempt = LocalAttempt(request, body, writer, Registering(waiting_since))
+        self._attempts[attempt.id] = attempt
+        try:
+            state = await self._register_attempt(attempt, previous_id)
+            if isinstance(state, Storing):
+                self._budget.check_attempt(request.site_name, min_length, attempt.id)
+            elif body.is_resumable:
+                receipt = await self._saver.read_original_receipt(request, state, None)
+                await self.record_end(attempt.id, None)
+                return UploadOutcome(UploadProgress(attempt.id, 0, min_length), receipt, True)
+            plan = AttemptPlan(
+                attempt.id,
+                request.site_name,
+                body,
+                max_body_size if body.length is None else body.length,
+                time.monotonic() - waiting_since,
+                state.plan if isinstance(state, Storing) else None,
+            )
+            progress = await writer.start_attempt(plan)
+        except BaseException as error:
+            self.end_attempt(attempt.id)
+            await self.record_end(attempt.id, error.code if isinstance(error, ApiError) else None)
+            raise
+        attempt.state = state
+        return UploadOutcome(progress)
+
+    async def save_upload(self, attempt_id: str, sha256: str) -> tuple[bytes, bool]:
+        """Return the receipt of a complete body, and whether an earlier attempt created it."""
+        attempt = self._get_attempt(attempt_id)
+        request, state, attempt.state = attempt.request, attempt.state, Saving()
+        outcome: bytes | AlreadySaved
+        match state:
+            case Storing():
+                outcome = await self._commit_upload(attempt, state, sha256)
+            case AlreadySaved():
+                outcome = state
+            case _:
+                outcome = await self._saver.resolve_aborted_attempt(request)
+        if isinstance(outcome, AlreadySaved):
+            return await self._saver.read_original_receipt(request, outcome, sha256), True
+        logger.info("upload saved", site=request.site_name, round=request.round_number)
+        return outcome, False
+
+    async def read_adoptable_slices(self, attempt_id: str, shards: range) -> list[memoryview]:
+        """Return the predecessor's slices of `shards`, or none if one is unreadable."""
+        state = self._get_attempt(attempt_id).state
+        if not isinstance(state, Storing) or state.predecessor is None:
+            return []
+        return await read_slices(self._fragments, state.predecessor, shards)
+
+    async def suspend_holder(self, node_index: int) -> None:
+        self._peers.suspend_node(node_index)
+
+    def end_attempt(self, attempt_id: str, error: ApiError | None = None) -> None:
+        """Have the writer end the attempt after its current chunk, and refuse the next one."""
+        if attempt := self._attempts.get(attempt_id):
+            record = None if error is None else ErrorRecord.from_error(error)
+            spawn_task(attempt.writer.end_attempt(attempt_id, record))
+
+    async def record_end(self, attempt_id: str, cause: ErrorCode | None) -> None:
+        """Forget an attempt that has no writer any more. `expire_attempts` then aborts it."""
+        if (attempt := self._attempts.pop(attempt_id, None)) and cause is not None:
+            self._budget.record_failure(attempt.request, attempt_id, cause)
+
+    async def expire_attempts(self) -> None:
+        """Stop the writing of attempts that are not live, and abort live ones without a writer."""
+        storing = [a for a in self._attempts.values() if isinstance(a.state, Storing)]
+        # A read includes the registration of `storing`. The aborts below are conditional.
+        snapshot = self._store.snapshot
+        live_attempts = self._list_live_attempts(snapshot)
+        if any(attempt.id not in live_attempts for attempt in storing):
+            snapshot = await self._store.read_snapshot()
+            live_attempts = self._list_live_attempts(snapshot)
+        for attempt in storing:
+            if attempt.id not in live_attempts:
+                await self._stop_attempt(snapshot, attempt)
+        round_number = get_newest_round(snapshot).number
+        for attempt_id in live_attempts.keys() - self._attempts.keys():
+            await self._store.run_transaction(
+                attempts.abort_attempt, round_number, live_attempts[attempt_id], attempt_id
+            )
+
+    def _get_attempt(self, attempt_id: str) -> LocalAttempt:
+        if (attempt := self._attempts.get(attempt_id)) is None:
+            raise create_missing_upload_error()
+        return attempt
+
+    def _list_live_attempts(self, snapshot: Snapshot) -> dict[str, str]:
+        """Return the site of each live attempt of this node, by the attempt's ID."""
+        table = records.ATTEMPTS.select_round(get_newest_round(snapshot).number)
+        return {
+            attempt.id: site_name
+            for site_name, live_attempts in snapshot.get_all(table).items()
+            for attempt in live_attempts
+            if attempt.gateway_index == self._peers.node_index
+        }
+
+    async def _stop_attempt(self, snapshot: Snapshot, attempt: LocalAttempt) -> None:
+        """`snapshot` must show that the attempt is no longer live."""
+        refusal = None
+        try:
+            attempts.check_request(snapshot, attempt.request)
+        except ApiError as error:
+            if not await self._saver.find_archived_upload(attempt.request):
+                refusal = error
+        if isinstance(attempt.state, Storing):
+            attempt.state = Aborted()
+            if refusal or attempt.body.is_resumable:
+                self.end_attempt(attempt.id, refusal)
+            else:
+                spawn_task(attempt.writer.stop_storing(attempt.id))
+
+    async def _end_attempts_of(self, lost_writer: AttemptWriter) -> None:
+        for attempt in list(self._attempts.values()):
+            if attempt.writer is lost_writer:
+                await self.record_end(attempt.id, WorkerLostError.code)
+
+    async def _register_attempt(
+        self, attempt: LocalAttempt, previous_id: str | None
+    ) -> Storing | AlreadySaved:
+        request = attempt.request
+        holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
+        body_digest = self._compute_body_digest(request, attempt.body)
+        record = Attempt(attempt.id, self._peers.node_index, holders, body_digest)
+        admission = await self._saver.decide_unless_saved(
+            request,
+            self._store.run_optimistic_transaction(attempts.register_attempt, request, record),
+        )
+        if isinstance(admission, AlreadySaved):
+            return admission
+        round_, site = admission
+        self._check_holders(holders, round_.membership)
+        plan = await self._plan_storage(attempt.body, round_, site, record)
+        previous = attempts.find_predecessor(self._store.snapshot, request, record, previous_id)
+        if previous is None:
+            return Storing(site.index, plan, None)
+        predecessor = self._planner.describe_attempt(round_, site.index, previous)
+        plan = replace(plan, adoptable_stripe_size=predecessor.layout.data_fragment_count)
+        return Storing(site.index, plan, predecessor)
+
+    async def _plan_storage(
+        self, body: BodyDescription, round_: Round, site: Site, attempt: Attempt
+    ) -> StoragePlan:
+        plan, proxy_set = self._planner.get_plan(round_), self._find_proxy_set(body)
+        image_count, finding_count = proxy_set.shape
+        mapping = None
+        if proxy_set.id != plan.proxy_set.id:
+            mapping = await self._proxy_sets.load_mapping(proxy_set, plan.proxy_set)
+        return StoragePlan(
+            self._planner.describe_attempt(round_, site.index, attempt),
+            self._keyring.get_secret(round_.number),
+            await self._planner.load_sample_indices(round_),
+            plan.reference_labels.image_indices if plan.reference_labels else None,
+            replace(plan.geometry, image_count=image_count, finding_count=finding_count),
+            get_rounding_phase(site.index),
+            mapping,
+        )
+
+    async def _commit_upload(
+        self, attempt: LocalAttempt, state: Storing, sha256: str
+    ) -> bytes | AlreadySaved:
+        request = attempt.request
+        lock: AbstractAsyncContextManager[None] = nullcontext()
+        try:
+            async with lock if state.plan.mapping is None else self._conversion_lock:
+                body = await attempt.writer.finish_body(attempt.id)
+            proxy_set_id = self._find_proxy_set(attempt.body).id
+            return await self._saver.commit_upload(
+                request, state.site_index, proxy_set_id, sha256, state.plan.upload, body
+            )
+        except NotDurableError:
+            snapshot = await self._store.read_snapshot()
+            if attempt.id in attempts.list_needed_attempts(snapshot, request.round_number):
+                raise
+            return await self._saver.resolve_aborted_attempt(request)
+
+    def _find_proxy_set(self, body: BodyDescription) -> ProxySet:
         """Raises PROXY_SET_MISMATCH."""
         current = self._proxy_sets.get_current_set()
         if body.proxy_set_id is None:
@@ -90,205 +345,12 @@ class Gateway:
             )
         return proxy_set
 
-    async def start_upload(
-        self, request: UploadRequest, body: BodyDescription, previous_id: str | None = None
-    ) -> UploadSession:
-        """Register an attempt, unless the idempotency key has a receipt. Raises ApiError.
-
-        It may adopt the stripes of the attempt `previous_id`, if that declared the same body.
-        """
-        self._keys.require_current_keys()
-        max_body_size = get_max_body_size(*self.find_proxy_set(body).shape)
-        if body.length is not None and body.length > max_body_size:
-            raise ApiError(
-                ErrorCode.BODY_TOO_LARGE,
-                f"the body has {body.length} bytes; a float16 or float32 array of this proxy set "
-                f"has at most {max_body_size}",
-            )
-        # A .npy body cannot be smaller than its cells, even if its length is unknown.
-        min_length = body.length or (0 if body.media_type in MAGIC_BY_MEDIA_TYPE else max_body_size)
-        self._budget.charge_start(request)
-        self._budget.check_attempt(request.site_name, min_length, None)
-        session = UploadSession(secrets.token_hex(16), request, body, max_body_size)
-        self.sessions[session.attempt_id] = session
-        holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
-        body_digest = self._compute_body_digest(request, body)
-        attempt = Attempt(session.attempt_id, self._peers.node_index, holders, body_digest)
-        async with self._continue_at(session, 0):
-            admission = await self._decide_unless_saved(
-                request,
-                self._store.run_optimistic_transaction(attempts.register_attempt, request, attempt),
-            )
-            if isinstance(admission, AlreadySaved):
-                session.change_state(VerifyingRetry(admission.round_number))
-            else:
-                await self._start_storing(session, attempt, previous_id, *admission)
-                self._budget.check_attempt(request.site_name, min_length, attempt.id)
-        return session
-
-    async def admit_body(self, attempt_id: str) -> None:
-        """Precedes the first read of a body, which waits in its socket under overload."""
-        session = self.sessions.get(attempt_id)
-        if session and session.offset == 0 and len(self.sessions) > MAX_UNQUEUED_SESSION_COUNT:
-            await session.wait_for_admission()
-
-    async def append_chunk(
-        self,
-        session: UploadSession,
-        offset: int,
-        chunk: bytes,
-        is_last: bool,
-        may_advance: bool = False,
-    ) -> UploadOutcome:
-        """Take the bytes at `offset`; after the last ones, return the receipt. Raises ApiError.
-
-        With `may_advance`, adopted stripes may move the offset past the chunk.
-        """
-        async with self._continue_at(session, offset):
-            await self._abort_if_round_closed(session)
-            await session.add_chunk(chunk)
-            if not is_last:
-                if may_advance:
-                    await self._adopt_stripes(session)
-                return UploadOutcome(session.get_progress())
-            receipt, is_retry = await self._save_upload(session)
-            session.end()
-            return UploadOutcome(session.get_progress(), receipt, is_retry)
-
-    async def expire_attempts(self) -> None:
-        """End sessions that are idle or no longer live, and abort attempts without a session."""
-        sessions = [session for session in self.sessions.values() if not session.is_busy]
-        # A read includes the registration of `sessions`. The aborts below are conditional.
-        snapshot = self._store.snapshot
-        if not all(_is_live(snapshot, session) for session in sessions):
-            snapshot = await self._store.read_snapshot()
-        round_ = get_newest_round(snapshot)
-        site_by_attempt = {
-            attempt.id: site_name
-            for site_name, live in snapshot.get_all(
-                records.ATTEMPTS.select_round(round_.number)
-            ).items()
-            for attempt in live
-            if attempt.gateway_index == self._peers.node_index
-        }
-        idle_since = time.monotonic() - round_.settings.limits.idle_timeout_seconds
-        for session in sessions:
-            if session.is_busy:
-                continue
-            if session.active_at < idle_since:
-                session.end()
-            elif session.attempt_id not in site_by_attempt:
-                if session.is_storing:
-                    session.change_state(Aborted())
-                try:
-                    attempts.check_request(snapshot, session.request)
-                except ApiError as error:
-                    name, key = session.request.site_name, session.request.idempotency_key
-                    is_saved = await self._receipts.find_saved_round(name, key) is not None
-                    if not is_saved and not session.is_busy:
-                        session.end(error)
-            if not session.is_storing:
-                self.sessions.pop(session.attempt_id, None)
-        for attempt_id in site_by_attempt.keys() - self.sessions.keys():
-            await self._store.run_transaction(
-                attempts.abort_attempt, round_.number, site_by_attempt[attempt_id], attempt_id
-            )
-
-    @asynccontextmanager
-    async def _continue_at(self, session: UploadSession, offset: int) -> AsyncIterator[None]:
-        async with session.continue_at(offset):
-            try:
-                yield
-            except ApiError as error:
-                self._budget.record_failure(session.request, session.attempt_id, error.code)
-                raise
-
-    async def _decide_unless_saved(
-        self, request: UploadRequest, decision: Awaitable[Outcome]
-    ) -> Outcome | AlreadySaved:
-        """Return or raise the outcome of `decision`, unless the key has an archived receipt.
-
-        The index is searched last, so it has every round that left etcd before the decision.
-        """
-        outcome: Outcome | ApiError
-        try:
-            outcome = await decision
-        except ApiError as error:
-            outcome = error
-        name, key = request.site_name, request.idempotency_key
-        if saved_round := await self._receipts.find_saved_round(name, key):
-            return AlreadySaved(saved_round)
-        if isinstance(outcome, ApiError):
-            raise outcome
-        return outcome
-
-    async def _resolve_aborted_attempt(self, request: UploadRequest) -> AlreadySaved:
-        async def resolve_in_etcd() -> AlreadySaved:
-            return attempts.resolve_aborted_attempt(await self._store.read_snapshot(), request)
-
-        return await self._decide_unless_saved(request, resolve_in_etcd())
-
-    async def _start_storing(
-        self,
-        session: UploadSession,
-        attempt: Attempt,
-        previous_id: str | None,
-        round_: Round,
-        site: Site,
-    ) -> None:
-        self._check_holders(attempt.holders, round_.membership)
-        pipeline = await self._create_pipeline(session.body, round_, site, attempt)
-        previous = attempts.find_predecessor(
-            self._store.snapshot, session.request, attempt, previous_id
-        )
-        predecessor = (
-            self._planner.describe_attempt(round_, site.index, previous) if previous else None
-        )
-        session.change_state(Storing(site.index, pipeline, predecessor))
-
-    async def _create_pipeline(
-        self, body: BodyDescription, round_: Round, site: Site, attempt: Attempt
-    ) -> Pipeline:
-        plan, proxy_set = self._planner.get_plan(round_), self.find_proxy_set(body)
-        image_count, finding_count = proxy_set.shape
-        geometry = replace(plan.geometry, image_count=image_count, finding_count=finding_count)
-        arguments = (
-            self._resources,
-            plan,
-            await self._planner.load_sample_indices(round_),
-            self._planner.describe_attempt(round_, site.index, attempt),
-            BodyReader(geometry, body.media_type, body.length, get_rounding_phase(site.index)),
-            create_vote_hasher(self._keyring.get_secret(round_.number)),
-        )
-        if proxy_set.id == plan.proxy_set.id:
-            return Pipeline(*arguments)
-        mapping = await self._proxy_sets.load_mapping(proxy_set, plan.proxy_set)
-        return ConvertingPipeline(*arguments, mapping)
-
     def _compute_body_digest(self, request: UploadRequest, body: BodyDescription) -> str | None:
         """Without a declared SHA-256, nothing would verify adopted bytes."""
         if body.sha256 is None:
             return None
         declaration = f"{request.key_digest}/{body.sha256}/{body.length}/{body.media_type}"
         return self._keyring.compute_digest("body", declaration)[:16].hex()
-
-    async def _abort_if_round_closed(self, session: UploadSession) -> None:
-        """Under overload a session is always busy, so `expire_attempts` never ends it."""
-        round_ = self._store.snapshot.get(records.ROUNDS, session.request.round_number)
-        if session.is_storing and round_ is not None and not round_.is_open:
-            session.change_state(Aborted())
-            await self._resolve_aborted_attempt(session.request)
-
-    async def _adopt_stripes(self, session: UploadSession) -> None:
-        state = session.state
-        if isinstance(state, Storing) and state.predecessor and state.pipeline.reader.can_restore:
-            session.change_state(replace(state, predecessor=None))
-            offset, reader = session.offset, state.pipeline.reader
-            async for chunk in restore_body(self._fragments, state.predecessor, reader, offset):
-                await session.add_chunk(chunk)
-            logger.info(
-                "stripes adopted", site=session.request.site_name, size=session.offset - offset
-            )
 
     def _select_holders(self, membership: Membership) -> tuple[int, ...]:
         """Return the writable members, without the suspended ones if the others suffice."""
@@ -307,85 +369,3 @@ class Gateway:
             raise error_type(
                 f"{len(holders)} nodes can store data, and an upload needs {membership.copy_count}"
             )
-
-    async def _save_upload(self, session: UploadSession) -> tuple[bytes, bool]:
-        """Return the receipt, and whether an earlier attempt created it."""
-        request, sha256 = session.request, session.verify_digest()
-        match session.state:
-            case Storing() as storing:
-                outcome = await self._commit_upload(session, storing, sha256)
-            case VerifyingRetry(saved_round):
-                outcome = AlreadySaved(saved_round)
-            case _:
-                outcome = await self._resolve_aborted_attempt(request)
-        if isinstance(outcome, bytes):
-            logger.info("upload saved", site=request.site_name, round=request.round_number)
-            return outcome, False
-        receipt = await self._receipts.get_receipt(request.site_name, outcome.round_number)
-        if msgspec.json.decode(receipt.document, type=Receipt).sha256 != sha256:
-            raise ApiError(
-                ErrorCode.IDEMPOTENCY_KEY_REUSED,
-                f"this idempotency key saved a different body in round {outcome.round_number}",
-            )
-        return receipt.encode_for_retry(), True
-
-    async def _commit_upload(
-        self, session: UploadSession, storing: Storing, sha256: str
-    ) -> bytes | AlreadySaved:
-        request, layout = session.request, storing.pipeline.layout
-        try:
-            vote_digest, acknowledgements = await storing.pipeline.finish_body(session.priority)
-        except NotDurableError:
-            snapshot = await self._store.read_snapshot()
-            if session.attempt_id in attempts.list_needed_attempts(snapshot, request.round_number):
-                raise
-            return await self._resolve_aborted_attempt(request)
-        # The receipt counts only if its round is still the open one.
-        proxy_set, current = self.find_proxy_set(session.body), self._proxy_sets.get_current_set()
-        unsigned = Receipt(
-            request.site_name,
-            request.round_number,
-            request.idempotency_key,
-            proxy_set.id,
-            sha256,
-            datetime.now(UTC),
-            None if current.id == proxy_set.id else current.id,
-        )
-        document = msgspec.json.encode(self._keys.sign_document(unsigned))
-        upload = SavedUpload(
-            encrypt_receipt(self._keyring, document),
-            request.key_digest,
-            unsigned.saved_at,
-            storing.site_index,
-            session.attempt_id,
-            list(layout.holders),
-            layout.data_fragment_count,
-            vote_digest,
-        )
-        try:
-            earlier = await self._store.run_optimistic_transaction(
-                attempts.commit_attempt, request, upload, acknowledgements, layout.is_durable
-            )
-        except OutcomeUnconfirmedError:
-            raise
-        except ApiError:
-            if archived := await self._find_archived_upload(request):
-                return archived
-            raise
-        return earlier or document
-
-    async def _find_archived_upload(self, request: UploadRequest) -> AlreadySaved | None:
-        """A refused commit may repeat one that succeeded in a round that has since left etcd."""
-        try:
-            number = await self._receipts.find_saved_round(
-                request.site_name, request.idempotency_key
-            )
-        except ApiError as error:
-            raise OutcomeUnconfirmedError(f"{error.detail}; repeat the same request") from error
-        return None if number is None else AlreadySaved(number)
-
-
-def _is_live(snapshot: Snapshot, session: UploadSession) -> bool:
-    table = records.ATTEMPTS.select_round(get_newest_round(snapshot).number)
-    live_attempts = snapshot.get(table, session.request.site_name) or []
-    return any(attempt.id == session.attempt_id for attempt in live_attempts)

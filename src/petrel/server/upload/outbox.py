@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Iterable
+from functools import partial
 from typing import NamedTuple
 
-from petrel.protocol.errors import ApiError, ErrorRecord
+from petrel.protocol.errors import ApiError, ErrorRecord, UnavailableError
 from petrel.rpc.batch_queue import BatchQueue
-from petrel.rpc.peers import Peers
+from petrel.rpc.client import PeerClient, PeerTimeoutError
 from petrel.server import methods
 from petrel.storage.fragment_store import AttemptKey, Extent
 
@@ -20,7 +21,7 @@ class _Write(NamedTuple):
 
 
 class Outbox:
-    def __init__(self, peers: Peers, node_index: int) -> None:
+    def __init__(self, peers: PeerClient, node_index: int) -> None:
         self._peers = peers
         self._node_index = node_index
         self._queue = BatchQueue[_Write, None](
@@ -36,8 +37,16 @@ class Outbox:
     async def _send_batch(self, batch: list[_Write]) -> list[Exception | None]:
         request = [(write.name, extent) for write in batch for extent, _ in write.fragments]
         payload = [fragment for write in batch for _, fragment in write.fragments]
+        send = partial(
+            self._peers.call, self._node_index, methods.WRITE_FRAGMENTS, request, payload
+        )
         try:
-            await self._peers.call(self._node_index, methods.WRITE_FRAGMENTS, request, payload)
+            try:
+                await send()
+            except PeerTimeoutError:
+                raise
+            except UnavailableError:
+                await send()  # A new connection reaches another worker, if the holder's has ended.
         except ApiError as error:
             # The original's traceback would keep the batch's fragments in memory.
             return [ErrorRecord.from_error(error).create_error()] * len(batch)
@@ -57,7 +66,7 @@ def _get_batch_size(writes: Iterable[_Write]) -> int:
 class Outboxes(dict[int, Outbox]):
     """By node ID, created on first use."""
 
-    def __init__(self, peers: Peers) -> None:
+    def __init__(self, peers: PeerClient) -> None:
         self._peers = peers
 
     def __missing__(self, node_index: int) -> Outbox:

@@ -1,4 +1,4 @@
-"""One attempt's data path, body -> slices -> stripes -> holders, within the node's budgets."""
+"""One attempt's data path, body -> slices -> stripes -> holders, within a worker's budgets."""
 
 import asyncio
 from collections import deque
@@ -6,17 +6,13 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-from blake3 import blake3
-
-from petrel.aggregation.vote_formats import Indices
-from petrel.metadata.epochs import Acknowledgements
-from petrel.rpc.peers import Peers
+from petrel.rpc.client import PeerClient
 from petrel.rpc.tasks import spawn_task
 from petrel.server.batch_executor import BatchExecutor
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.resources import ResourceBudget
-from petrel.server.round_plans import RoundPlan, StoredUpload
 from petrel.server.upload.body_reader import BodyReader
+from petrel.server.upload.messages import BodyDescription, StoragePlan, StoredBody
 from petrel.server.upload.outbox import Outboxes
 from petrel.server.upload.priority import ADMISSION_PRIORITY, Priority, PrioritySemaphore
 from petrel.server.upload.stripe_encoder import StripeEncoder
@@ -36,23 +32,28 @@ STEP_SHARD_COUNT = 8
 
 
 class PipelineResources:
-    """What the pipelines of one node share.
+    """What the pipelines of one worker share.
 
     An upload holds `input_slots` and `transfer_slots` only for bytes that have arrived, so a
     stalled sender holds neither. It keeps its input slots while it waits for transfer slots, so
     slow holders stop the input, instead of leaving a batch of every upload waiting.
     """
 
-    def __init__(self, peers: Peers, budget: ResourceBudget, temporary_directory: Path) -> None:
+    def __init__(
+        self,
+        peers: PeerClient,
+        budget: ResourceBudget,
+        temporary_directory: Path,
+        suspend_holder: Callable[[int], None],
+    ) -> None:
         self.peers = peers
         self.temporary_directory = temporary_directory
+        self.suspend_holder = suspend_holder
         self.outboxes = Outboxes(peers)
-        self.executor = BatchExecutor[Any](run_on_cpu, max(1, budget.core_count - 2))
-        self.free_buffer_bytes = budget.buffer_bytes
+        self.executor = BatchExecutor[Any](run_on_cpu, 1)
+        self.free_buffer_bytes = budget.buffer_bytes // budget.byte_worker_count
         self.input_slots = PrioritySemaphore(INPUT_BYTES_PER_ITERATION)
-        self.transfer_slots = PrioritySemaphore(budget.transfer_bytes)
-        self.conversion_slots = asyncio.Semaphore(1)
-        """A ConvertingPipeline holds a slot while its whole body is in memory."""
+        self.transfer_slots = PrioritySemaphore(budget.transfer_bytes // budget.byte_worker_count)
 
     @property
     def waiting_count(self) -> int:
@@ -63,21 +64,16 @@ class Pipeline:
     """Calls must not overlap. After an ApiError, only `close` may be called."""
 
     def __init__(
-        self,
-        resources: PipelineResources,
-        plan: RoundPlan,
-        sample_indices: Indices,
-        upload: StoredUpload,
-        reader: BodyReader,
-        vote_hasher: blake3,
+        self, resources: PipelineResources, plan: StoragePlan, body: BodyDescription
     ) -> None:
-        self.layout = upload.layout
-        self.reader = reader
-        self._resources = resources
-        self._encoder = StripeEncoder(
-            plan, sample_indices, upload, vote_hasher, resources.temporary_directory
+        self.reader = BodyReader(
+            plan.upload.layout.geometry, body.media_type, body.length, plan.rounding_phase
         )
-        self._writer = StripeWriter(resources.peers, resources.outboxes, upload)
+        self._resources = resources
+        self._encoder = StripeEncoder(plan, resources.temporary_directory)
+        self._writer = StripeWriter(
+            resources.peers, resources.outboxes, plan.upload, resources.suspend_holder
+        )
         self._transfers: deque[asyncio.Task[None]] = deque()
         self._charged_bytes = 0
 
@@ -95,12 +91,12 @@ class Pipeline:
         finally:
             asyncio.get_running_loop().call_soon(slots.release, len(chunk))
 
-    async def finish_body(self, priority: Priority) -> tuple[str, Acknowledgements]:
-        """Return the digest of the votes once the upload is durable."""
+    async def finish_body(self, priority: Priority) -> StoredBody:
+        """Return once enough holders have written their fragments."""
         self.reader.finish_body()
         await self._process_buffered_shards(priority)
         await self._wait_for_transfers(0)
-        return self._encoder.vote_hasher.hexdigest(), await self._writer.sync_holders()
+        return StoredBody(self._encoder.vote_hasher.hexdigest(), frozenset(self._writer.holders))
 
     def close(self) -> None:
         self._charge_buffer(0)
@@ -121,7 +117,7 @@ class Pipeline:
             self._encoder.add_shard(shard_index, self.reader.read_shard())
 
     async def _limit_memory(self) -> None:
-        """Precedes each wait. Past the node's budget, the batch waits on disk."""
+        """Precedes each wait. Past the worker's budget, the batch waits on disk."""
         self._charge_buffer(self._encoder.memory_bytes + self.reader.buffered_size)
         if self._resources.free_buffer_bytes < 0 and self._encoder.memory_bytes:
             await self._resources.executor.submit_step(self._encoder.spill_batch)

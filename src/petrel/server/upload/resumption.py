@@ -1,7 +1,5 @@
 """Routing the requests of a resumable upload to the one process that writes its attempt."""
 
-from msgspec.structs import replace
-
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.protocol.errors import OutcomeUnconfirmedError, UnavailableError
@@ -9,6 +7,7 @@ from petrel.rpc.connection import Payload
 from petrel.rpc.peers import Peers
 from petrel.server import methods
 from petrel.server.methods import ResumeRequest, UploadOutcome
+from petrel.server.processes.channel import WorkerLostError
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.session import create_missing_upload_error
 from petrel.storage.encryption import Keyring
@@ -50,13 +49,10 @@ class ResumeRouter:
         return await self._resume_locally(request, chunk), ()
 
     async def _resume_locally(self, request: ResumeRequest, chunk: bytes) -> UploadOutcome:
-        session = self._gateway.sessions.get(request.upload_id)
-        if session is None or session.request.site_name != request.site_name or session.has_ended:
-            raise create_missing_upload_error()
-        if request.offset is None:
-            return UploadOutcome(replace(session.get_progress(), is_busy=session.is_busy))
-        session.track_content(request.content_id, request.is_content_complete)
-        is_last = request.offset + len(chunk) == session.body.length
-        return await self._gateway.append_chunk(
-            session, request.offset, chunk, is_last, may_advance=request.is_content_complete
-        )
+        try:
+            return await self._gateway.get_writer(request.upload_id).resume_upload(request, chunk)
+        except WorkerLostError as error:
+            if request.offset is None:
+                raise create_missing_upload_error() from error
+            # The writer may have received the last bytes, and the commit may have begun.
+            raise OutcomeUnconfirmedError(error.detail) from error

@@ -4,11 +4,11 @@ from pathlib import Path
 from tempfile import SpooledTemporaryFile
 
 import numpy as np
-from blake3 import blake3
 
+from petrel.aggregation import create_vote_hasher
 from petrel.aggregation.vote_formats import Indices
 from petrel.protocol.votes import Rows
-from petrel.server.round_plans import RoundPlan, StoredUpload
+from petrel.server.upload.messages import StoragePlan
 from petrel.storage.disk import translate_disk_errors
 from petrel.storage.layout import Stripe
 
@@ -22,18 +22,11 @@ EncodedStripe = tuple[Stripe, list[bytes]]
 class StripeEncoder:
     """A batch is a few consecutive stripes. Its slices are in memory until `spill_batch`."""
 
-    def __init__(
-        self,
-        plan: RoundPlan,
-        sample_indices: Indices,
-        upload: StoredUpload,
-        vote_hasher: blake3,
-        temporary_directory: Path,
-    ) -> None:
-        self.vote_hasher = vote_hasher
+    def __init__(self, plan: StoragePlan, temporary_directory: Path) -> None:
+        self.vote_hasher = create_vote_hasher(plan.round_secret)
         self._plan = plan
-        self._sample_indices = sample_indices
-        self._upload = upload
+        self._upload = upload = plan.upload
+        self._geometry = upload.layout.geometry
         self._temporary_directory = temporary_directory
         self._sample_parts: list[Rows] = []
         self._reference_parts: list[Rows] = []
@@ -56,13 +49,13 @@ class StripeEncoder:
 
     def add_shard(self, shard_index: int, rows: Rows) -> None:
         """Take the shards in order, while the batch is not complete."""
-        layout, geometry = self._upload.layout, self._plan.geometry
+        layout, geometry = self._upload.layout, self._geometry
         plaintext = rows.reshape(-1).data
         self.vote_hasher.update(plaintext)
         images = geometry.get_image_range(shard_index)
-        self._sample_parts += self._extract_votes(rows, images, self._sample_indices)
-        if labels := self._plan.reference_labels:
-            self._reference_parts += self._extract_votes(rows, images, labels.image_indices)
+        self._sample_parts += self._extract_votes(rows, images, self._plan.sample_indices)
+        if (reference_indices := self._plan.reference_indices) is not None:
+            self._reference_parts += self._extract_votes(rows, images, reference_indices)
         stripe, position = layout.locate_slice(shard_index)
         if position == 0:
             self._stripes.append(stripe)
@@ -98,9 +91,9 @@ class StripeEncoder:
         self._pending_size = 0
 
     def _encode_sample(self) -> EncodedStripe:
-        slice_index = self._plan.geometry.sample_slice_index
+        slice_index = self._geometry.sample_slice_index
         stripe, _ = self._upload.layout.locate_slice(slice_index)
-        vote_format = self._plan.geometry.vote_format
+        vote_format = self._geometry.vote_format
         sample = vote_format.build_sample(self._sample_parts)
         if self._reference_parts:
             reference = vote_format.build_sample(self._reference_parts, like=sample)
@@ -112,6 +105,4 @@ class StripeEncoder:
         """Return the shard's part of a sample of `indices`, if it has one."""
         start, stop = indices.searchsorted((images.start, images.stop))
         offsets = indices[start:stop] - images.start
-        return (
-            [self._plan.geometry.vote_format.extract_votes(rows, offsets)] if len(offsets) else []
-        )
+        return [self._geometry.vote_format.extract_votes(rows, offsets)] if len(offsets) else []

@@ -29,7 +29,6 @@ from petrel.server.http.openapi import Content
 from petrel.server.http.operator.actions import OperatorActions, operator_route
 from petrel.server.http.operator.findings import seal_reference_labels
 from petrel.server.http.routes import route
-from petrel.server.http.uploads import read_chunk
 from petrel.server.proxy_set_successors import Successor, SuccessorPlanner
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
@@ -61,7 +60,7 @@ class ProxySetUpdateHandlers:
                 f"expected a Content-Length of at most {MAX_IMAGE_ID_FILE_BYTES}",
             )
         writer, is_terminated = await run_on_disk(self.blobs.store.create_writer), False
-        while chunk := await read_chunk(request, self.store.snapshot):
+        while chunk := await request.content.readany():
             await run_on_disk(writer.append, chunk)
             is_terminated = chunk.endswith(b"\n")
         if not is_terminated:

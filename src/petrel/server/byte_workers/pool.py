@@ -1,0 +1,149 @@
+"""The node's side of its byte workers: starting them, and choosing one for each socket or sync."""
+
+import asyncio
+import socket
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar, cast
+
+from petrel.rpc.channel import Channel as PeerChannel
+from petrel.rpc.tasks import spawn_task
+from petrel.server.byte_workers.worker import ByteWorker, NodeServices, NodeView, WorkerConfig
+from petrel.server.fragments.files import FragmentFiles
+from petrel.server.http.frontend.server import Frontend
+from petrel.server.listener.acceptor import AcceptedSocket
+from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
+from petrel.server.processes.launcher import Launcher
+from petrel.server.processes.remote import RemoteObject
+from petrel.server.processes.supervisor import WorkerProcess
+from petrel.server.upload.writer import AttemptWriter
+from petrel.storage.fragment_store import AttemptKey, Extent
+
+Result = TypeVar("Result")
+
+START_TIMEOUT_SECONDS = 10.0
+STOP_TIMEOUT_SECONDS = 2.0
+
+
+class ByteWorkerPool:
+    def __init__(self, launcher: Launcher, config: WorkerConfig) -> None:
+        create_worker = partial(ByteWorker, config)
+        self.workers = [
+            WorkerProcess(launcher, "petrel-bytes", create_worker, on_start=self._connect_worker)
+            for _ in range(config.budget.byte_worker_count)
+        ]
+        self._view = NodeView()
+        self._channels: list[Channel] = []
+        """Those that have received a view, and may be closed by now."""
+        self._public_sockets = _Balancer(self.workers)
+        self._peer_sockets = _Balancer(self.workers)
+        self._syncs = _Balancer(self.workers)
+
+    async def run(self, create_services: Callable[[Frontend, AttemptWriter], NodeServices]) -> None:
+        """Keep the workers alive until cancelled. Each one calls its own `create_services(...)`."""
+        self._create_services = create_services
+        await asyncio.gather(*(worker.run() for worker in self.workers))
+
+    def set_view(self, view: NodeView) -> None:
+        if view != self._view:
+            self._view = view
+            self._call_all(lambda channel: channel.call(ByteWorker.set_view, view))
+
+    def release_memory(self) -> None:
+        self._call_all(lambda channel: channel.call(ByteWorker.release_memory))
+
+    async def close_connections(self) -> None:
+        """Give the public port's active requests a moment, and close their connections."""
+        if calls := self._call_all(lambda channel: _get_frontend(channel).close_connections()):
+            await asyncio.wait(calls, timeout=STOP_TIMEOUT_SECONDS)
+
+    def pass_public_sockets(self, sockets: list[AcceptedSocket]) -> None:
+        async def add_sockets(batch: list[AcceptedSocket], channel: Channel) -> None:
+            await _get_frontend(channel).add_sockets(batch)
+
+        batches = defaultdict(list)
+        for accepted in sockets:
+            batches[self._public_sockets.assign_job()].append(accepted)
+        for worker, batch in batches.items():
+            spawn_task(
+                self._public_sockets.run_jobs(worker, partial(add_sockets, batch), len(batch))
+            )
+
+    def count_passed_sockets(self) -> int:
+        """Return how many public sockets wait for a worker to take them."""
+        return self._public_sockets.count_jobs()
+
+    async def pass_fragment_socket(self, accepted: socket.socket, keys: PeerChannel) -> None:
+        """Raises ApiError. The keys go to one worker only, or its successor would reuse nonces."""
+        descriptor = Descriptor(accepted.detach())
+        await self._peer_sockets.run_jobs(
+            self._peer_sockets.assign_job(),
+            lambda channel: channel.call(ByteWorker.serve_fragment_socket, descriptor, keys),
+        )
+
+    async def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
+        """Run `FragmentFiles.sync_file` in a worker, and in a second one if that ends."""
+
+        async def sync_in_worker(channel: Channel) -> list[Extent]:
+            return await cast(FragmentFiles, RemoteObject(channel, "files")).sync_file(
+                name, extents
+            )
+
+        with suppress(WorkerLostError):
+            return await self._syncs.run_jobs(self._syncs.assign_job(), sync_in_worker)
+        return await self._syncs.run_jobs(self._syncs.assign_job(), sync_in_worker)
+
+    async def _connect_worker(self, channel: Channel) -> None:
+        writer = cast(AttemptWriter, RemoteObject(channel, "writer"))
+        channel.service = self._create_services(_get_frontend(channel), writer)
+        self._channels = [channel, *(other for other in self._channels if not other.is_closed)]
+        await channel.call(ByteWorker.set_view, self._view)
+
+    def _call_all(self, call: Callable[[Channel], Awaitable[None]]) -> list[asyncio.Task[None]]:
+        """No caller should wait for the results, because a worker may hang."""
+
+        async def call_worker(channel: Channel) -> None:
+            await call(channel)
+
+        return [spawn_task(call_worker(channel)) for channel in self._channels]
+
+
+class _Balancer:
+    """Gives each job to the worker with the fewest unfinished ones, and in turn among equals.
+
+    A worker that is busy or hangs therefore gets no further jobs while the others keep up.
+    """
+
+    def __init__(self, workers: list[WorkerProcess]) -> None:
+        self._job_counts = dict.fromkeys(workers, 0)
+        """The least recently chosen worker comes first."""
+
+    def count_jobs(self) -> int:
+        return sum(self._job_counts.values())
+
+    def assign_job(self) -> WorkerProcess:
+        """`run_jobs` must follow."""
+        counts = self._job_counts
+        worker = min(counts, key=lambda candidate: (not candidate.is_running, counts[candidate]))
+        counts[worker] = counts.pop(worker) + 1
+        return worker
+
+    async def run_jobs(
+        self, worker: WorkerProcess, call: Callable[[Channel], Awaitable[Result]], count: int = 1
+    ) -> Result:
+        """Raises WorkerLostError, or the ApiError of `call`."""
+        try:
+            try:
+                async with asyncio.timeout(START_TIMEOUT_SECONDS):
+                    channel = await worker.wait_for_channel()
+            except TimeoutError:
+                raise WorkerLostError("the node cannot start a byte worker") from None
+            return await call(channel)
+        finally:
+            self._job_counts[worker] -= count
+
+
+def _get_frontend(channel: Channel) -> Frontend:
+    return cast(Frontend, RemoteObject(channel, "frontend"))

@@ -1,0 +1,87 @@
+"""Passing a request's body to the writer of its attempt, which is usually in the same worker."""
+
+import asyncio
+import hashlib
+import secrets
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.rpc.tasks import spawn_task
+from petrel.server.http import digests
+from petrel.server.http.frontend.messages import ResumedContent, ResumeRoutes
+from petrel.server.http.frontend.open_request import OpenRequest
+from petrel.server.methods import ResumeRequest, UploadOutcome
+from petrel.server.upload.writer import AttemptWriter
+
+Result = TypeVar("Result")
+
+
+class UploadReceiver:
+    """Its methods raise ApiError."""
+
+    def __init__(self, writer: AttemptWriter, router: ResumeRoutes) -> None:
+        self._writer = writer
+        self._router = router
+
+    async def receive_body(
+        self, source: OpenRequest, attempt_id: str, idle_timeout_seconds: float
+    ) -> UploadOutcome:
+        """Receive the whole body of an attempt of this worker."""
+        writer, session = self._writer, self._writer.get_session(attempt_id)
+        await writer.admit_body(session)
+        source.accept_body(is_stored=session.pipeline is not None)
+        while chunk := await source.read_chunk(idle_timeout_seconds):
+            await writer.append_chunk(session, session.offset, chunk, is_last=False)
+        commit = writer.append_chunk(session, session.offset, b"", is_last=True)
+        return await _shield_from_disconnect(commit)
+
+    async def receive_content(
+        self, source: OpenRequest, content: ResumedContent, idle_timeout_seconds: float
+    ) -> UploadOutcome:
+        """Append the request's content to a resumable upload of any worker or node."""
+        site_name, upload_id, gateway_index, offset, declared_sha256 = content
+        is_local = self._writer.has_attempt(upload_id)
+
+        async def resume_upload(step: ResumeRequest, chunk: bytes) -> UploadOutcome:
+            if is_local:
+                return await self._writer.resume_upload(step, chunk)
+            return await self._router.resume_upload(gateway_index, step, chunk)
+
+        outcome = await resume_upload(ResumeRequest(site_name, upload_id, None), b"")
+        length = outcome.progress.length
+        if offset != outcome.progress.offset:
+            raise ApiError(
+                ErrorCode.OFFSET_MISMATCH,
+                f"the offset is {offset}; expected {outcome.progress.offset}",
+            )
+        if offset + (source.request.content_length or 0) > length:
+            raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body goes past Upload-Length = {length}")
+        if is_local and offset == 0:
+            session = self._writer.get_session(upload_id)
+            await _shield_from_disconnect(self._writer.admit_body(session))
+        source.accept_body(is_stored=True)
+        content_id = None if declared_sha256 is None else secrets.token_hex(8)
+        content_hash, is_complete = hashlib.sha256(), False
+        while not is_complete:
+            chunk = await source.read_chunk(idle_timeout_seconds)
+            if offset + len(chunk) == length:
+                # Surplus bytes must prevent the commit.
+                chunk += await source.read_chunk(idle_timeout_seconds)
+            is_at_end = source.request.content.at_eof() or offset + len(chunk) == length
+            is_complete = not chunk or is_at_end
+            if declared_sha256 is not None:
+                content_hash.update(chunk)
+                if is_complete:
+                    digests.check_content_digest(declared_sha256, content_hash.hexdigest())
+            elif not chunk:
+                break
+            step = ResumeRequest(site_name, upload_id, offset, content_id, is_complete)
+            outcome = await _shield_from_disconnect(resume_upload(step, chunk))
+            offset += len(chunk)
+        return outcome
+
+
+async def _shield_from_disconnect(step: Coroutine[Any, Any, Result]) -> Result:
+    """Cancellation would end the session, which a client that reconnects wants to continue."""
+    return await asyncio.shield(spawn_task(step))

@@ -1,0 +1,160 @@
+"""Turning written fragments into a receipt: the holders' syncs, and the commit."""
+
+from collections.abc import Awaitable, Set
+from datetime import UTC, datetime
+from typing import TypeVar
+
+import msgspec
+
+from petrel.etcd.store import MetadataStore
+from petrel.metadata import attempts
+from petrel.metadata.attempts import AlreadySaved, UploadRequest
+from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.records import SavedUpload
+from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError, OutcomeUnconfirmedError
+from petrel.protocol.messages import Receipt
+from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import FanOut
+from petrel.server import methods
+from petrel.server.blobs.receipts import Receipts, encrypt_receipt
+from petrel.server.cluster_keys import ClusterKeys
+from petrel.server.proxy_sets import ProxySets
+from petrel.server.round_plans import StoredUpload
+from petrel.server.upload.messages import StoredBody
+from petrel.server.upload.stripe_writer import create_holder_error
+from petrel.storage.encryption import Keyring
+
+Outcome = TypeVar("Outcome")
+
+
+class UploadSaver:
+    """Its methods raise ApiError, which means "not saved" unless it is OUTCOME_UNKNOWN."""
+
+    def __init__(
+        self,
+        peers: Peers,
+        store: MetadataStore,
+        proxy_sets: ProxySets,
+        receipts: Receipts,
+        keyring: Keyring,
+        keys: ClusterKeys,
+    ) -> None:
+        self._peers = peers
+        self._store = store
+        self._proxy_sets = proxy_sets
+        self._receipts = receipts
+        self._keyring = keyring
+        self._keys = keys
+
+    def check_keys(self) -> None:
+        """Refuse an upload early if this node may not sign its receipt."""
+        self._keys.require_current_keys()
+
+    async def commit_upload(
+        self,
+        request: UploadRequest,
+        site_index: int,
+        proxy_set_id: str,
+        sha256: str,
+        upload: StoredUpload,
+        body: StoredBody,
+    ) -> bytes | AlreadySaved:
+        """Return the receipt, unless another attempt has saved the idempotency key."""
+        acknowledgements = await self._sync_holders(upload, body.holders)
+        # The receipt counts only if its round is still the open one.
+        current_id = self._proxy_sets.get_current_set().id
+        unsigned = Receipt(
+            request.site_name,
+            request.round_number,
+            request.idempotency_key,
+            proxy_set_id,
+            sha256,
+            datetime.now(UTC),
+            None if current_id == proxy_set_id else current_id,
+        )
+        document = msgspec.json.encode(self._keys.sign_document(unsigned))
+        saved = SavedUpload(
+            encrypt_receipt(self._keyring, document),
+            request.key_digest,
+            unsigned.saved_at,
+            site_index,
+            upload.name.attempt_id,
+            list(upload.layout.holders),
+            upload.layout.data_fragment_count,
+            body.vote_digest,
+        )
+        try:
+            earlier = await self._store.run_optimistic_transaction(
+                attempts.commit_attempt, request, saved, acknowledgements, upload.layout.is_durable
+            )
+        except OutcomeUnconfirmedError:
+            raise
+        except ApiError:
+            # A refused commit may repeat one that succeeded in a round that has since left etcd.
+            try:
+                archived = await self.find_archived_upload(request)
+            except ApiError as error:
+                raise OutcomeUnconfirmedError(f"{error.detail}; repeat the same request") from error
+            if archived:
+                return archived
+            raise
+        return earlier or document
+
+    async def find_archived_upload(self, request: UploadRequest) -> AlreadySaved | None:
+        number = await self._receipts.find_saved_round(request.site_name, request.idempotency_key)
+        return None if number is None else AlreadySaved(number)
+
+    async def decide_unless_saved(
+        self, request: UploadRequest, decision: Awaitable[Outcome]
+    ) -> Outcome | AlreadySaved:
+        """Return or raise the outcome of `decision`, unless the key has an archived receipt.
+
+        The index is searched last, so it has every round that left etcd before the decision.
+        """
+        outcome: Outcome | ApiError
+        try:
+            outcome = await decision
+        except ApiError as error:
+            outcome = error
+        if archived := await self.find_archived_upload(request):
+            return archived
+        if isinstance(outcome, ApiError):
+            raise outcome
+        return outcome
+
+    async def resolve_aborted_attempt(self, request: UploadRequest) -> AlreadySaved:
+        """Return where another attempt has saved the key, or raise why it is not saved."""
+
+        async def resolve_in_etcd() -> AlreadySaved:
+            return attempts.resolve_aborted_attempt(await self._store.read_snapshot(), request)
+
+        return await self.decide_unless_saved(request, resolve_in_etcd())
+
+    async def read_original_receipt(
+        self, request: UploadRequest, saved: AlreadySaved, sha256: str | None
+    ) -> bytes:
+        """Return the answer to a retry. With `sha256`, the saved body must have that digest."""
+        receipt = await self._receipts.get_receipt(request.site_name, saved.round_number)
+        if sha256 not in (None, msgspec.json.decode(receipt.document, type=Receipt).sha256):
+            raise ApiError(
+                ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                f"this idempotency key saved a different body in round {saved.round_number}",
+            )
+        return receipt.encode_for_retry()
+
+    async def _sync_holders(self, upload: StoredUpload, holders: Set[int]) -> Acknowledgements:
+        """Return once the upload is durable; later acknowledgements are added to the result."""
+
+        async def sync_holder(node_index: int) -> int:
+            extents = [stripe.extent for stripe in upload.layout.list_stripes(node_index)]
+            request = methods.SyncRequest(upload.name, extents)
+            return await self._peers.call(node_index, methods.SYNC_FRAGMENTS, request)
+
+        syncs = FanOut({node_index: sync_holder(node_index) for node_index in holders})
+        if await syncs.wait_until(lambda: upload.layout.is_durable(syncs.results)):
+            return syncs.results
+        for node_index, error in syncs.errors.items():
+            # Healthy holders delete the fragments of an aborted attempt, which any site can cause.
+            if not isinstance(error, NotFoundError):
+                self._peers.suspend_node(node_index)
+        raise create_holder_error(upload.name, holders, syncs.errors)
