@@ -16,23 +16,22 @@ import tempfile
 import time
 from collections import Counter
 from contextlib import contextmanager, nullcontext
-from itertools import product
+from itertools import chain, product
 from pathlib import Path
 from types import SimpleNamespace
 
 import click
 import numpy as np
-import psutil
 import uvloop
+from load_suite.resources import list_node_processes, measure_worker_memory
 from load_suite.site_client import SiteClient
 from overload_traffic import TrafficPlan, send_traffic
-from round import POSITIVE, SECONDS, parse_cores, set_affinity
+from round import POSITIVE, SECONDS, PinnedCluster, parse_cores
 
 from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
 from petrel.simulation.local_cluster import LocalCluster
 
 MISBEHAVING_FRACTION = 0.15
-CORES_PER_NODE = 2
 CHUNK_BYTES = 2**18
 # The sites share one body, which these checks would take for collusion. They run after the burst.
 SETTINGS = {
@@ -56,9 +55,16 @@ class Experiment:
         shape = (options.findings, options.images)
         codes = np.random.default_rng(0).integers(0, 255, shape, np.uint8)
         self._body = memoryview(build_codes_body(codes))
-        self._nodes = [psutil.Process(cluster.get_process_id(i)) for i in range(options.nodes)]
-        for node in self._nodes:
-            node.rlimit(resource.RLIMIT_NOFILE, (options.descriptors, options.descriptors))
+        self._nodes = [
+            [
+                each
+                for each in list_node_processes(cluster.get_process_id(index))
+                if each.name() != "etcd"
+            ]
+            for index in range(options.nodes)
+        ]
+        for process in chain(*self._nodes):
+            process.rlimit(resource.RLIMIT_NOFILE, (options.descriptors, options.descriptors))
 
     def fill_first_round(self) -> None:
         """Upload enough for a teacher, which the misbehaving sites then download."""
@@ -87,7 +93,13 @@ class Experiment:
         time.sleep(3)  # The nodes delete the round's fragments.
 
     def _get_cpu_seconds(self) -> float:
-        return sum(sum(node.cpu_times()[:2]) for node in self._nodes)
+        return sum(sum(process.cpu_times()[:2]) for process in chain(*self._nodes))
+
+    def _get_max_memory_bytes(self) -> int:
+        return max(
+            node.memory_info().rss + sum(measure_worker_memory(workers).values())
+            for node, *workers in self._nodes
+        )
 
     @contextmanager
     def _misbehave(self, round_number: int, status_counts: Counter):
@@ -145,9 +157,9 @@ class Experiment:
         initial_cpu_seconds = self._get_cpu_seconds()
         uploads = {asyncio.create_task(upload_body(client)) for client in clients}
         while uploads and time.monotonic() < started_at + self._options.timeout_seconds:
-            finished, uploads = await asyncio.wait(uploads, timeout=0.2)
+            finished, uploads = await asyncio.wait(uploads, timeout=1)
             await asyncio.gather(*finished)
-            peak_bytes = max(peak_bytes, *(node.memory_info().rss for node in self._nodes))
+            peak_bytes = max(peak_bytes, self._get_max_memory_bytes())
         for upload in uploads:
             upload.cancel()
         await asyncio.gather(*(client.close() for client in clients))
@@ -178,13 +190,13 @@ def main(**values) -> None:
     cores = sorted(options.node_cores or ())
     with tempfile.TemporaryDirectory() as directory:
         shape, path = (options.images, options.findings), Path(directory, "cluster")
-        cluster = LocalCluster(path, options.nodes, *shape, SETTINGS, python=options.python)
+        cluster = PinnedCluster(path, options.nodes, *shape, SETTINGS, python=options.python)
+        cluster.cores = tuple(cores)
         try:
             for index in range(options.nodes):
                 config_path = cluster.get_node_directory(index) / "node.toml"
                 config_path.write_text(f"cache_mib = 0\n{config_path.read_text()}")
-                with set_affinity(set(cores[CORES_PER_NODE * index :][:CORES_PER_NODE])):
-                    cluster.start_node(index)
+                cluster.start_node(index)
             os.sched_setaffinity(0, os.sched_getaffinity(0) - set(cores))
             cluster.wait_until_ready()
             experiment = Experiment(cluster, options)

@@ -120,6 +120,18 @@ def set_affinity(cores: set[int] | None) -> Iterator[None]:
         os.sched_setaffinity(0, previous_cores)
 
 
+class PinnedCluster(LocalCluster):
+    """Each node runs on its own equal part of `cores`, as if it had a machine of that size."""
+
+    cores: tuple[int, ...] = ()
+
+    def start_node(self, node_index: int) -> None:
+        core_count = len(self.cores) // self.node_count
+        own_cores = self.cores[node_index * core_count :][:core_count]
+        with set_affinity(set(own_cores or self.cores)):
+            super().start_node(node_index)
+
+
 @dataclass(frozen=True)
 class TeacherCheck:
     python: str
@@ -173,7 +185,9 @@ def main():
 @click.option("--findings", default=20, type=POSITIVE)
 @click.option("--set", "overrides", multiple=True, metavar="KEY=VALUE", help="A cluster setting.")
 @click.option("--directory", type=click.Path(exists=True, file_okay=False), help="For node data.")
-@click.option("--node-cores", callback=parse_cores, help="Pin the nodes, for example to 0-5.")
+@click.option(
+    "--node-cores", callback=parse_cores, help="Such as 0-5. Each node gets an equal part."
+)
 @click.option("--load-cores", callback=parse_cores, help="Pin the sites.")
 @click.option("--node-python", default=sys.executable, help="The installation that nodes run.")
 @click.option(
@@ -205,7 +219,7 @@ def run_local(
         settings["round.window_seconds"] = 86400
     settings |= dict(override.partition("=")[::2] for override in overrides)
     with tempfile.TemporaryDirectory(prefix="petrel-benchmark-", dir=directory) as path:
-        cluster = LocalCluster(
+        cluster = PinnedCluster(
             Path(path, "cluster"), nodes, images, findings, settings, python=node_python
         )
         check = TeacherCheck(
@@ -214,8 +228,8 @@ def run_local(
             cluster.get_node_directory(0),
             Path(path, "check"),
         )
-        node_cores = node_cores or os.sched_getaffinity(0)
-        load_cores = load_cores or os.sched_getaffinity(0)
+        all_cores = os.sched_getaffinity(0)
+        cluster.cores = tuple(sorted(node_cores or ()))
         hook_name = {"close": "on_closed", "burst": "on_half_uploaded"}.get(kill_at)
         hooks = RoundHooks(**{hook_name: lambda: cluster.kill_node(kill_node)} if kill_at else {})
 
@@ -223,12 +237,11 @@ def run_local(
             for report in worker.run_rounds(hooks):
                 yield report
                 if kill_at:
-                    with set_affinity(node_cores):
+                    with set_affinity(all_cores):
                         cluster.start_node(kill_node)
                     cluster.wait_until_ready()
 
         with (
-            set_affinity(node_cores),
             cluster,
             set_affinity(load_cores),
             OperatorClient.from_credentials(

@@ -16,12 +16,13 @@ from petrel.protocol.errors import PetrelError
 from petrel.simulation.local_cluster import LocalCluster
 
 SAMPLE_PERIOD_SECONDS = 0.1
-SAMPLES_PER_PROCESS_SCAN = 20
+SAMPLES_PER_PROCESS_SCAN = 10
+WORKER_NAME_PREFIX = "petrel-"
 PEAK_MEMORY_METRIC = "petrel_peak_resident_bytes"
 
 
 class ResourceUsage(msgspec.Struct, frozen=True):
-    """Totals over the nodes, etcd included; `peak_resident_mib` has one entry per node."""
+    """Totals over all processes of the nodes; `peak_resident_mib` has one entry per node."""
 
     cpu_seconds: float
     etcd_cpu_seconds: float
@@ -35,6 +36,22 @@ class ResourceMonitor(Protocol):
     def start_measurement(self) -> None: ...
 
     def finish_measurement(self) -> ResourceUsage: ...
+
+
+def list_node_processes(process_id: int) -> list[psutil.Process]:
+    """Return a node's process, and then its descendants: etcd and the workers."""
+    node = psutil.Process(process_id)
+    return [node, *node.children(recursive=True)]
+
+
+def measure_worker_memory(processes: list[psutil.Process]) -> dict[int, int]:
+    """Return each worker's proportional set size, because the workers share most of their pages."""
+    sizes = {}
+    for process in processes:
+        with suppress(psutil.NoSuchProcess, psutil.AccessDenied):
+            if process.name().startswith(WORKER_NAME_PREFIX):
+                sizes[process.pid] = process.memory_full_info().pss
+    return sizes
 
 
 class ProcessMonitor:
@@ -83,14 +100,13 @@ class ProcessMonitor:
 
     def _scan_processes(self) -> None:
         self._processes: dict[int, list[psutil.Process]] = {}
+        self._worker_bytes: dict[int, int] = {}
         for node_index in range(self._cluster.node_count):
             with suppress(psutil.NoSuchProcess):
-                node = psutil.Process(self._cluster.get_process_id(node_index))
-                children = node.children(recursive=True)
-                self._processes[node_index] = [node, *children]
-                self._etcd_process_ids |= {
-                    child.pid for child in children if child.name() == "etcd"
-                }
+                processes = list_node_processes(self._cluster.get_process_id(node_index))
+                self._processes[node_index] = processes
+                self._worker_bytes |= measure_worker_memory(processes)
+                self._etcd_process_ids |= {each.pid for each in processes if each.name() == "etcd"}
 
     def _sample_processes(self) -> None:
         for node_index, processes in self._processes.items():
@@ -100,7 +116,9 @@ class ProcessMonitor:
                     times = process.cpu_times()
                     written_bytes = process.io_counters().write_bytes
                     self._counters[process.pid] = times.user + times.system, written_bytes
-                    resident_bytes += process.memory_info().rss
+                    resident_bytes += (
+                        self._worker_bytes.get(process.pid) or process.memory_info().rss
+                    )
             peak_bytes = max(self._peak_resident_bytes[node_index], resident_bytes)
             self._peak_resident_bytes[node_index] = peak_bytes
 
@@ -126,8 +144,12 @@ class MetricsMonitor:
             return total
 
         etcd_cpu_seconds = sum_increases("petrel_etcd_cpu_seconds_total")
+        worker_cpu_seconds = sum_increases("petrel_worker_cpu_seconds_total")
         return ResourceUsage(
-            round(sum_increases("process_cpu_seconds_total") + etcd_cpu_seconds, 1),
+            round(
+                sum_increases("process_cpu_seconds_total") + worker_cpu_seconds + etcd_cpu_seconds,
+                1,
+            ),
             round(etcd_cpu_seconds, 1),
             [int(node[PEAK_MEMORY_METRIC]) // 2**20 for node in final_metrics.values()],
             int(sum_increases("petrel_host_network_received_bytes_total")),

@@ -31,7 +31,7 @@ class ByteWorkerPool:
     def __init__(self, launcher: Launcher, config: WorkerConfig) -> None:
         create_worker = partial(ByteWorker, config)
         self.workers = [
-            WorkerProcess(launcher, "petrel-bytes", create_worker, on_start=self._connect_worker)
+            WorkerProcess(launcher, "bytes", create_worker, on_start=self._connect_worker)
             for _ in range(config.budget.byte_worker_count)
         ]
         self._view = NodeView()
