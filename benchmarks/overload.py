@@ -195,7 +195,9 @@ def main(**values) -> None:
         try:
             for index in range(options.nodes):
                 config_path = cluster.get_node_directory(index) / "node.toml"
-                config_path.write_text(f"cache_mib = 0\n{config_path.read_text()}")
+                # Pinned nodes count their own cores, which also suits a release without the key.
+                header = "cache_mib = 0\n" + ("" if cores else "core_count = 2\n")
+                config_path.write_text(header + config_path.read_text())
                 cluster.start_node(index)
             os.sched_setaffinity(0, os.sched_getaffinity(0) - set(cores))
             cluster.wait_until_ready()

@@ -18,6 +18,8 @@ from tests.faults.testbed.network import create_network, get_host
 from tests.faults.testbed.node import Node, compile_clock_library
 
 BASE_PORT = 7000
+# Every node has several workers of each kind, whatever the machine.
+CORE_COUNT = 3
 
 
 class LocalRun(RecordedRun):
@@ -53,9 +55,11 @@ def run_scenario(
     cluster_directory = output_directory / "cluster"
     hosts = [get_host(index) for index in range(node_count)]
     initialize_cluster(cluster_directory, hosts, BASE_PORT, settings or {}, python)
-    if cache_mib is not None:
-        for path in cluster_directory.glob("node-*/node.toml"):
-            path.write_text(f"cache_mib = {cache_mib}\n{path.read_text()}")
+    # Earlier releases refuse `core_count`.
+    options = f"core_count = {CORE_COUNT}\n" if python == sys.executable else ""
+    options += "" if cache_mib is None else f"cache_mib = {cache_mib}\n"
+    for path in cluster_directory.glob("node-*/node.toml"):
+        path.write_text(options + path.read_text())
     library_path = compile_clock_library()
 
     def create_node(index):

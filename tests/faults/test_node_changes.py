@@ -169,7 +169,7 @@ def test_leader_forgets_a_removal_that_the_removed_member_has_applied(tmp_path, 
         kill_nodes([node for node in other_nodes if node.is_running])
 
         async def get_member_problem():
-            return "its member still runs" if leaving_node.list_processes()[1:] else None
+            return "its member still runs" if leaving_node.find_processes("etcd") else None
 
         with suppress(StallError):
             await wait_until_resolved(get_member_problem, timeout=5)

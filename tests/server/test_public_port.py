@@ -17,7 +17,9 @@ import pytest
 
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE
 from petrel.provisioning.node_processes import stop_node_processes
+from petrel.server.listener.registry import AUTHENTICATION_GRACE_SECONDS
 from petrel.simulation.local_cluster import LocalCluster
+from tests.server.byte_workers import list_byte_workers, set_core_count
 from tests.server.raw_http import RawConnection, format_digest
 
 IMAGE_COUNT, FINDING_COUNT = 500_000, 20
@@ -30,7 +32,9 @@ ONE_FINDING_BODY = CODES_MAGIC + b"\1".ljust(FINDING_COUNT, b"\0") + bytes(IMAGE
 def cluster(tmp_path_factory):
     """The idle site keeps round 1 open."""
     path, settings = tmp_path_factory.mktemp("port") / "cluster", {"round.window_seconds": 3600}
-    with LocalCluster(path, 1, IMAGE_COUNT, FINDING_COUNT, settings) as cluster:
+    cluster = LocalCluster(path, 1, IMAGE_COUNT, FINDING_COUNT, settings)
+    set_core_count(cluster, 2)
+    with cluster:
         cluster.add_sites(["idle"])
         yield cluster
 
@@ -115,14 +119,15 @@ def test_anonymous_requests_past_their_allowance_are_answered_and_must_reconnect
 
 def test_unread_downloads_hold_bounded_memory(cluster, node):
     sites = add_sites(cluster, 30)
-    initial_bytes = node.memory_info().rss
+    processes = [node, *list_byte_workers(cluster, 0)]
+    initial_bytes = sum(process.memory_info().rss for process in processes)
     with ExitStack() as stack:
         for site in sites * 16:
             connection = stack.enter_context(RawConnection(site))
             connection.socket.sendall(connection.encode_request("GET /v1/proxy-set/image-ids"))
             assert connection.read_response(has_body=False)[0] == 200
         assert upload_body(cluster, *add_sites(cluster, 1)) == 201
-        assert node.memory_info().rss - initial_bytes < 300 * 2**20
+        assert sum(process.memory_info().rss for process in processes) - initial_bytes < 300 * 2**20
 
 
 def test_polling_sites_are_refused_while_another_site_uploads(cluster):
@@ -171,6 +176,22 @@ def test_idle_connections_leave_descriptors_for_files_and_sites(cluster, node):
         assert node.num_fds() < 200
         assert connections[0].recv(1) == b""
     assert "stored data lost" not in cluster.get_log_path(0).read_text()
+
+
+def test_silent_tls_connections_leave_a_worker_descriptors_for_files_and_sites(cluster):
+    [site], workers = add_sites(cluster, 1), list_byte_workers(cluster, 0)
+    address = (cluster.addresses[0].host, cluster.addresses[0].public_port)
+    with ExitStack() as stack:
+        for worker in workers:
+            initial_limits = worker.rlimit(resource.RLIMIT_NOFILE)
+            worker.rlimit(resource.RLIMIT_NOFILE, (512, initial_limits[1]))
+            stack.callback(worker.rlimit, resource.RLIMIT_NOFILE, initial_limits)
+        for _ in range(900):
+            stack.enter_context(socket.create_connection(address)).sendall(b"\x16")
+        time.sleep(AUTHENTICATION_GRACE_SECONDS + 1)
+        assert upload_body(cluster, site) == 201
+        assert all(worker.num_fds() < 320 for worker in workers)
+    assert list_byte_workers(cluster, 0) == workers
 
 
 def test_sighup_is_logged_and_stops_the_node_cleanly(tmp_path):

@@ -73,6 +73,8 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     which can then make a handshake at least six times as expensive (journal/public-port.md)."""
     cache_mib: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """None selects half of the memory above 1 GiB."""
+    core_count: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """It sets the number of workers. None selects the cores that the node may use."""
     restore_id: str | None = None
     """The SHA-256 of the RestorePlan from which this history started, if any."""
 

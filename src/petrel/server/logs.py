@@ -35,11 +35,22 @@ def configure_logging(node_index: int) -> None:
     logging.captureWarnings(True)
 
 
+def divide_record_limit(process_count: int) -> None:
+    """Give this process its part of a limit that `process_count` alike processes share."""
+    for handler in logging.root.handlers:
+        for log_filter in handler.filters:
+            if isinstance(log_filter, RepetitionFilter):
+                log_filter.max_record_count = max(
+                    1, MAX_LIBRARY_RECORDS_PER_MINUTE // process_count
+                )
+
+
 class RepetitionFilter(logging.Filter):
     """Limits libraries' records by logger and exception type: any client can provoke some."""
 
     def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
         super().__init__()
+        self.max_record_count = MAX_LIBRARY_RECORDS_PER_MINUTE
         self._get_time = get_time
         self._minute = 0.0
         self._counts = Counter[object]()
@@ -51,7 +62,7 @@ class RepetitionFilter(logging.Filter):
             self._counts.clear()
         kind = (record.name, record.exc_info[0] if record.exc_info else None)
         self._counts[kind] += 1
-        if self._counts[kind] > MAX_LIBRARY_RECORDS_PER_MINUTE:
+        if self._counts[kind] > self.max_record_count:
             self._dropped_counts[kind] += 1
             return False
         if dropped_count := self._dropped_counts.pop(kind, 0):

@@ -60,6 +60,7 @@ def detect_budget(config: NodeConfig, root: Path = Path("/")) -> ResourceBudget:
     )
     shared_cores = min([os.cpu_count() or 1, *_read_core_limits(root)])
     core_count = min(len(os.sched_getaffinity(0)), math.ceil(shared_cores / sharing_count))
+    core_count = config.core_count or core_count
     memory_bytes = min([psutil.virtual_memory().total, *_read_memory_limits(root)]) // sharing_count
     if config.cache_mib is not None:
         return ResourceBudget(core_count, memory_bytes, config.cache_mib * MEBIBYTE)

@@ -2,7 +2,7 @@
 
 from tests.faults.clients.progress import StallError
 from tests.faults.clients.workload import Workload
-from tests.faults.injectors import combinations, disks, partitions, processes
+from tests.faults.injectors import combinations, disks, partitions, processes, workers
 from tests.faults.injectors.context import Injection
 from tests.faults.local_run import LocalRun
 
@@ -31,6 +31,8 @@ INJECTORS = {
         combinations.erase_disks_in_power_cut,
         combinations.kill_during_partition,
         combinations.kill_during_replacement,
+        workers.kill_workers,
+        workers.pause_workers,
     ]
 }
 

@@ -30,7 +30,7 @@ async def kill_minority(injection: Injection):
 async def kill_etcd_members(injection: Injection):
     await injection.wait_for_phase()
     for node in injection.targets:
-        for process in node.list_processes()[1:]:
+        for process in node.find_processes("etcd"):
             with suppress(psutil.NoSuchProcess):
                 process.kill()
     await injection.hold(requires_progress=True)

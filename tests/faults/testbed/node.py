@@ -72,11 +72,20 @@ class Node:
             )
 
     def list_processes(self) -> list[psutil.Process]:
-        """Return the node's process and its etcd member, if they run."""
+        """Return the node's process and its descendants, if they run."""
         if not self.is_running:
             return []
         parent = psutil.Process(self.process.pid)
         return [parent, *parent.children(recursive=True)]
+
+    def find_processes(self, name: str) -> list[psutil.Process]:
+        """Return the descendants named `etcd`, `petrel-bytes` or `petrel-compute`."""
+        found = []
+        for process in self.list_processes()[1:]:
+            with suppress(psutil.NoSuchProcess):
+                if process.name() == name:
+                    found.append(process)
+        return found
 
     @contextmanager
     def pause(self, includes_etcd=True):
@@ -100,7 +109,7 @@ class Node:
 
 
 def kill_nodes(nodes: list[Node]):
-    """Send SIGKILL to each node but not to its etcd member, which must exit with it."""
+    """Send SIGKILL to each node but not to its etcd member or workers, which must exit with it."""
     _stop_processes([process for node in nodes for process in node.list_processes()[:1]])
     children = [process for node in nodes for process in node.list_processes()[1:]]
     for node in nodes:

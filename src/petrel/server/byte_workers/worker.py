@@ -21,6 +21,7 @@ from petrel.server.http.frontend.upload_bodies import UploadReceiver
 from petrel.server.listener.cpu_accounts import CpuScheduler
 from petrel.server.listener.registry import ConnectionRegistry
 from petrel.server.listener.tls import TlsIdentity
+from petrel.server.logs import divide_record_limit
 from petrel.server.processes.channel import Channel, Descriptor
 from petrel.server.processes.remote import RemoteObject
 from petrel.server.resources import ResourceBudget
@@ -65,6 +66,7 @@ class ByteWorker:
     """The node calls its methods, and those of `frontend`, `writer` and `files`."""
 
     def __init__(self, config: WorkerConfig, channel: Channel) -> None:
+        divide_record_limit(config.budget.byte_worker_count)
         gateway = cast(AttemptDecisions, RemoteObject(channel, "gateway"))
         self._view = NodeView()
         self._peers = peers = PeerClient(config.node_index, config.peer_certificates)

@@ -1,0 +1,122 @@
+"""Uploads and downloads across a node's byte workers, and what the loss of one costs."""
+
+import hashlib
+import itertools
+from contextlib import ExitStack
+
+import numpy as np
+import psutil
+import pytest
+
+from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
+from petrel.simulation.local_cluster import LocalCluster
+from tests.server.byte_workers import find_serving_worker, list_byte_workers, set_core_count
+from tests.server.raw_http import RawConnection, format_digest
+
+IMAGE_COUNT, FINDING_COUNT, WORKER_COUNT = 400_000, 10, 3
+BODY = build_codes_body(
+    np.random.default_rng(0).integers(0, 255, (FINDING_COUNT, IMAGE_COUNT), np.uint8)
+)
+SITE_NUMBERS = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """The idle site keeps round 1 open."""
+    path, settings = tmp_path_factory.mktemp("bytes") / "cluster", {"round.window_seconds": 3600}
+    cluster = LocalCluster(path, 2, IMAGE_COUNT, FINDING_COUNT, settings)
+    set_core_count(cluster, WORKER_COUNT)
+    with cluster:
+        cluster.add_sites(["idle"])
+        yield cluster
+
+
+@pytest.fixture
+def site(cluster):
+    [site] = cluster.add_sites([f"site-{next(SITE_NUMBERS)}"])
+    return site
+
+
+def get_headers(cluster):
+    return {
+        "Idempotency-Key": "key",
+        "Content-Type": CODES_MEDIA_TYPE,
+        "Petrel-Proxy-Set": cluster.operator.get_proxy_set().id,
+        "Repr-Digest": format_digest(BODY),
+    }
+
+
+def start_upload(cluster, connection):
+    headers = get_headers(cluster) | {"Upload-Length": len(BODY)}
+    status, _, progress = connection.send_request("POST /v1/rounds/1/uploads", headers)
+    assert status == 201
+    return f"/v1/rounds/1/uploads/{progress['upload_id']}"
+
+
+def send_part(connection, path, start, stop=None):
+    status, _, answer = connection.send_request(
+        f"PATCH {path}", {"Upload-Offset": start}, BODY[start:stop]
+    )
+    return status, answer
+
+
+def test_upload_continues_through_every_worker_of_two_nodes(cluster, site):
+    with ExitStack() as stack:
+        connections = {}
+        for node_index in [0, 1] * 3 * WORKER_COUNT:
+            with ExitStack() as candidate:
+                connection = candidate.enter_context(RawConnection(site, node_index))
+                worker = find_serving_worker(cluster, node_index, connection)
+                if connections.setdefault(worker, connection) is connection:
+                    stack.push(candidate.pop_all())
+        assert len(connections) == 2 * WORKER_COUNT
+        path = start_upload(cluster, next(iter(connections.values())))
+        offsets = np.linspace(0, len(BODY), len(connections) + 1).astype(int).tolist()
+        answers = [
+            send_part(connection, path, *part)
+            for connection, part in zip(
+                connections.values(), itertools.pairwise(offsets), strict=True
+            )
+        ]
+    assert [status for status, _ in answers] == [202] * (len(answers) - 1) + [201]
+    assert answers[-1][1]["sha256"] == hashlib.sha256(BODY).hexdigest()
+
+
+@pytest.mark.parametrize("fault", [psutil.Process.kill, psutil.Process.suspend])
+def test_lost_writer_costs_one_new_attempt(cluster, site, fault):
+    with RawConnection(site) as connection:
+        path = start_upload(cluster, connection)
+        assert send_part(connection, path, 0, len(BODY) // 2)[0] == 202
+        writer = find_serving_worker(cluster, 0, connection)
+        fault(writer)
+        with RawConnection(site, 1) as other:
+            status, _, problem = other.send_request(f"GET {path}")
+            assert (status, problem["code"]) == (404, "upload_not_found")
+        assert connection.socket.recv(1) == b""
+    with RawConnection(site) as connection:
+        assert send_part(connection, start_upload(cluster, connection), 0)[0] == 201
+    writer.wait(30)
+
+
+def test_node_passes_on_no_byte_of_an_upload_and_each_block_of_a_file_once(cluster, site):
+    def count_transferred_bytes():
+        nodes = [psutil.Process(cluster.get_process_id(index)) for index in range(2)]
+        return sum(node.io_counters().read_chars + node.io_counters().write_chars for node in nodes)
+
+    with RawConnection(site) as connection:
+        image_ids = connection.send_request("GET /v1/proxy-set/image-ids")[2]
+        initial_count = count_transferred_bytes()
+        assert (
+            connection.send_request("PUT /v1/rounds/1/upload", get_headers(cluster), BODY)[0] == 201
+        )
+        assert connection.send_request("GET /v1/proxy-set/image-ids")[2] == image_ids
+        assert count_transferred_bytes() - initial_count < min(len(BODY), len(image_ids)) / 4
+
+
+def test_no_worker_outlives_its_node(tmp_path):
+    with LocalCluster(tmp_path / "cluster", 1) as cluster:
+        workers = list_byte_workers(cluster, 0)
+        workers[0].suspend()
+        psutil.Process(cluster.get_process_id(0)).kill()
+        _, survivors = psutil.wait_procs(workers, timeout=30)
+        assert [each for each in survivors if each.status() != psutil.STATUS_ZOMBIE] == []
