@@ -36,10 +36,10 @@ def upload_body(cluster, site, node_index, headers=None):
         return connection.send_request("PUT /v1/rounds/1/upload", headers, BODY)[0]
 
 
-def exhaust_shared_budget(cluster, site_name, node_index):
-    [site] = cluster.add_sites([site_name])
+def exhaust_shared_budget(cluster, name_prefix, node_index):
     headers = {"Content-Digest": format_digest(b"")}
-    assert 429 in [upload_body(cluster, site, node_index, headers) for _ in range(3)]
+    sites = cluster.add_sites([f"{name_prefix}-{index}" for index in range(5)])
+    assert 429 in (upload_body(cluster, site, node_index, headers) for site in sites * 3)
 
 
 @contextmanager

@@ -1,6 +1,6 @@
 """The fragments on this node's disk and what is known about them."""
 
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable
 
 from petrel.protocol.errors import NotFoundError
 from petrel.server import methods
@@ -54,10 +54,6 @@ class LocalFragments:
     async def delete_files(self, names: set[AttemptKey], open_round: int) -> None:
         self._complete_files -= names
         await run_on_disk(self._store.delete_files, names, open_round)
-
-    def read_fragments(self, fragments: methods.FragmentList) -> Iterator[memoryview | None]:
-        """Yield None for a missing or corrupt one. Blocks, and may run in any thread."""
-        return self._store.read_fragments(fragments)
 
     async def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
         """Verify and sync all of this node's extents of a file; return the missing ones."""
