@@ -23,7 +23,7 @@ from types import SimpleNamespace
 import click
 import numpy as np
 import uvloop
-from load_suite.resources import list_node_processes, measure_worker_memory
+from load_suite.resources import WORKER_NAME_PREFIX, list_node_processes, measure_worker_memory
 from load_suite.site_client import SiteClient
 from overload_traffic import TrafficPlan, send_traffic
 from round import POSITIVE, SECONDS, PinnedCluster, parse_cores
@@ -56,12 +56,10 @@ class Experiment:
         codes = np.random.default_rng(0).integers(0, 255, shape, np.uint8)
         self._body = memoryview(build_codes_body(codes))
         self._nodes = [
-            [
-                each
-                for each in list_node_processes(cluster.get_process_id(index))
-                if each.name() != "etcd"
-            ]
-            for index in range(options.nodes)
+            [node, *(each for each in others if each.name().startswith(WORKER_NAME_PREFIX))]
+            for node, *others in (
+                list_node_processes(cluster.get_process_id(i)) for i in range(options.nodes)
+            )
         ]
         for process in chain(*self._nodes):
             process.rlimit(resource.RLIMIT_NOFILE, (options.descriptors, options.descriptors))
