@@ -17,6 +17,7 @@ from threadpoolctl import threadpool_limits
 from petrel import aggregation
 from petrel.aggregation import group_limits, keys
 from petrel.aggregation.collusion_scan import FindingScan, merge_selections, plan_scans
+from petrel.aggregation.collusion_scan.selection import add_selection
 from petrel.aggregation.statistics import SITE_DTYPE, Group, SiteStatistics
 from petrel.aggregation.vote_formats import EIGHT_BIT_FORMAT, FOUR_BIT_FORMAT, VoteFormat
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
@@ -127,15 +128,15 @@ def cost(site_count: int, image_count: int, finding_count: int) -> None:
     sampled = np.arange(min(SETTINGS.sample_image_count, step))
     sample = FOUR_BIT_FORMAT.sample_slices([generate_shard(step)], step, sampled)
     models = [measure_call("models", scan.fit_panel_model, sample) for _ in range(finding_count)]
-    selections = {}
+    selections = [[] for _ in models]
     for start in range(0, image_count, step):
         images = range(start, min(start + step, image_count))
         shard = generate_shard(len(images))
         for index, model in enumerate(models):
             part = measure_call("selection", scan.select_images, model, images, shard)
-            parts = [selections.get(index, part), part]
-            selections[index] = measure_call("selection", merge_selections, parts)
-    for selection in selections.values():
+            selections[index] = measure_call("selection", add_selection, selections[index], part)
+    for parts in selections:
+        selection = measure_call("selection", merge_selections, parts)
         measure_call("search", scan.search_groups, sample, selection)
     figures = {f"{name}_core_seconds": round(value, 1) for name, value in seconds.items()}
     peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss

@@ -268,7 +268,7 @@ def test_selection_is_bounded_and_independent_of_the_order_of_merges(monkeypatch
     expected = merge_selections(parts)
 
     by_owner = [merge_selections(parts[start::3][::-1]) for start in (2, 0, 1, 0)]
-    merged = reduce(lambda *pair: merge_selections(pair), by_owner)
+    merged = merge_selections(reduce(selection.add_selection, by_owner, []))
 
     for field in ("image_indices", "scores", "votes"):
         np.testing.assert_array_equal(getattr(merged, field), getattr(expected, field))

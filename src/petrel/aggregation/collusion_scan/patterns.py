@@ -74,9 +74,11 @@ def fit_calibration(sample: Codes) -> Calibration:
 
 def compute_deviations(votes: Codes) -> Floats:
     """Return the standard deviation of each image's `votes` [site, image], in codes."""
-    has_voted = votes != NAN_CODE
-    codes, counts = (votes * has_voted).astype(np.float32), has_voted.sum(axis=0).clip(min=1)
-    variances = sum_squares(codes) / counts - np.square(codes.sum(axis=0) / counts)
+    has_voted = (votes != NAN_CODE).view(np.uint8)
+    codes, counts = votes * has_voted, has_voted.sum(axis=0, dtype=np.uint16).clip(min=1)
+    sums = codes.sum(axis=0, dtype=np.uint32)
+    squares = np.square(codes, dtype=np.uint16).sum(axis=0, dtype=np.uint32)
+    variances = squares / counts - np.square(sums / counts)
     return np.asarray(np.sqrt(variances.clip(min=0)))
 
 

@@ -72,7 +72,7 @@ class FindingScan:
         shard = shard[self.rows]
         votes = self.vote_format.expand_tile(shard[:, None], len(images), self.statistics)[:, 0]
         _, levels = self.vote_format.read_tile(shard[model.rows])
-        step = 0 if levels is None else CODES_PER_LOGIT * np.nanmedian(np.diff(levels))
+        step = 0 if levels is None else CODES_PER_LOGIT * np.median(np.diff(levels[:, :-1]))
         kept = np.flatnonzero(compute_deviations(votes[model.rows]) >= MIN_DEVIATION_STEPS * step)
         votes = votes if len(kept) == len(images) else votes.take(kept, axis=1)
         scored = Selection(images.start + kept, score_images(model, votes), votes.T)

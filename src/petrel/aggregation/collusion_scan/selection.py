@@ -45,10 +45,19 @@ def merge_selections(parts: Sequence[Selection], share: float = 1) -> Selection:
     scores, order = np.hstack([part.scores for part in parts]), image_indices.argsort(kind="stable")
     count = get_max_image_count(parts[0].votes.shape[1]) // CRITERION_COUNT
     count = min(count, max(ceil(2 * share * count), MIN_SHARD_IMAGES_PER_CRITERION))
-    best = [np.unique(row[order], return_index=True)[1][-count:] for row in scores]
-    kept = order[np.unique(np.concatenate(best))]
+    is_kept = np.zeros(len(order), np.bool_)
+    for row in scores[:, order]:
+        best = np.flatnonzero(row >= np.unique(row)[-count:].min(initial=np.inf))
+        is_kept[best[np.unique(row[best], return_index=True)[1]]] = True
+    kept = order[is_kept]
     votes = np.vstack([part.votes for part in parts]) if len(parts) > 1 else parts[0].votes
     return Selection(image_indices[kept], scores[:, kept], votes[kept])
+
+
+def add_selection(parts: Sequence[Selection], added: Selection) -> list[Selection]:
+    """Return parts with the same merge. They are merged only when large, as that copies them."""
+    parts, max_count = [*parts, added], 1.5 * get_max_image_count(added.votes.shape[1])
+    return [merge_selections(parts)] if sum(len(p.votes) for p in parts) > max_count else parts
 
 
 def get_max_image_count(site_count: int) -> int:

@@ -16,6 +16,7 @@ from petrel.aggregation.collusion_scan import (
     merge_selections,
     plan_scans,
 )
+from petrel.aggregation.collusion_scan.selection import add_selection
 from petrel.etcd.store import MetadataStore
 from petrel.protocol.errors import NotFoundError, PostponedError
 from petrel.protocol.messages import RoundState
@@ -94,7 +95,7 @@ class ScanWorker:
             or task.finding_index not in progress.selections
         ):
             raise NotFoundError(f"no finished scan of round {task.key.round_number}")
-        selection = progress.selections[task.finding_index]
+        selection = await run_on_cpu(merge_selections, progress.selections[task.finding_index])
         return methods.Empty(), [await run_on_cpu(self._seal_value, task.key, selection)]
 
     async def search_groups(self, task: SearchTask) -> bytes:
@@ -145,7 +146,7 @@ class ScanWorker:
 
         def merge_shard(added: dict[int, Selection]) -> None:
             for index, part in added.items():
-                selections[index] = merge_selections([selections.get(index, part), part])
+                selections[index] = add_selection(selections.get(index, []), part)
 
         async def add_remaining_shards() -> None:
             for shard_index in shard_indices:

@@ -36,8 +36,8 @@ MAX_STANDBY_REMOTE_FRACTION = 0.05
 @dataclass
 class ScanProgress:
     task: SelectionTask
-    selections: dict[int, Selection]
-    """By finding index."""
+    selections: dict[int, list[Selection]]
+    """The unmerged parts, by finding index."""
     remaining_shards: set[int]
 
 
