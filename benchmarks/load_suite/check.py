@@ -334,7 +334,7 @@ def release_images(
             statistics.sites["group"][rows, index] == Group.FAMILY,
             inputs.settings,
             inputs.fault_budgets[index],
-            int(inputs.trusted_vote_counts[index]),
+            int(inputs.get_cell_quorums(statistics.is_eligible.sum(axis=0).tolist())[index]),
             int(inputs.safe_vote_counts[index]),
             inputs.round_number,
             **msgspec.structs.asdict(parameters),

@@ -34,7 +34,7 @@ class ReferenceFinding:
     is_in_family: NDArray[np.bool_]
     settings: AggregationSettings
     fault_budget: int
-    trusted_vote_count: int
+    quorum: int
     safe_vote_count: int
     round_number: int
     window: tuple[int, int]
@@ -50,7 +50,7 @@ class ReferenceFinding:
         codes, was_trusted, was_released = parent // 256, parent // 4 % 2 == 1, parent != 0
         centers = np.where(was_released, 8 * codes + parent // 8 % 32 - 16, 0)
         counts = (self.votes != NAN_CODE).sum(axis=0)
-        is_trusted = counts >= self.trusted_vote_count
+        is_trusted = counts >= self.quorum
         is_unverified = is_trusted & ~was_trusted & (counts < self.safe_vote_count)
         is_trusted &= ~is_unverified
         has_contributors = counts >= self.settings.min_contributors
@@ -139,12 +139,14 @@ class ReferenceFinding:
         folded = np.sign(joint_pulls) * np.minimum(sizes, 2 * limits - sizes).clip(0)
         pulls += np.where(2 * has_voted[is_limited].sum(axis=0) < counts, folded, joint_pulls)
 
-        rank = budget + np.maximum((counts - 2 * budget) // 8, self.settings.quorum_margin // 2)
+        majority = counts - 2 * budget
+        margin = np.maximum(majority // 8, np.minimum(majority // 2, counts // 24))
+        rank = budget + np.maximum(margin, self.settings.quorum_margin // 2)
         low_counts = (has_voted & (distances <= radii[1])).sum(axis=0)
         high_counts = (has_voted & (distances >= -radii[0])).sum(axis=0)
         max_change = MAX_WEIGHT * sum(radii)
         guarded = pulls.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
-        return np.asarray(np.where(counts >= self.trusted_vote_count, guarded, pulls))
+        return np.asarray(np.where(counts >= self.quorum, guarded, pulls))
 
     def _get_sensitivities(self, precision: int) -> Integers:
         counts, inverse = np.unique((self.votes != NAN_CODE).sum(axis=0), return_inverse=True)

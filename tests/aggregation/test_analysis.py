@@ -141,16 +141,16 @@ def test_family_that_is_larger_than_the_fault_budget_keeps_its_weight():
     assert compute_weight_share(statistics, slice(200)) > 0.8
 
 
-def test_less_skilled_sites_weigh_less_and_a_copy_of_the_consensus_gains_little():
+def test_no_weight_rewards_agreement_with_the_consensus():
     signal, logits = generate_logits(600, 2000)
     rng = np.random.default_rng(1)
-    logits[:100] += rng.normal(0, 4, (100, 2000))
+    logits[:100] += rng.normal(0, 2, (100, 2000))
     logits[100:110] = signal + rng.normal(0, 0.1, (10, 2000))
 
-    statistics = analyze(create_inputs(600), encode_logits(logits))
+    statistics = analyze(create_inputs(600, enable_collusion_filter=False), encode_logits(logits))
 
-    assert compute_weight_share(statistics, slice(100)) < 0.5
-    assert compute_weight_share(statistics, slice(100, 110)) < 1.6
+    assert set(statistics.weights[:, 0]) == {1, 32}
+    assert compute_weight_share(statistics, slice(100)) > 0.9
 
 
 def test_reference_labels_take_the_weight_from_a_colluding_majority():

@@ -150,15 +150,15 @@ def test_only_votes_that_passed_screening_count_toward_min_contributors(seed, mi
     state = release(votes, None, create_statistics(weights), min_contributors=min_contributors)
 
     assert np.array_equal(get_teacher_codes(state, True) != NAN_CODE, counts >= min_contributors)
-    is_trusted, is_tested = get_teacher_codes(state) != NAN_CODE, (counts >= 46) & (counts < 54)
-    has_quorum = counts >= max(min_contributors, 46)
+    is_trusted, is_tested = get_teacher_codes(state) != NAN_CODE, (counts >= 32) & (counts < 54)
+    has_quorum = (counts >= max(min_contributors, 32)) & ((weights > 0).sum(axis=0) >= 46)
     assert np.array_equal(is_trusted[~is_tested], has_quorum[~is_tested])
     assert not is_trusted[~has_quorum].any()
 
 
 @pytest.mark.parametrize(
     ("voter_count", "expected"),
-    [(29, (NAN_CODE, NAN_CODE)), (30, (NAN_CODE, 100)), (239, (NAN_CODE, 100)), (240, (100, 100))],
+    [(29, (NAN_CODE, NAN_CODE)), (30, (NAN_CODE, 100)), (194, (NAN_CODE, 100)), (195, (100, 100))],
 )
 def test_tier_follows_from_the_vote_count(voter_count, expected):
     assert get_labels(release_codes(voter_count, 100)) == expected

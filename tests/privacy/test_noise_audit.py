@@ -113,7 +113,7 @@ def check_shard_layout():
 
 def check_quorum():
     votes = build_polarized_votes(600, 0)
-    votes[180:421] = votes[:120] = NAN_CODE
+    votes[136:422] = votes[:120] = NAN_CODE
     cells = release_finding(votes, build_central_state())
     return 2 * np.count_nonzero(get_teacher_codes(cells) != NAN_CODE)
 

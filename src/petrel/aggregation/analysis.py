@@ -6,13 +6,13 @@ and never reduces the fault budget, so the guarantee of `release` holds even if 
 
 from dataclasses import dataclass
 from math import sqrt
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation import tracking, weighting
-from petrel.aggregation.alignment import SiteVotes, align_centers
+from petrel.aggregation.alignment import Aligner
 from petrel.aggregation.calibration import Calibration, estimate_deviation, fit_calibration
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
@@ -25,7 +25,6 @@ from petrel.aggregation.reference_labels import (
     compute_reference_weights,
     find_inverted_sites,
 )
-from petrel.aggregation.release import Tile
 from petrel.aggregation.secret_weights import draw_secret_factors
 from petrel.aggregation.state import CENTER_BITS, State, round_centers
 from petrel.aggregation.statistics import (
@@ -37,7 +36,7 @@ from petrel.aggregation.statistics import (
     SiteStatistics,
 )
 from petrel.aggregation.windows import SampledVotes, Window
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
+from petrel.protocol.codes import CODES_PER_LOGIT, Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_VOTE_SHARE = 1 / 8
@@ -45,6 +44,7 @@ MIN_CORRELATION = 0.15
 RANGE_QUANTILES, RANGE_INTERVAL_COUNT = (0.023, 0.988), 9
 """The evenly spaced levels of 4-bit votes span about these quantiles of a site's scores."""
 ROUNDING_MARGIN = 1.3
+"""The tails' wider levels raise the variance of the rounding error by up to this factor."""
 
 
 @dataclass(frozen=True)
@@ -81,6 +81,10 @@ class _CalibratedSample:
     window: Window
     centers: Integers
     """[image], with the prior weights."""
+    rounding: float
+    """The standard deviation of a vote's rounding error, in codes."""
+    scatter: float
+    """The deviation of the votes without that error."""
 
 
 def analyze_finding(
@@ -90,8 +94,8 @@ def analyze_finding(
     inputs = inputs.select_finding(finding_index)
     sites = np.zeros((len(sample.votes), 1), SITE_DTYPE)
     scores = StandardScores(sample.votes, sample.get_levels())
-    screening, reference_weights = _screen_with_references(inputs, sample, scores)
-    fit, priors, categories, _ = screening
+    screening, weights = _screen_with_references(inputs, sample, scores)
+    _, priors, categories, _ = screening
     calibration = _calibrate_sites(inputs, sample, scores, screening)
     if calibration is None:
         categories[priors > 0] = Category.DISPUTED
@@ -99,7 +103,6 @@ def analyze_finding(
         return SiteStatistics(sites, [FindingParameters()]).to_bytes()
 
     calibrated = _apply_calibration(inputs, sample, calibration, priors)
-    weights = reference_weights * weighting.compute_skill_weights(fit.correlations, priors)
     if inputs.settings.enable_collusion_filter:
         residuals = weighting.Residuals(
             apply_tables(calibrated.tables, sample.votes),
@@ -111,14 +114,37 @@ def analyze_finding(
         factors, is_in_family = weighting.compute_group_weights(
             residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order
         )
+        # Sites that differ less than their rounding errors form a family per rounding phase.
+        is_in_family &= calibrated.scatter > 0
         sites["group"][is_in_family] = Group.FAMILY
         categories[is_in_family & (factors < 1 / 2)] = Category.CORRELATED_GROUP
         weights *= factors
     sites["group"][inputs.is_limited[:, 0] & (priors > 0)] = Group.CONCENTRATED
     sites["category"][:, 0] = categories
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
-    parameters = _align_finding(inputs, version, sample, scores, sites, calibration, calibrated)
-    return SiteStatistics(sites, [parameters]).to_bytes()
+    sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
+
+    levels, parent_state, rows = sample.get_levels(), sample.parent_state, np.flatnonzero(priors)
+    aligner = Aligner(
+        sample.votes[rows],
+        levels[rows],
+        scores.compute_mean_probabilities()[rows],
+        parent_state,
+        calibration,
+        calibrated.rounding / CODES_PER_LOGIT,
+    )
+    weighted = tracking.WeightedSample(
+        inputs,
+        sites,
+        sample.votes,
+        levels,
+        calibrated.window,
+        calibrated.centers,
+        calibrated.deviation,
+    ).fit_window(parent_state, aligner if calibration.needs_alignment else None)
+    move, precision = weighted.measure_move(parent_state), get_update_precision(version)
+    parameters = weighted.choose_steps(move, calibrated.scatter, precision)
+    return SiteStatistics(weighted.sites, [parameters]).to_bytes()
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
@@ -222,7 +248,7 @@ def _calibrate_sites(
         inputs,
         calibration,
         fit,
-        scores.compute_mean_probabilities(),
+        scores,
         priors,
         rejected_weights,
         _apply_calibration(inputs, sample, calibration, priors).centers,
@@ -250,66 +276,12 @@ def _apply_calibration(
     sampled = SampledVotes(sample.votes, tables, voters)
     deviation = estimate_deviation(sampled, calibration.deviation)
     window = tracking.choose_window(inputs, len(voters.rows), deviation)
-    return _CalibratedSample(tables, deviation, window, sampled.locate_centers(window))
-
-
-def _align_finding(
-    inputs: RoundInputs,
-    version: int,
-    sample: FindingSample,
-    scores: StandardScores,
-    sites: NDArray[Any],
-    calibration: Calibration,
-    calibrated: _CalibratedSample,
-) -> FindingParameters:
-    """Set the gains and offsets of the weighted `sites`, and choose the window and the steps."""
-    rows, levels = np.flatnonzero(sites["prior"]), sample.get_levels()
-    rounding = 0.0 if sample.levels is None else _estimate_rounding(calibrated.centers)
-    site_votes = SiteVotes(
-        sample.votes[rows],
-        levels[rows],
-        scores.compute_mean_probabilities()[rows],
-        calibration.consensus,
-        calibration.importances,
-        (rounding / CODES_PER_LOGIT) ** 2,
-    )
-    has_quorum = len(rows) >= inputs.trusted_vote_counts[0]
-    gains, offsets = calibration.gains, calibration.offsets
-
-    def build_tile() -> Tile:
-        sites["gain"][:, 0], sites["offset"][:, 0] = gains, offsets
-        statistics = SiteStatistics(sites, [])
-        tables = statistics.build_tables(levels[:, None])
-        return Tile(inputs, statistics, sample.votes[:, None], tables)
-
-    def align_votes(centers: Integers, window: Window) -> Integers:
-        nonlocal gains, offsets
-        centers = tracking.refine_centers(build_tile(), centers, window)
-        if not (has_quorum and inputs.settings.enable_calibration):
-            return centers
-        gain, offset = align_centers(
-            site_votes, centers, sample.parent_state, calibration.sharpening
-        )
-        gains, offsets = gain * gains, gain * offsets + offset
-        aligned = np.rint(gain * centers + offset * (1 << CENTER_BITS))
-        return np.asarray(aligned.clip(0, MAX_CODE << CENTER_BITS), np.int32)
-
-    centers = align_votes(calibrated.centers, calibrated.window)
-    deviation = calibrated.deviation * gains[rows[0]] / calibration.gains[rows[0]]
-    move = tracking.measure_move(centers, sample.parent_state, deviation)
-    window = tracking.choose_window(inputs, len(rows), deviation, move)
-    if window != calibrated.window:
-        centers = align_votes(centers, window)
+    centers, rounding = sampled.locate_centers(window), 0.0
+    if sample.levels is not None:
+        lowest, highest = np.quantile(centers / (1 << CENTER_BITS), RANGE_QUANTILES)
+        rounding = (highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12)
     scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
-    precision = get_update_precision(version)
-    steps = tracking.choose_steps(build_tile(), centers, window, scatter, move, precision)
-    return FindingParameters(window, steps[0], precision, steps[1])
-
-
-def _estimate_rounding(centers: Integers) -> float:
-    """Return the standard deviation of a 4-bit vote's rounding error, in codes."""
-    lowest, highest = np.quantile(centers / (1 << CENTER_BITS), RANGE_QUANTILES)
-    return float((highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12))
+    return _CalibratedSample(tables, deviation, window, centers, rounding, scatter)
 
 
 def _round_weights(secret: bytes, inputs: RoundInputs, weights: Doubles) -> Doubles:

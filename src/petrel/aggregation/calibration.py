@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.consensus import ConsensusFit
-from petrel.aggregation.levels import Doubles
+from petrel.aggregation.levels import Doubles, compute_probabilities
 from petrel.aggregation.state import round_centers
 from petrel.aggregation.windows import SampledVotes, Window
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, get_decoding_table
+from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, get_decoding_table
 
 MAX_SHARPENING = 1.6
 CONVERGED_CORRELATION = 0.9
@@ -38,6 +38,7 @@ class Calibration:
     """[image]: integers, proportional to p (1 - p) at the typical site's probability p."""
     sharpening: float
     """The factor in `gains` that undoes the shrinkage from combining."""
+    needs_alignment: bool
 
 
 def compute_quantile(values: Doubles, weights: NDArray[np.integer], share: float = 0.5) -> float:
@@ -71,7 +72,9 @@ def fit_calibration(
     unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))
     deviations = gains * fit.scales * fit.consensus.std() * unexplained
     deviation = compute_quantile(deviations, weights)
-    return Calibration(gains, offsets, deviation, fit.consensus, importances, sharpening)
+    return Calibration(
+        gains, offsets, deviation, fit.consensus, importances, sharpening, is_enabled
+    )
 
 
 def estimate_deviation(sampled: SampledVotes, typical_deviation: float) -> float:
@@ -92,7 +95,5 @@ def estimate_deviation(sampled: SampledVotes, typical_deviation: float) -> float
 
 def _compute_importances(logits: Doubles) -> Doubles:
     """A change of a logit matters little where the probability is near 0 or 1."""
-    codes = np.rint((logits - MIN_LOGIT) * CODES_PER_LOGIT).clip(0, MAX_CODE).astype(np.intp)
-    probabilities = get_decoding_table()[codes].astype(np.float64)
-    variances = probabilities * (1 - probabilities)
-    return np.asarray(np.ceil(variances / variances.max() * MAX_IMPORTANCE))
+    variances = compute_probabilities(logits) * compute_probabilities(-logits)
+    return np.asarray(np.ceil(variances / (variances.max() / (MAX_IMPORTANCE - 1 / 2))))

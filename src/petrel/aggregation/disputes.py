@@ -5,7 +5,6 @@ statistics bound the honest sites' median level, scale and correlation. The teac
 than those bounds allow. Colluders still control its ranking, and can have it withheld.
 """
 
-from bisect import bisect_left
 from dataclasses import replace
 
 import numpy as np
@@ -15,15 +14,17 @@ from petrel.aggregation.calibration import Calibration, compute_quantile
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.consensus import ConsensusFit, StandardScores
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Doubles, Mask
-from petrel.aggregation.state import CENTER_BITS
+from petrel.aggregation.levels import Doubles, Mask, solve_level
+from petrel.aggregation.state import CENTER_BITS, round_centers
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, get_decoding_table
 
 MIN_MEAN_PROBABILITY = 2e-4
 """A site that failed screening with a lower mean never saw the finding, and disputes nothing."""
-MAX_UNINFORMED_DEVIATION_LOGITS = 0.25
-"""Nor did any site with such a mean whose logits deviate by less than this."""
+MAX_FLAT_DEVIATION_LOGITS, MAX_FLAT_MEAN_PROBABILITY = 0.25, 2e-3
+"""Nor did a site whose scores are this flat, if it failed screening or has at most this mean."""
 MAX_LEVEL_RANGE_CODES = 3.5 * CODES_PER_LOGIT
+AGREED_LEVEL_RANGE_CODES, AGREED_SCALE_FACTOR = CODES_PER_LOGIT, 0.75
+"""Within these bounds no caution is needed, and distillation would multiply its bias."""
 MAX_BIAS_CODES = 2.5 * CODES_PER_LOGIT
 """Reference labels refute a site's level only this far above the prevalence: an honest site that
 upweights its positives overstates a rare finding tenfold."""
@@ -41,15 +42,15 @@ FULL_CORRELATION = 0.8
 
 def find_uninformed_sites(scores: StandardScores) -> Mask:
     """Return the sites whose scores are all near zero, as after training on negatives only."""
-    is_flat = scores.deviations < MAX_UNINFORMED_DEVIATION_LOGITS
-    return is_flat & (scores.compute_mean_probabilities() <= MIN_MEAN_PROBABILITY)
+    is_flat = scores.deviations < MAX_FLAT_DEVIATION_LOGITS
+    return is_flat & (scores.compute_mean_probabilities() <= MAX_FLAT_MEAN_PROBABILITY)
 
 
 def shrink_calibration(
     inputs: RoundInputs,
     calibration: Calibration,
     fit: ConsensusFit,
-    mean_probabilities: Doubles,
+    scores: StandardScores,
     priors: NDArray[np.int64],
     rejected_weights: NDArray[np.int64],
     centers: Integers,
@@ -61,7 +62,9 @@ def shrink_calibration(
     the consensus. `centers` are those of the sample under `calibration`. The bounds on the level
     and the scale count sites, because colluders can win the weights of reference labels.
     """
-    weights = priors + rejected_weights * (mean_probabilities > MIN_MEAN_PROBABILITY)
+    mean_probabilities = scores.compute_mean_probabilities()
+    is_varied = scores.deviations >= MAX_FLAT_DEVIATION_LOGITS
+    weights = priors + rejected_weights * (is_varied & (mean_probabilities > MIN_MEAN_PROBABILITY))
     unit_weights = np.sign(weights)
     voter_count = int(unit_weights.sum())
     honest_count = max(inputs.settings.min_contributors, voter_count - inputs.fault_budgets[0])
@@ -77,23 +80,22 @@ def shrink_calibration(
     agreement = min_correlation / max(max_correlation, FULL_CORRELATION)
     target_deviation = max(agreement * min(max_deviation, deviation), MIN_DEVIATION_CODES)
     factor = min(target_deviation / deviation, 1)
-    probabilities = get_decoding_table()[:NAN_CODE].astype(np.float64)
-
-    def compute_mean_probability(offset: int) -> float:
-        shifted = np.rint(factor * codes + offset).clip(0, MAX_CODE).astype(np.intp)
-        return float(probabilities[shifted].mean())
-
     min_level, max_level = level_range
+    probabilities = get_decoding_table()[:NAN_CODE].astype(np.float64)
+    level = probabilities.searchsorted(probabilities[round_centers(centers)].mean())
+    if np.ptp([level, *level_range]) <= AGREED_LEVEL_RANGE_CODES and factor >= AGREED_SCALE_FACTOR:
+        return calibration
+
     max_level = max(min_level, min(max_level, MAX_LIKELY_LEVEL))
     position = np.interp(probabilities[round(max_level)], UPPER_PROBABILITIES, LEVEL_POSITIONS)
     target = probabilities[round(min_level + position * (max_level - min_level))]
-    offsets = range(-MAX_CODE, MAX_CODE)
-    offset = offsets.start + bisect_left(offsets, target, key=compute_mean_probability)
+    offset = CODES_PER_LOGIT * solve_level(factor * codes / CODES_PER_LOGIT + MIN_LOGIT, target)
     return replace(
         calibration,
         gains=factor * calibration.gains,
         offsets=factor * calibration.offsets + offset,
         deviation=factor * calibration.deviation,
+        needs_alignment=False,
     )
 
 

@@ -1,5 +1,6 @@
 """The public inputs of a round's aggregation, and the counts that follow from the fault budget."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cached_property
@@ -16,6 +17,8 @@ COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4)
 """Versions whose rounds this release can finish. It finishes all of them with its own rule."""
 BUDGET_CONFIDENCE = Fraction(99, 100)
 VOTES_PER_LIKELY_FAULT = Fraction(8, 3)
+BUDGET_PER_MARGIN_VOTE = 6
+"""An update's noise grows with the votes, and so must the majority with which the guard acts."""
 MARGIN_PER_NOISE_MULTIPLIER = 4
 """With this many votes beyond twice the budget, honest ones outweigh 2 deviations of the noise."""
 SAFE_MARGIN_PER_NOISE_MULTIPLIER = 6
@@ -49,6 +52,20 @@ class RoundInputs:
         pairs = zip(counts, self.fault_budgets, strict=True)
         return np.array([get_trusted_vote_count(*pair, self.settings) for pair in pairs], np.int32)
 
+    def get_cell_quorums(self, voter_counts: Sequence[int]) -> NDArray[np.int32]:
+        """Return the fewest votes of a trusted cell, if `voter_counts` [finding] sites count.
+
+        Calibration needs the finding's whole quorum. Once it has that, a cell needs only enough
+        votes for the support test and the guard, so honest abstentions withhold fewer labels.
+        """
+        budgets, quorums = np.array(self.fault_budgets, np.int32), self.trusted_vote_counts
+        min_counts = [get_min_vote_count(budget, self.settings) for budget in self.fault_budgets]
+        test_margin = ceil(MARGIN_PER_NOISE_MULTIPLIER * _get_multiplier(self.settings))
+        margins = np.maximum(budgets + budgets // BUDGET_PER_MARGIN_VOTE, test_margin)
+        return np.where(
+            voter_counts >= quorums, (budgets + margins).clip(min_counts, quorums), quorums
+        )
+
     @cached_property
     def safe_vote_counts(self) -> NDArray[np.int32]:
         """[finding]: the fewest votes with which a cell is first trusted without a support test.
@@ -79,7 +96,7 @@ def get_min_vote_count(fault_budget: int, settings: AggregationSettings) -> int:
 def get_trusted_vote_count(
     permitted_count: int, fault_budget: int, settings: AggregationSettings
 ) -> int:
-    """Return the fewest counted votes of a trusted label, if `permitted_count` sites may vote.
+    """Return the fewest counted sites of a trusted finding, if `permitted_count` sites may vote.
 
     A roster's budget is far above its likely number of faulty sites, which leaves the quorum a
     margin. Without a roster the two are equal, and a bare majority would not be safe. The margin

@@ -37,3 +37,16 @@ def apply_tables(tables: Codes, votes: Codes) -> Codes:
     # bytes.translate is faster than np.take, which first widens the indices.
     rows = map(bytes.translate, map(np.ndarray.tobytes, votes), map(np.ndarray.tobytes, tables))
     return np.frombuffer(bytearray().join(rows), np.uint8).reshape(votes.shape)
+
+
+def compute_probabilities(logits: Doubles) -> Doubles:
+    return np.asarray(1 / (1 + np.exp(-logits.clip(-30, 30))))
+
+
+def solve_level(logits: Doubles, mean_probability: float) -> float:
+    """Return the offset with which `logits` have `mean_probability`."""
+    level, stride = 0.0, 16.0
+    while stride > 1e-4:
+        is_high = compute_probabilities(logits + level).mean() > mean_probability
+        level, stride = level + (-stride if is_high else stride), stride / 2
+    return level

@@ -6,6 +6,7 @@ are never stored. Arrays of cells are [finding, image], except for states.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from itertools import count
 
 import numpy as np
@@ -33,6 +34,8 @@ from petrel.protocol.noise_schedule import FIRST_RELEASE_PRECISION, SIGMA
 from petrel.protocol.votes import ABSTENTION, get_votes
 
 GUARD_DIVISOR = 8
+VOTES_PER_GUARD_MARGIN = 24
+"""Near the quorum, the guard pushes with 0.4 standard deviations of an update's default noise."""
 OUTLIER_NOISE = SIGMA * 7 // 4
 
 
@@ -59,6 +62,12 @@ class Tile:
     statistics: SiteStatistics
     votes: Codes
     tables: Codes
+
+    @cached_property
+    def quorums(self) -> Integers:
+        """[finding, 1]: the fewest votes of a trusted cell."""
+        voter_counts = [len(voters.counted.rows) for voters in self.statistics.voters]
+        return self.inputs.get_cell_quorums(voter_counts)[:, None]
 
     def compute_pulls(
         self, centers: Integers, finding_windows: Sequence[Window], voters: Sequence[FindingVoters]
@@ -113,7 +122,7 @@ class Tile:
     def get_tiers(self, vote_counts: Integers) -> Codes:
         tiers = np.full(vote_counts.shape, Tier.WITHHELD, np.uint8)
         tiers += vote_counts >= self.inputs.settings.min_contributors
-        tiers += vote_counts >= self.inputs.trusted_vote_counts[:, None]
+        tiers += vote_counts >= self.quorums
         return tiers
 
     def _guard_pulls(self, totals: ClippedSums, max_changes: Integers) -> Integers:
@@ -124,8 +133,12 @@ class Tile:
         """
         counts, budgets = totals.vote_counts, np.array(self.inputs.fault_budgets, np.int32)[:, None]
         min_margin = self.inputs.settings.quorum_margin // 2
-        ranks = budgets + np.maximum((counts - 2 * budgets) // GUARD_DIVISOR, min_margin)
-        is_trusted = counts >= self.inputs.trusted_vote_counts[:, None]
+        majorities = counts - 2 * budgets
+        noise_margins = np.minimum(majorities // 2, counts // VOTES_PER_GUARD_MARGIN)
+        ranks = budgets + np.maximum(majorities // GUARD_DIVISOR, noise_margins).clip(
+            min=min_margin
+        )
+        is_trusted = counts >= self.quorums
         # For other cells, the limits exceed every possible pull.
         surpluses = np.where(is_trusted, counts - ranks, 2 * counts)
         lower_limits = (totals.above_counts - surpluses) * max_changes
@@ -154,7 +167,7 @@ def combine_shard(
     parent, findings = np.ascontiguousarray(parent_state.T), statistics.findings
     centers = get_centers(parent).clip(min=0)
     pulls = tile.compute_pulls(centers, [finding.window for finding in findings], statistics.voters)
-    is_unverified = support.select_unverified_cells(inputs, parent, pulls.vote_counts)
+    is_unverified = support.select_unverified_cells(inputs, parent, pulls.vote_counts, tile.quorums)
     tiers = tile.get_tiers(pulls.vote_counts) - is_unverified
     is_updated, is_first_release = select_released_cells(parent, tiers)
 

@@ -28,9 +28,11 @@ RETEST_PERIOD = 2
 """In rounds. The other rounds update the center, so that it can reach the honest votes."""
 
 
-def select_unverified_cells(inputs: RoundInputs, parent: State, vote_counts: Integers) -> Mask:
+def select_unverified_cells(
+    inputs: RoundInputs, parent: State, vote_counts: Integers, quorums: Integers
+) -> Mask:
     """Return the cells [finding, image] that have a quorum, but are provisional until they pass."""
-    has_quorum = vote_counts >= inputs.trusted_vote_counts[:, None]
+    has_quorum = vote_counts >= quorums
     lacks_margin = vote_counts < inputs.safe_vote_counts[:, None]
     return has_quorum & lacks_margin & ~select_previously_trusted_cells(parent)
 

@@ -5,18 +5,25 @@ round. It never exceeds 1, so no center overshoots. Sites that distill differ fr
 only the private share of their loss, so the teacher learns from them in proportion to the gain.
 """
 
+from dataclasses import dataclass, replace
+from functools import cached_property
 from math import sqrt
+from typing import Any, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
-from petrel.aggregation.clipped_sums import ClippedSums, Integers, compute_clipped_sums
+from petrel.aggregation import windows
+from petrel.aggregation.alignment import Aligner
+from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.levels import Floats
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import Tile
-from petrel.aggregation.state import CENTER_BITS, State, get_centers, round_centers
-from petrel.aggregation.statistics import MAX_WEIGHT
-from petrel.aggregation.windows import REFINEMENT_STEPS, UNIT_STEP, Window, get_bounds, move_centers
-from petrel.protocol.codes import CODES_PER_LOGIT
+from petrel.aggregation.state import CENTER_BITS, State, get_centers
+from petrel.aggregation.statistics import MAX_WEIGHT, FindingParameters, SiteStatistics
+from petrel.aggregation.windows import SampledVotes, Window
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
 from petrel.protocol.noise_schedule import SIGMA
 
 WIDTH_PER_DEVIATION = 1.25
@@ -25,17 +32,16 @@ FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
 """The share of the window below the center, by the likely share of faulty votes. Faulty votes at
 the upper bound outweigh all others once their share exceeds it."""
 CONVERGENCE_DEVIATIONS = (0.5 * CODES_PER_LOGIT, 0.8 * CODES_PER_LOGIT)
-"""Sites whose votes deviate by less than the first have converged, and by over the second not."""
+"""Votes that deviate by less than the first have converged, and by over the second have not."""
 MAX_FAULTY_DISTANCE = 0.7
 """How far faulty sites can move the consensus, in deviations."""
-MIN_GAIN = 1 / 16
-BASE_GAIN = 0.25
-"""Keeps an attack on few images below half of its effect on a median, in the one round before the
-collusion scan stops it."""
-MAX_NOISE_CODES, MAX_NOISE_PER_SCATTER, MAX_NOISE_PER_SCALE = 1.6, 0.45, 0.075
-"""The most noise that a resting step adds to a center. The limits keep the patch small, and the
-noise well below both the sites' own scatter and the differences between the images."""
-OUTLIER_NOISE_FACTOR = 2
+MIN_GAIN, BASE_GAIN = 1 / 16, 1 / 4
+"""The base gain keeps an attack on few images small in the one round before the scan limits it."""
+MAX_NOISE_CODES, MAX_NOISE_PER_SCATTER = 1.6, 0.45
+"""Converged sites get a higher gain, as far as a step's noise stays below both. The first keeps
+the patch small, and the second keeps the teacher more precise than the sites."""
+MAX_NOISE_PER_SCALE, MAX_OUTLIER_NOISE_PER_SCALE = 0.075, 0.15
+"""The most noise of a step, over the standard deviation of the finding's centers."""
 MIN_INSIDE_SHARE = 0.3
 
 
@@ -54,50 +60,79 @@ def choose_window(
     return Window(round(width * lower_share + margin), round(width * (1 - lower_share) + margin))
 
 
-def refine_centers(sample: Tile, centers: Integers, window: Window) -> Integers:
-    """Return the resting points near `centers` [image], with the weights and the limits."""
-    for step in REFINEMENT_STEPS[:3]:
-        pulls = sample.compute_pulls(centers[None], [window], sample.statistics.voters)
-        shifts = (pulls.sums << CENTER_BITS) / pulls.total_weights.clip(min=1)
-        centers = move_centers(centers, np.rint(shifts[0]).astype(np.int32), step)
-    return centers
+@dataclass(frozen=True)
+class WeightedSample:
+    """One finding's sampled `votes` [site, image], with its `sites` [site, 1] of SITE_DTYPE."""
 
+    inputs: RoundInputs
+    sites: NDArray[Any]
+    votes: Codes
+    levels: Floats
+    window: Window
+    centers: Integers
+    """[image]: near the noiseless resting points."""
+    deviation: float
+    """The typical distance of a vote from its center, in codes."""
 
-def measure_move(centers: Integers, parent_state: State, deviation: float) -> float:
-    """Return how far the resting `centers` [image] are from the parent's, in codes, beyond the
-    distance that faulty sites can cause.
-    """
-    distances = (centers - get_centers(parent_state))[parent_state != 0] / (1 << CENTER_BITS)
-    squared_distance = np.square(distances).sum() / max(len(distances), 1)
-    return sqrt(max(squared_distance - MAX_FAULTY_DISTANCE**2 * (deviation**2 + 1), 0))
+    @cached_property
+    def tile(self) -> Tile:
+        statistics = SiteStatistics(self.sites, [])
+        tables = statistics.build_tables(self.levels[:, None])
+        return Tile(self.inputs, statistics, self.votes[:, None], tables)
 
+    def fit_window(self, parent_state: State, aligner: Aligner | None) -> Self:
+        """Return the aligned sample, with a window that reaches the parent's centers."""
+        sample = self._align_centers(aligner)
+        voter_count, move = (
+            np.count_nonzero(self.sites["weight"]),
+            sample.measure_move(parent_state),
+        )
+        window = choose_window(self.inputs, int(voter_count), sample.deviation, move)
+        if window == self.window:
+            return sample
+        return replace(sample, window=window)._align_centers(aligner)
 
-def choose_steps(
-    sample: Tile, centers: Integers, window: Window, scatter: float, move: float, precision: int
-) -> tuple[int, int]:
-    """Return the finding's step, and the step of a cell whose pull is an outlier.
+    def measure_move(self, parent_state: State) -> float:
+        """Return the distance in codes from the parent's centers, less what faulty sites cause."""
+        distances = (self.centers - get_centers(parent_state))[parent_state != 0]
+        squared_distance = np.square(distances / (1 << CENTER_BITS)).sum() / max(len(distances), 1)
+        return sqrt(max(squared_distance - MAX_FAULTY_DISTANCE**2 * (self.deviation**2 + 1), 0))
 
-    `sample` has one finding, with the resting `centers` [image]. `scatter` is the deviation of the
-    votes before they were rounded, in codes.
-    """
-    votes, tables, voters = sample.votes[:, 0], sample.tables[:, 0], sample.statistics.voters[0]
-    bounds = get_bounds(round_centers(centers), *window)
-    sums = ClippedSums(*compute_clipped_sums(votes, tables, voters.counted, *bounds))
-    outside_share = (sums.below_counts + sums.above_counts).sum() / sums.vote_counts.sum()
-    full_step = 1 / max(1 - outside_share, MIN_INSIDE_SHARE)
+    def choose_steps(self, move: float, scatter: float, precision: int) -> FindingParameters:
+        """`scatter` is the deviation of the votes before they were rounded, in codes."""
+        voters = self.tile.statistics.voters[0].counted
+        sampled = SampledVotes(self.votes, self.tile.tables[:, 0], voters)
+        sums = sampled.compute_sums(self.centers, self.window)
+        outside_share = (sums.below_counts + sums.above_counts).sum() / sums.vote_counts.sum()
+        full_step = 1 / max(1 - outside_share, MIN_INSIDE_SHARE)
+        table = get_sensitivities(self.inputs.settings, precision)
+        divisors = table.take(sums.vote_counts, mode="clip") * sums.total_weights
+        noise = (
+            full_step * SIGMA * MAX_WEIGHT * self.window.width / np.median(divisors[divisors > 0])
+        )
 
-    sensitivities = get_sensitivities(sample.inputs.settings, precision).take(
-        sums.vote_counts, mode="clip"
-    )
-    noises = SIGMA * MAX_WEIGHT * window.width / (sensitivities * sums.total_weights.clip(min=1))
-    noise = full_step * np.median(noises[sums.vote_counts > 0])
-    max_noise = min(
-        np.interp(scatter, CONVERGENCE_DEVIATIONS, (MAX_NOISE_CODES, 0)),
-        MAX_NOISE_PER_SCATTER * scatter,
-    )
-    scale_gain = MAX_NOISE_PER_SCALE * centers.std() / (1 << CENTER_BITS) / noise
-    resting_gain = min(max(max_noise / (noise * precision), BASE_GAIN), scale_gain)
-    move_gain = move**2 / (move**2 + (MAX_FAULTY_DISTANCE * scatter) ** 2 + noise**2)
-    gain = min(max(resting_gain, move_gain, MIN_GAIN), 1)
-    outlier_gain = min(max(OUTLIER_NOISE_FACTOR * scale_gain, gain), 1)
-    return round(UNIT_STEP * gain * full_step), round(UNIT_STEP * outlier_gain * full_step)
+        max_noise = np.interp(scatter, CONVERGENCE_DEVIATIONS, (MAX_NOISE_CODES, 0))
+        gain = max(min(max_noise, MAX_NOISE_PER_SCATTER * scatter) / noise / precision, BASE_GAIN)
+        scale = self.centers.std() / (1 << CENTER_BITS)
+        gain = min(gain, MAX_NOISE_PER_SCALE * scale / noise)
+        move_gain = move**2 / (move**2 + (MAX_FAULTY_DISTANCE * scatter) ** 2 + noise**2)
+        gain = max(gain, move_gain, MIN_GAIN)
+        step, outlier_step = (
+            round(windows.UNIT_STEP * full_step * min(value, 1))
+            for value in (gain, max(gain, MAX_OUTLIER_NOISE_PER_SCALE * scale / noise))
+        )
+        return FindingParameters(self.window, step, precision, outlier_step)
+
+    def _align_centers(self, aligner: Aligner | None) -> Self:
+        """Move the centers to rest under the weights and the limits, and then align them."""
+        centers, tile = self.centers[None], self.tile
+        for step in windows.REFINEMENT_STEPS[:3]:
+            pulls = tile.compute_pulls(centers, [self.window], tile.statistics.voters)
+            shifts = np.rint((pulls.sums << CENTER_BITS) / pulls.total_weights.clip(min=1))
+            centers = windows.move_centers(centers, shifts.astype(np.int32), step)
+        gain, offset = aligner.fit_map(centers[0]) if aligner else (1, 0)
+        sites = self.sites.copy()
+        sites["gain"], sites["offset"] = gain * sites["gain"], gain * sites["offset"] + offset
+        aligned = np.rint(gain * centers[0] + offset * (1 << CENTER_BITS)).astype(np.int32)
+        aligned = aligned.clip(0, MAX_CODE << CENTER_BITS)
+        return replace(self, sites=sites, centers=aligned, deviation=gain * self.deviation)

@@ -1,7 +1,8 @@
-"""The weights that follow from the sampled votes: for skill, and for membership of a group.
+"""The weights that follow from membership of a group, and the cap on those from reference labels.
 
 Each is capped at the value that a large share of the sites reach, which limits what colluders gain
-by copying the consensus or by looking independent.
+by looking independent. No weight rewards agreement with the consensus: sites that distill agree by
+copying the teacher, so a reward would remove whatever the teacher does not yet contain.
 """
 
 from dataclasses import dataclass
@@ -17,13 +18,9 @@ from petrel.aggregation.levels import Doubles, Mask
 from petrel.aggregation.windows import Window, get_bounds
 from petrel.protocol.codes import NAN_CODE, Codes
 
-FULL_SKILL_SHARE = 0.5
 FULL_GROUP_SHARE = 0.8
 MIN_GROUP_CAP = 0.4
 """Where groups hold over a fifth of the sites, a lower cap would restore the colluders too."""
-CORRELATION_RANGE = (0.05, 0.6)
-"""A higher correlation earns nothing: sites that distill reach it by copying the teacher, so a
-reward would remove whatever the teacher does not yet contain."""
 WIDE_RADIUS_WIDTHS = 3
 UNIFORM_IMPORTANCE = 2
 """Added to every image, in mean importances. Colluders need over 3% of the images to pass as a
@@ -61,15 +58,6 @@ class Residuals:
         cosines *= scales
         cosines *= scales[:, None]
         return cosines
-
-
-def compute_skill_weights(correlations: Doubles, priors: NDArray[np.int64]) -> Doubles:
-    """Return each site's ratio of the deviation that the consensus explains to the rest."""
-    squares = correlations.clip(*CORRELATION_RANGE) ** 2
-    ratios = np.sqrt(squares / (1 - squares))
-    return np.asarray(
-        np.minimum(ratios / compute_quantile(ratios, priors, 1 - FULL_SKILL_SHARE), 1)
-    )
 
 
 def cap_reference_weights(weights: NDArray[np.int64], priors: NDArray[np.int64]) -> Doubles:
