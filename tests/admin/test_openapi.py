@@ -116,6 +116,7 @@ def test_document_describes_parameters_of_every_location(cluster):
         ("query", "after", False),
         ("query", "wait", False),
         ("query", "include_patch", False),
+        ("query", "round", False),
     }
 
 

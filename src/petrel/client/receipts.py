@@ -7,7 +7,7 @@ from petrel.client.endpoint import Response
 from petrel.client.errors import ProblemError
 from petrel.client.verifier import DocumentVerifier
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.messages import ROUND_STATE_HEADER, ROUND_WAIT_HEADER, Receipt
+from petrel.protocol.messages import ROUND_STATE_HEADER, Receipt
 
 
 @dataclass(frozen=True)
@@ -16,8 +16,6 @@ class ReceiptLookup:
 
     receipt: Receipt | None
     round_state: str | None
-    wait_reason: str | None = None
-    """Why the round has no teacher yet."""
 
     @property
     def is_final(self) -> bool:
@@ -34,7 +32,6 @@ def look_up_receipt(
     except ProblemError as error:
         if error.code is not ErrorCode.NO_RECEIPT:
             raise
-        headers = error.headers
-        return ReceiptLookup(None, headers.get(ROUND_STATE_HEADER), headers.get(ROUND_WAIT_HEADER))
+        return ReceiptLookup(None, error.headers.get(ROUND_STATE_HEADER))
     receipt = verifier.verify_document(response.body, Receipt)
-    return ReceiptLookup(receipt, receipt.round_state, response.headers.get(ROUND_WAIT_HEADER))
+    return ReceiptLookup(receipt, receipt.round_state)

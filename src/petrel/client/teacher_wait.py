@@ -8,9 +8,9 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 
@@ -23,10 +23,14 @@ from petrel.client.errors import (
     TransportError,
 )
 from petrel.client.outages import FIRST_REPORT_SECONDS, OutageReporter
-from petrel.client.receipts import look_up_receipt
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.messages import MANIFEST_LENGTH_HEADER, Manifest
+from petrel.protocol.messages import (
+    MANIFEST_LENGTH_HEADER,
+    ROUND_STATE_HEADER,
+    ROUND_WAIT_HEADER,
+    Manifest,
+)
 
 POLL_COUNT = 2
 POLL_SECONDS = 20
@@ -81,6 +85,7 @@ class ManifestWaiter:
         self._failure_counts: Counter[Endpoint] = Counter()
         self._errors: dict[Endpoint, ProblemError | TransportError] = {}
         self._reporter = OutageReporter()
+        self._is_abandoned = False
         self._wait_reason: str | None = None
         self._logged_reason: str | None = None
 
@@ -116,6 +121,8 @@ class ManifestWaiter:
             wait(self._polls.values(), min(wait_seconds, FIRST_REPORT_SECONDS), FIRST_COMPLETED)
             if (served := self._collect_polls()) is not None:
                 return served
+            if self._is_abandoned:
+                raise RoundAbandonedError(f"round {self._min_round} was abandoned")
             if time.monotonic() >= report_at and self._wait_reason != self._logged_reason:
                 self._logged_reason = self._wait_reason
                 logger.warning("Waiting for the teacher: %s", self._wait_reason)
@@ -213,33 +220,22 @@ class ManifestWaiter:
         timeout_seconds = self._transport.stall_seconds * 2 ** min(
             1 + self._failure_counts[endpoint], 3
         )
+        query, read_timeout_seconds = f"?round={max(1, self._min_round)}", timeout_seconds
+        if after_version is not None:
+            query += f"&after={after_version}&wait={poll_seconds}"
+            query += "&include_patch=true" if include_patch else ""
+            read_timeout_seconds += poll_seconds
         try:
-            if after_version is None:
-                return self._request_manifest(endpoint, "", timeout_seconds, timeout_seconds)
-            send_get = partial(
-                endpoint.fetch_response,
-                "GET",
-                connect_timeout_seconds=timeout_seconds,
-                read_timeout_seconds=timeout_seconds,
-            )
-            # An operator's token has no receipts, so it learns of no abandoned round.
-            lookup = None
-            with suppress(ProblemError):
-                lookup = look_up_receipt(send_get, self._min_round, self._verifier)
-            if lookup is not None and lookup.round_state == "abandoned":
-                raise RoundAbandonedError(f"round {self._min_round} was abandoned")
-            if lookup is not None and lookup.wait_reason:
-                self._wait_reason = lookup.wait_reason
-            query = f"?after={after_version}&wait={poll_seconds}"
-            if include_patch:
-                query += "&include_patch=true"
-            return self._request_manifest(
-                endpoint, query, timeout_seconds, poll_seconds + timeout_seconds
-            )
+            return self._request_manifest(endpoint, query, timeout_seconds, read_timeout_seconds)
         except ProblemError as error:
-            if error.code is ErrorCode.NO_TEACHER:
-                return None
-            raise
+            if error.code is not ErrorCode.NO_TEACHER:
+                raise
+            self._record_round_state(error.headers)
+            return None
+
+    def _record_round_state(self, headers: Mapping[str, str]) -> None:
+        self._wait_reason = headers.get(ROUND_WAIT_HEADER, self._wait_reason)
+        self._is_abandoned |= headers.get(ROUND_STATE_HEADER) == "abandoned"
 
     def _request_manifest(
         self,
@@ -257,6 +253,7 @@ class ManifestWaiter:
                     read_timeout_seconds=read_timeout_seconds,
                 )
             )
+            self._record_round_state(response.headers)
             length = response.headers.get(MANIFEST_LENGTH_HEADER, "")
             document = response.read(int(length) if length.isdecimal() else None)
             manifest = self._verifier.verify_document(document, Manifest)

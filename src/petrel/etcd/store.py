@@ -1,6 +1,7 @@
 """A node's watch-fed mirror of etcd, with linearizable reads and transactions on top of it."""
 
 import asyncio
+import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -67,6 +68,8 @@ class MetadataStore:
         should_pace_reads: Callable[[], bool] = lambda: False,
     ) -> None:
         self.snapshot = Snapshot()
+        self.started_read_count = 0
+        self._confirmed_read_count = 0
         self._client = client
         self._commits = create_commit_queue(client)
         self._member = member
@@ -101,10 +104,19 @@ class MetadataStore:
         try:
             async with asyncio.timeout(READ_TIMEOUT_SECONDS):
                 self._read_requested.set()
+                read_number = self.started_read_count + 1
                 await self._wait_for_revision(await asyncio.shield(self._next_read))
         except TimeoutError:
             raise UnavailableError("this node cannot reach a metadata quorum") from None
         self._confirmed_at = asyncio.get_running_loop().time()
+        self._confirmed_read_count = max(self._confirmed_read_count, read_number)
+        return self.snapshot
+
+    async def read_snapshot_after(self, read_count: int) -> Snapshot:
+        """Like `read_snapshot` at the time when `started_read_count` was `read_count`."""
+        has_failed = self.read_age_seconds == math.inf or not self._member.is_serving
+        if has_failed or self._confirmed_read_count <= read_count:
+            return await self.read_snapshot()
         return self.snapshot
 
     @contextmanager
@@ -233,6 +245,7 @@ class MetadataStore:
             await self._read_requested.wait()
             self._read_requested.clear()
             read, self._next_read = self._next_read, asyncio.Future()
+            self.started_read_count += 1
             while not read.done():
                 await self._wait_for_member()
                 try:

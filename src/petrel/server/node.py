@@ -163,6 +163,7 @@ def register_peer_methods(services: Services) -> None:
 
     async def declare_lost(node_indices: list[int]) -> str:
         supervisor.declare_lost(node_indices)
+        await supervisor.require_possible_recovery()
         return supervisor.get_status().format_message()
 
     peers.register_call(methods.DESCRIBE_NODE, lambda _: services.node_reporter.describe_own_node())

@@ -75,7 +75,7 @@ def _create_handlers(services: Services) -> list[object]:
         ),
         SiteReportHandlers(store, services.receipts, services.upload_checker),
         SeenVersionHandlers(store, archive, services.keys, get_time),
-        TeacherHandlers(store, archive, services.blobs),
+        TeacherHandlers(store, archive, services.blobs, get_time),
         StatusHandlers(
             config,
             store,

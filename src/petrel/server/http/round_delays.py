@@ -7,6 +7,7 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import incidents, records, rounds
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import RoundRule
+from petrel.protocol.messages import ROUND_STATE_HEADER, ROUND_WAIT_HEADER
 
 
 def find_remedy(snapshot: Snapshot, round_: Round, rule: RoundRule, now: datetime) -> str | None:
@@ -54,6 +55,21 @@ def _suggest_settings(round_: Round, site_count: int) -> str:
         f" Or accept less privacy: run `petrel config set {' '.join(assignments)}`, and then "
         f"`petrel round abandon {round_.number}`, because a round keeps its settings."
     )
+
+
+def describe_round(
+    snapshot: Snapshot, number: int, round_: Round | None, now: datetime
+) -> dict[str, str]:
+    """Return the response headers for round `number`. `round_` is None unless it has opened."""
+    state: str
+    if round_ is None and number < rounds.get_newest_round(snapshot).number:
+        state = "closed"  # Only a lost history had this round.
+    elif round_ is None or (round_.is_open and not round_.has_window_begun(now)):
+        state = "scheduled"
+    else:
+        state = round_.state
+    reason = describe_wait(snapshot, number, now)
+    return {ROUND_STATE_HEADER: state} | ({ROUND_WAIT_HEADER: reason} if reason else {})
 
 
 def describe_wait(snapshot: Snapshot, number: int, now: datetime) -> str | None:

@@ -13,8 +13,6 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import rounds
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
 from petrel.protocol.messages import (
-    ROUND_STATE_HEADER,
-    ROUND_WAIT_HEADER,
     Receipt,
     RoundInfo,
 )
@@ -27,7 +25,7 @@ from petrel.server.http.responses import (
     create_json_response,
     create_problem_response,
 )
-from petrel.server.http.round_delays import describe_wait
+from petrel.server.http.round_delays import describe_round
 from petrel.server.http.routes import route
 from petrel.server.http.uploads import IdempotencyKey, RoundNumber, check_idempotency_key
 
@@ -68,22 +66,14 @@ class RoundHandlers:
         return await self._respond_with_receipt(caller, round_number)
 
     async def _respond_with_receipt(self, caller: Caller, number: int) -> web.Response:
-        newest_number = rounds.get_newest_round(self.store.snapshot).number
+        snapshot = self.store.snapshot
         round_, receipt = await self.receipts.find_receipt(caller.name, number)
         if receipt is not None:
             response = create_json_response(msgspec.Raw(receipt.encode_with_state()))
         else:
             error = ApiError(ErrorCode.NO_RECEIPT, f"this site has no receipt in round {number}")
             response = create_problem_response(error)
-        now = self.get_time()
-        if round_ is None and number < newest_number:
-            response.headers[ROUND_STATE_HEADER] = "closed"  # Only a lost history had this round.
-        elif round_ is None or (round_.is_open and not round_.has_window_begun(now)):
-            response.headers[ROUND_STATE_HEADER] = "scheduled"
-        else:
-            response.headers[ROUND_STATE_HEADER] = round_.state
-        if reason := describe_wait(self.store.snapshot, number, now):
-            response.headers[ROUND_WAIT_HEADER] = reason
+        response.headers.update(describe_round(snapshot, number, round_, self.get_time()))
         return response
 
 

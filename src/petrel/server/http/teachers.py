@@ -1,24 +1,28 @@
 """The routes of manifests and teacher files. A file is served only through a committed manifest."""
 
+from collections.abc import Callable
 from contextlib import suppress
+from datetime import datetime
 from functools import partial
-from typing import Annotated, Any
+from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta
 
-from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Snapshot, Table
 from petrel.metadata import records
 from petrel.metadata.publication import (
     get_first_kept_version,
     get_latest_teacher,
-    get_latest_version,
 )
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode
-from petrel.protocol.messages import MANIFEST_LENGTH_HEADER, Manifest
+from petrel.protocol.messages import (
+    MANIFEST_LENGTH_HEADER,
+    ROUND_STATE_HEADER,
+    ROUND_WAIT_HEADER,
+    Manifest,
+)
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.access import ALL_ROLES, Caller
@@ -32,12 +36,13 @@ from petrel.server.http.files import (
 )
 from petrel.server.http.frontend.messages import FileRange
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content
-from petrel.server.http.responses import create_json_response
+from petrel.server.http.responses import create_json_response, create_problem_response
+from petrel.server.http.round_delays import describe_round
 from petrel.server.http.routes import route
+from petrel.server.http.teacher_polls import MAX_READ_AGE_SECONDS, wait_for_version
 from petrel.server.http.teacher_reader import TeacherFile, TeacherReader
+from petrel.server.http.uploads import RoundNumber
 from petrel.storage.blob_store import BlobKind
-
-MAX_WAIT_SECONDS = 60
 
 MANIFEST_RESPONSES = {200: Content("The signed manifest.", Manifest)}
 LATEST_RESPONSES = {
@@ -55,12 +60,25 @@ file_route = partial(
 
 
 class TeacherHandlers:
-    def __init__(self, store: MetadataStore, archive: Archive, blobs: ReplicatedBlobs) -> None:
+    def __init__(
+        self,
+        store: MetadataStore,
+        archive: Archive,
+        blobs: ReplicatedBlobs,
+        get_time: Callable[[], datetime],
+    ) -> None:
+        self._get_time = get_time
         self._store = store
         self._archive = archive
         self._reader = TeacherReader(blobs)
 
-    @route("GET", "/v1/teachers/latest", ALL_ROLES, responses=LATEST_RESPONSES)
+    @route(
+        "GET",
+        "/v1/teachers/latest",
+        ALL_ROLES,
+        responses=LATEST_RESPONSES,
+        max_read_age_seconds=MAX_READ_AGE_SECONDS,
+    )
     async def get_latest_manifest(
         self,
         request: web.Request,
@@ -72,18 +90,28 @@ class TeacherHandlers:
             f"If `after` is the parent version, the answer may be binary: {MANIFEST_LENGTH_HEADER} "
             "bytes of manifest, and then the patch.",
         ] = False,
+        round: Annotated[
+            RoundNumber | None,
+            "While this round has no teacher, the answer has the headers "
+            f"{ROUND_STATE_HEADER} and {ROUND_WAIT_HEADER}.",
+        ] = None,
     ) -> web.StreamResponse:
         """The latest version, never older than one that any node has reported."""
-        if after is not None:
-            await self._wait_for_version(after, min(wait, MAX_WAIT_SECONDS))
-        snapshot = self._store.snapshot
-        if (latest := get_latest_teacher(snapshot)) is None:
-            raise ApiError(ErrorCode.NO_TEACHER, "no teacher version is published yet")
-        is_token_current = snapshot.get(records.TOKENS, caller.token_sha256) is not None
-        if include_patch and is_token_current and latest.manifest.parent_version == after:
+        snapshot = await wait_for_version(self._store, caller.token_sha256, after, wait)
+        latest = get_latest_teacher(snapshot)
+        if latest and include_patch and latest.manifest.parent_version == after:
             with suppress(ApiError):
                 return await self._send_with_patch(request, latest)
-        return create_json_response(latest.manifest_json)
+        if latest is None:
+            error = ApiError(ErrorCode.NO_TEACHER, "no teacher version is published yet")
+            response = create_problem_response(error)
+        else:
+            response = create_json_response(latest.manifest_json)
+        if round is not None and (latest is None or latest.manifest.round < round):
+            found = await self._archive.find_round(snapshot, round)
+            round_ = found[0] if found else None
+            response.headers.update(describe_round(snapshot, round, round_, self._get_time()))
+        return response
 
     @route("GET", "/v1/teachers/{version}", ALL_ROLES, responses=MANIFEST_RESPONSES)
     async def get_manifest(self, version: Version) -> web.Response:
@@ -124,20 +152,6 @@ class TeacherHandlers:
         """float16 probabilities, decoded from the codes; NaN is a withheld label."""
         manifest = await self._find_kept_manifest(version)
         return await self._send_file(request, await self._reader.open_labels(manifest))
-
-    async def _wait_for_version(self, after: int, timeout_seconds: float) -> None:
-        def is_published(snapshot: Snapshot) -> bool:
-            return get_latest_version(snapshot) > after
-
-        def is_answer_due(snapshot: Snapshot) -> bool:
-            """The answer after a change of the nodes moves the client off one that leaves."""
-            return is_published(snapshot) or snapshot.get_revision(NODE_LIST) != list_revision
-
-        list_revision = self._store.snapshot.get_revision(NODE_LIST)
-        tables: list[Table[Any]] = [records.LATEST_VERSION, NODE_LIST]
-        await self._store.wait_until(tables, is_answer_due, timeout_seconds)
-        if not is_published(self._store.snapshot):
-            await self._store.read_snapshot()
 
     async def _send_with_patch(
         self, request: web.Request, version: records.Version
