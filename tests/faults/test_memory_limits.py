@@ -38,8 +38,9 @@ def start_node(directory, monkeypatch, memory_bytes, shape, **settings):
         while node.is_running():
             with suppress(psutil.Error):
                 processes = [node, *node.children(recursive=True)]
-                sizes.append(sum(process.memory_full_info().pss for process in processes))
-            time.sleep(0.05)
+                for _ in range(20):
+                    sizes.append(sum(process.memory_full_info().pss for process in processes))
+                    time.sleep(0.05)
 
     with (
         ThreadPoolExecutor() as pool,
