@@ -331,7 +331,7 @@ def release_images(
             statistics.weights[rows, index].astype(np.int64),
             statistics.sites["prior"][rows, index].astype(np.int64),
             statistics.sites["group"][rows, index] == Group.CONCENTRATED,
-            statistics.sites["group"][rows, index] == Group.FAMILY,
+            statistics.is_in_limited_family[rows, index],
             inputs.settings,
             inputs.fault_budgets[index],
             int(inputs.get_cell_quorums(statistics.is_eligible.sum(axis=0).tolist())[index]),

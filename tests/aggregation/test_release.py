@@ -200,16 +200,20 @@ def test_code_moves_in_strides_and_stays_within_the_deadband(parent_code):
     assert (((codes - parent_code) % 3 == 0) | np.isin(codes, (0, MAX_CODE))).all()
 
 
-def test_excluded_sites_keep_their_votes_except_where_they_move_together():
+@pytest.mark.parametrize("family_size", [0, 250])
+def test_limited_sites_keep_their_votes_except_where_they_move_together(family_size):
+    """With the families, a joint limit would cover a majority."""
     votes = np.random.default_rng(0).normal(100, 12, (600, 1, 2000)).astype(np.uint8)
     weights, is_member = np.full((600, 1), MAX_WEIGHT), np.arange(600)[:, None] < 90
     clean = get_centers(release(votes, **NOISELESS))
     votes[:90, :, :1000] = MAX_CODE
 
+    is_in_family = np.arange(600)[:, None] >= 600 - family_size
+    limited = create_statistics(weights, is_member, is_in_family=is_in_family)
+
     counted, excluded = (
-        (get_centers(release(votes, None, create_statistics(weights, mask), **NOISELESS)) - clean)
-        / 8
-        for mask in (False, is_member)
+        (get_centers(release(votes, None, statistics, **NOISELESS)) - clean) / 8
+        for statistics in (create_statistics(weights), limited)
     )
 
     assert counted[:1000].mean() > 3

@@ -108,8 +108,16 @@ class SiteStatistics:
         return np.isin(self.categories, COUNTED_CATEGORIES)
 
     @cached_property
+    def is_in_limited_family(self) -> Mask:
+        """A majority has no limit, so families that would complete one are left out."""
+        groups = self.sites["group"] * (self.weights > 0)
+        is_minority = 2 * np.count_nonzero(groups, axis=0) < np.count_nonzero(self.weights, axis=0)
+        return np.asarray((groups == Group.FAMILY) & is_minority)
+
+    @cached_property
     def voters(self) -> list[FindingVoters]:
-        return self._select_voters(self.weights, self.sites["group"] != Group.NONE)
+        is_concentrated = self.sites["group"] == Group.CONCENTRATED
+        return self._select_voters(self.weights, is_concentrated | self.is_in_limited_family)
 
     @cached_property
     def prior_voters(self) -> list[FindingVoters]:

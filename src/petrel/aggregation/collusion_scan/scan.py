@@ -59,6 +59,7 @@ class FindingScan:
     site_indices: NDArray[np.intp]
     statistics: SiteStatistics
     fault_budget: int
+    max_limited_count: int
     image_count: int
     vote_format: VoteFormat
     seeds: NDArray[np.uint64]
@@ -84,7 +85,7 @@ class FindingScan:
             return []
         factor = np.random.default_rng([*self.seeds, 1]).uniform(*THRESHOLD_FACTORS)
         search = GroupSearch(*self._fit_model(sample, len(self.rows)), selection, self.image_count)
-        remaining_count = len(self.rows) - REMAINING_SITES_PER_FAULT * self.fault_budget
+        remaining_count = self.max_limited_count
         groups = []
         for test in (test for test in TESTS if test.min_group_size <= self.fault_budget):
             threshold = factor * test.strength_threshold
@@ -125,13 +126,15 @@ def plan_scans(
     scans = {}
     for index, budget in enumerate(inputs.fault_budgets):
         rows = np.flatnonzero(statistics.is_eligible[:, index] & ~inputs.is_limited[:, index])
-        has_spare_sites = len(rows) - REMAINING_SITES_PER_FAULT * budget >= MIN_GROUP_SIZE
-        if inputs.settings.enable_audit and budget >= MIN_GROUP_SIZE and has_spare_sites:
+        majority_count = int(statistics.is_eligible[:, index].sum()) // 2 + 1
+        max_count = len(rows) - max(REMAINING_SITES_PER_FAULT * budget, majority_count)
+        if inputs.settings.enable_audit and min(budget, max_count) >= MIN_GROUP_SIZE:
             scans[index] = FindingScan(
                 rows,
                 np.take(inputs.site_indices, rows),
                 SiteStatistics(statistics.sites[rows, index, None], []),
                 budget,
+                max_count,
                 image_count,
                 vote_format,
                 draw_integers(secret, f"collusion scan {index}", inputs.round_number, 4),

@@ -98,7 +98,7 @@ class PublicationReader:
             round_, findings, manifest, closure, categories
         )
         statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
-        counts = (statistics.sites["group"] == Group.FAMILY).sum(axis=0)
+        counts = statistics.is_in_limited_family.sum(axis=0)
         for index in np.flatnonzero(counts):
             families = LimitedGroupReport(int(counts[index]), manifest.image_count, None)
             described[index] = replace(described[index], limited_groups=[families])
