@@ -234,7 +234,8 @@ class SliceCutter:
             self._remaining_count -= count
             self._missing_count -= count
             if self._missing_count == 0:
-                self.slices.append(np.concatenate(self._parts, axis=-1))
+                parts = self._parts
+                self.slices.append(np.concatenate(parts, axis=-1) if parts[1:] else parts[0])
                 self._parts = []
                 self._missing_count = min(self._remaining_count, self._shard_image_count)
 

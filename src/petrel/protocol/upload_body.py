@@ -9,6 +9,7 @@
 
 import io
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -38,11 +39,15 @@ class BodyHeader:
     has_votes: bool = False
     """Whether the rows hold 4-bit votes."""
 
+    @cached_property
+    def _block_image_count(self) -> int:
+        return votes.get_block_image_count(*self.shape)
+
     def get_offset(self, image_count: int) -> int:
         """Return the size of the body up to the end of its first `image_count` images."""
         row_count = image_count
         if self.has_votes:
-            block_count = -(-image_count // votes.get_block_image_count(*self.shape))
+            block_count = -(-image_count // self._block_image_count)
             row_count = block_count * votes.RANGE_SIZE + (image_count + 1) // 2
         return self.size + row_count * self.dtype.itemsize * len(self.finding_indices)
 
@@ -76,7 +81,7 @@ class BodyHeader:
     def restore_votes(self, stored_slice: memoryview, images: range) -> bytes:
         """Return the bytes of the body from which the slice of `images` was read."""
         rows = np.frombuffer(stored_slice, np.uint8).reshape(self.shape[1], -1)
-        has_range = images.start % votes.get_block_image_count(*self.shape) == 0
+        has_range = images.start % self._block_image_count == 0
         return rows[self.finding_indices, 0 if has_range else votes.RANGE_SIZE :].T.tobytes()
 
 

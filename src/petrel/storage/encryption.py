@@ -33,8 +33,15 @@ class SliceCipher:
         return SliceCipher, (self._key, self._context.decode())
 
     def encrypt_slice(self, slice_index: int, codes: memoryview) -> bytes:
-        nonce = slice_index.to_bytes(NONCE_SIZE)
-        return self._aead.encrypt(nonce, codes, self._context + nonce)
+        ciphertext = bytearray(len(codes) + TAG_SIZE)
+        self.encrypt_padded(slice_index, codes, memoryview(ciphertext))
+        return bytes(ciphertext)
+
+    def encrypt_padded(self, slice_index: int, codes: memoryview, padded: memoryview) -> None:
+        """Fill `padded` with the result of `encrypt_slice`, and then with zeros."""
+        nonce, size = slice_index.to_bytes(NONCE_SIZE), len(codes) + TAG_SIZE
+        self._aead.encrypt_into(nonce, codes, self._context + nonce, padded[:size])
+        padded[size:] = bytes(len(padded) - size)
 
     def decrypt_slice(
         self, slice_index: int, padded: bytes | memoryview, codes: memoryview

@@ -3,9 +3,13 @@
 from functools import cache
 from typing import Protocol
 
+import numpy as np
+from numpy.typing import NDArray
 from pyeclib.ec_iface import ECDriver
 
 Buffer = bytes | memoryview
+Slices = bytes | NDArray[np.uint8]
+"""pyeclib accepts no memoryview."""
 
 
 class StripeCode(Protocol):
@@ -14,7 +18,7 @@ class StripeCode(Protocol):
     data_fragment_count: int
     header_size: int
 
-    def encode(self, slices: bytes) -> list[bytes]: ...
+    def encode(self, slices: Slices) -> list[Buffer]: ...
 
     def reconstruct(self, fragments: list[Buffer], position: int) -> Buffer: ...
 
@@ -28,8 +32,8 @@ class Repetition:
     def __init__(self, width: int) -> None:
         self._width = width
 
-    def encode(self, slices: bytes) -> list[bytes]:
-        return [slices] * self._width
+    def encode(self, slices: Slices) -> list[Buffer]:
+        return [slices if isinstance(slices, bytes) else slices.data] * self._width
 
     def reconstruct(self, fragments: list[Buffer], position: int) -> Buffer:
         return fragments[0]
@@ -49,8 +53,8 @@ class ReedSolomon:
             k=data_fragment_count, m=width - data_fragment_count, ec_type="isa_l_rs_cauchy"
         )
 
-    def encode(self, slices: bytes) -> list[bytes]:
-        return list(self._driver.encode(slices))
+    def encode(self, slices: Slices) -> list[Buffer]:
+        return list(self._driver.encode(slices))  # type: ignore[arg-type]
 
     def reconstruct(self, fragments: list[Buffer], position: int) -> Buffer:
         return bytes(self._driver.reconstruct([bytes(part) for part in fragments], [position])[0])

@@ -10,6 +10,7 @@ from petrel.rpc.batch_queue import BatchQueue
 from petrel.rpc.client import PeerClient, PeerTimeoutError
 from petrel.server import methods
 from petrel.storage.fragment_store import AttemptKey, Extent
+from petrel.storage.stripe_code import Buffer
 
 MAX_BATCH_BYTES = 4 * 2**20
 CONCURRENT_BATCH_COUNT = 2
@@ -17,7 +18,7 @@ CONCURRENT_BATCH_COUNT = 2
 
 class _Write(NamedTuple):
     name: AttemptKey
-    fragments: list[tuple[Extent, bytes]]
+    fragments: list[tuple[Extent, Buffer]]
 
 
 class Outbox:
@@ -29,7 +30,7 @@ class Outbox:
         )
 
     def submit_write(
-        self, name: AttemptKey, fragments: list[tuple[Extent, bytes]]
+        self, name: AttemptKey, fragments: list[tuple[Extent, Buffer]]
     ) -> asyncio.Future[None]:
         """Return a future that fails with ApiError. Cancelling it drops a write not yet sent."""
         return self._queue.submit_item(_Write(name, fragments))

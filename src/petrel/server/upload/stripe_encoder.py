@@ -1,7 +1,9 @@
 """Turning an upload's shards into batches of encrypted stripes. Methods must not overlap."""
 
+from collections.abc import Sequence
 from pathlib import Path
-from tempfile import SpooledTemporaryFile
+from tempfile import TemporaryFile
+from typing import BinaryIO
 
 import numpy as np
 
@@ -11,11 +13,12 @@ from petrel.protocol.votes import Rows
 from petrel.server.upload.messages import StoragePlan
 from petrel.storage.disk import translate_disk_errors
 from petrel.storage.layout import Stripe
+from petrel.storage.stripe_code import Buffer, Slices
 
 # Of slices. A batch costs one request and one write per holder, whatever its size.
 BATCH_BYTES = 2**21
 
-EncodedStripe = tuple[Stripe, list[bytes]]
+EncodedStripe = tuple[Stripe, list[Buffer]]
 """A stripe and its fragments, by position."""
 
 
@@ -31,17 +34,29 @@ class StripeEncoder:
         self._sample_parts: list[Rows] = []
         self._reference_parts: list[Rows] = []
         self._stripe_size = upload.layout.data_fragment_count * upload.layout.padded_slice_size
-        self._batch_size = max(1, round(BATCH_BYTES / self._stripe_size)) * self._stripe_size
+        stripe_count = max(1, round(BATCH_BYTES / self._stripe_size))
+        self._batch_shard_count = stripe_count * upload.layout.data_fragment_count
         self._has_last_shard = False
         self._start_batch()
 
+    def _start_batch(self) -> None:
+        self._stripes: list[Stripe] = []
+        self._buffers: list[Rows] = []
+        """The padded ciphertexts of each stripe, unless they are in `_spill_file`."""
+        self._spill_file: BinaryIO | None = None
+        self._shard_count = 0
+
     @property
     def is_batch_complete(self) -> bool:
-        return self._pending_size == self._batch_size or self._has_last_shard
+        return self._shard_count == self._batch_shard_count or self._has_last_shard
 
     @property
     def memory_bytes(self) -> int:
-        return 0 if self.is_spilled else self._pending_size
+        return len(self._buffers) * self._stripe_size
+
+    @property
+    def is_spilled(self) -> bool:
+        return self._spill_file is not None
 
     @property
     def encoded_batch_size(self) -> int:
@@ -59,36 +74,38 @@ class StripeEncoder:
         stripe, position = layout.locate_slice(shard_index)
         if position == 0:
             self._stripes.append(stripe)
-        ciphertext = self._upload.cipher.encrypt_slice(shard_index, plaintext)
+        if position == 0 or not self._buffers:
+            self._buffers.append(np.empty(self._stripe_size, np.uint8))
         self._has_last_shard = shard_index == geometry.shard_count - 1
-        slot_count = layout.data_fragment_count - position if self._has_last_shard else 1
-        padded_size = slot_count * layout.padded_slice_size
-        with translate_disk_errors():
-            self._pending.write(ciphertext)
-            self._pending.write(bytes(padded_size - len(ciphertext)))
-        self._pending_size += padded_size
+        self._shard_count += 1
+        start = position * layout.padded_slice_size
+        stop = self._stripe_size if self._has_last_shard else start + layout.padded_slice_size
+        padded = self._buffers[-1].data[start:stop]
+        self._upload.cipher.encrypt_padded(shard_index, plaintext, padded)
+        if self._spill_file is not None:
+            with translate_disk_errors():
+                self._spill_file.write(padded)
+            self._buffers.clear()
 
     def spill_batch(self) -> None:
         """Until the next batch, the other methods wait for the disk too."""
+        filled_size = self._shard_count * self._upload.layout.padded_slice_size
+        content = b"".join(buffer.data for buffer in self._buffers)
         with translate_disk_errors():
-            self._pending.rollover()
-        self.is_spilled = True
+            self._spill_file = TemporaryFile(dir=self._temporary_directory)  # noqa: SIM115
+            self._spill_file.write(content if self._has_last_shard else content[:filled_size])
+        self._buffers.clear()
 
     def encode_batch(self) -> list[EncodedStripe]:
         """Return the complete batch, and start the next. The last one ends with the sample."""
-        with translate_disk_errors(), self._pending as pending:
-            pending.seek(0)
-            batch = [(s, s.code.encode(pending.read(self._stripe_size))) for s in self._stripes]
+        contents: Sequence[Slices] = self._buffers
+        if self._spill_file is not None:
+            with translate_disk_errors(), self._spill_file as file:
+                file.seek(0)
+                contents = [file.read(self._stripe_size) for _ in self._stripes]
+        batch = [(s, s.code.encode(c)) for s, c in zip(self._stripes, contents, strict=True)]
         self._start_batch()
         return [*batch, self._encode_sample()] if self._has_last_shard else batch
-
-    def _start_batch(self) -> None:
-        self.is_spilled = False
-        self._stripes: list[Stripe] = []
-        self._pending: SpooledTemporaryFile[bytes] = SpooledTemporaryFile(  # noqa: SIM115
-            dir=str(self._temporary_directory)
-        )
-        self._pending_size = 0
 
     def _encode_sample(self) -> EncodedStripe:
         slice_index = self._geometry.sample_slice_index

@@ -40,6 +40,14 @@ class UploadReceiver:
         self, source: OpenRequest, content: ResumedContent, idle_timeout_seconds: float
     ) -> UploadOutcome:
         """Append the request's content to a resumable upload of any worker or node."""
+        # A lost connection still ends the call, because its next read fails.
+        return await _shield_from_disconnect(
+            self._append_content(source, content, idle_timeout_seconds)
+        )
+
+    async def _append_content(
+        self, source: OpenRequest, content: ResumedContent, idle_timeout_seconds: float
+    ) -> UploadOutcome:
         site_name, upload_id, gateway_index, offset, declared_sha256 = content
         is_local = self._writer.has_attempt(upload_id)
 
@@ -58,8 +66,7 @@ class UploadReceiver:
         if offset + (source.request.content_length or 0) > length:
             raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body goes past Upload-Length = {length}")
         if is_local and offset == 0:
-            session = self._writer.get_session(upload_id)
-            await _shield_from_disconnect(self._writer.admit_body(session))
+            await self._writer.admit_body(self._writer.get_session(upload_id))
         source.accept_body(is_stored=True)
         content_id = None if declared_sha256 is None else secrets.token_hex(8)
         content_hash, is_complete = hashlib.sha256(), False
@@ -77,7 +84,7 @@ class UploadReceiver:
             elif not chunk:
                 break
             step = ResumeRequest(site_name, upload_id, offset, content_id, is_complete)
-            outcome = await _shield_from_disconnect(resume_upload(step, chunk))
+            outcome = await resume_upload(step, chunk)
             offset += len(chunk)
         return outcome
 
