@@ -6,6 +6,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from petrel import Client
 from petrel.aggregation import Aggregator
@@ -55,8 +56,8 @@ class History:
             *first_indices, last_index = np.random.default_rng(number).permutation(SITE_COUNT)
             for index in first_indices:
                 clients[index].upload_predictions(uploads[index])
-            # Nodes cache slices in the order of arrival, and then combine them in place.
-            time.sleep(0.6 * (number % 2))
+            # Every other round is combined from the cache.
+            time.sleep(1.2 * (number % 2))
             clients[last_index].upload_predictions(uploads[last_index])
             self.teachers.append(
                 self.client.wait_for_teacher(number, 120, include_provisional=True)
@@ -71,8 +72,8 @@ class History:
     def get_codes(self, version):
         return np.frombuffer(self.get_body(f"{version}/codes"), np.uint8).copy()
 
-    def list_stored_states(self, node_index):
-        paths = (self.cluster.get_data_directory(node_index) / "blobs").glob("residuals-*")
+    def list_stored_rounds(self, node_index, kind):
+        paths = (self.cluster.get_data_directory(node_index) / "blobs").glob(f"{kind}-*")
         return sorted(int(path.name.split("-")[1]) for path in paths)
 
 
@@ -128,7 +129,7 @@ def test_command_writes_provisional_labels_and_their_mask(history, tmp_path):
 
 
 def test_only_the_last_states_are_kept_and_archived_manifests_are_unchanged(history):
-    wait_until(lambda: all(history.list_stored_states(i) == [4, 5] for i in range(3)))
+    wait_until(lambda: all(history.list_stored_rounds(i, "residuals") == [4, 5] for i in range(3)))
     versions = range(1, ROUND_COUNT + 1)
     assert [history.get_body(version) for version in versions] == history.documents
 
@@ -147,3 +148,22 @@ def test_patch_without_both_versions_is_not_found(history, path):
     with pytest.raises(ProblemError) as error:
         history.get_body(path)
     assert error.value.status == 404
+
+
+def test_archived_versions_keep_only_patches_and_survive_a_lost_node_and_a_corrupt_patch(history):
+    cluster = history.cluster
+    wait_until(lambda: all(history.list_stored_rounds(i, "codes") == [4, 5] for i in range(3)))
+    [patch_path] = cluster.get_data_directory(0).glob("blobs/patch-3-*")
+    patch_path.write_bytes(bytes(patch_path.stat().st_size))
+    cluster.kill_node(0)  # This clears its caches.
+    cluster.start_node(0)
+    cluster.wait_until_ready()
+    cluster.kill_node(2)
+    credentials = replace(history.credentials, endpoints=history.credentials.endpoints[:1])
+    with Client(credentials, state_directory=cluster.directory / "other-state") as client:
+        for version, labels in enumerate(history.trusted_labels, 1):
+            path = f"/v1/teachers/{version}/labels.npy"
+            served = client.transport.send_request("GET", path).body
+            assert np.load(io.BytesIO(served)).tobytes() == labels.tobytes()
+            assert client.get_teacher(version).labels.tobytes() == labels.tobytes()
+    assert any(patch_path.read_bytes())

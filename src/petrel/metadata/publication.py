@@ -169,7 +169,8 @@ def archive_round(
     if transaction.get_all(records.AUDIT_LOG).keys() != audit_names:
         raise ConflictError("the audit log changed during archival")
     for version in versions:
-        if transaction.get(records.VERSIONS, version.manifest.version) != version:
+        stored = transaction.get(records.VERSIONS, version.manifest.version)
+        if stored != replace(version, has_codes=True):
             raise ConflictError(f"version {version.manifest.version} changed during archival")
         transaction.delete(records.VERSIONS, version.manifest.version)
     for acknowledgements in acknowledgements_by_blob:

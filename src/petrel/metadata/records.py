@@ -250,6 +250,8 @@ class Version(Struct, frozen=True, dict=True):
     """The version whose state this one's was computed from."""
     state_kind: Literal["residuals", "state"] = "residuals"
     """A `state` blob has version 2 of the rule, and 16 bits per cell."""
+    has_codes: bool = True
+    """False for an archived version whose codes are computed from its neighbors' files."""
 
     @cached_property
     def manifest(self) -> Manifest:

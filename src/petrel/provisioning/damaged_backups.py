@@ -10,14 +10,16 @@ import msgspec
 from petrel.client.backup_directory import BackupDirectory, BackupError
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import forks, records
-from petrel.metadata.publication import get_latest_teacher, list_versions
-from petrel.metadata.records import ArchivePage, KeyRun, ReceiptArchive
+from petrel.metadata.publication import get_first_kept_version, get_latest_teacher, list_versions
+from petrel.metadata.records import ArchivePage, KeyRun, ReceiptArchive, Version
 from petrel.protocol.admin_messages import LostHistory
 from petrel.protocol.messages import Receipt
 from petrel.server.blobs.archive import get_page_name, list_pointers
 from petrel.server.blobs.key_index import get_run_name
+from petrel.server.blobs.patch_chains import find_chain
 from petrel.server.blobs.receipts import ENCRYPTION_PURPOSE, compute_key_digests
 from petrel.server.blobs.reconciler import list_version_blobs
+from petrel.server.blobs.teacher_blobs import get_teacher_blobs
 from petrel.server.config import IMAGE_IDS_FILE
 from petrel.storage import key_runs
 from petrel.storage.blob_store import BlobName, parse_blob_name
@@ -63,7 +65,8 @@ def salvage_backup(
     """Add the records of the losses to `changes`. Raises BackupError if no cluster could run."""
     snapshot, salvage = changes.snapshot, Salvage()
     intact_by_digest = {name.sha256: name for name in intact_names}
-    version_numbers = _find_version_numbers(backup, snapshot) if damaged_names else {}
+    versions = _read_versions(backup, snapshot) if damaged_names else {}
+    version_numbers = {name: n for n, each in versions.items() for name in list_version_blobs(each)}
     for name in damaged_names:
         if equal_name := intact_by_digest.get(name.sha256):
             salvage.rebuilt_files[str(name)] = backup.read_file(str(equal_name))
@@ -85,6 +88,7 @@ def salvage_backup(
         previous_round = run.last_round
     changes.put(records.KEY_INDEX, "", runs)
     _record_lost_pages(changes, salvage)
+    _describe_broken_chains(versions, salvage)
     return salvage
 
 
@@ -92,20 +96,30 @@ def parse_file_names(file_names: list[str]) -> list[BlobName]:
     return list(filter(None, map(parse_blob_name, file_names)))
 
 
-def _find_version_numbers(backup: BackupDirectory, snapshot: Snapshot) -> dict[BlobName, int]:
+def _read_versions(backup: BackupDirectory, snapshot: Snapshot) -> dict[int, Version]:
+    """Return the versions that are not pruned, by number."""
     versions = list_versions(snapshot)
     for pointer in list_pointers(snapshot):
         with suppress(BackupError):
             content = backup.read_file(str(get_page_name(pointer)))
             versions += msgspec.json.decode(content, type=ArchivePage).versions
-    return {name: v.manifest.version for v in versions for name in list_version_blobs(v)}
+    first_number = get_first_kept_version(snapshot)
+    return {v.manifest.version: v for v in versions if v.manifest.version >= first_number}
+
+
+def _describe_broken_chains(versions: dict[int, Version], salvage: Salvage) -> None:
+    """Add the versions without a `codes` file that the intact patches no longer reach."""
+    lost_names = set(parse_file_names(list(salvage.losses)))
+    for number, version in sorted(versions.items()):
+        if not version.has_codes and find_chain(versions, number, lost_names.__contains__) is None:
+            name = get_teacher_blobs(version.manifest)["codes"]
+            salvage.losses[str(name)] = _describe_loss(name, number)
 
 
 def _describe_loss(name: BlobName, version_number: int | None) -> str:
     if version_number is None:
         return OTHER_LOSSES.get(name.kind, "a teacher file of round {}").format(name.round_number)
-    shortcut = "a difference file of version {}; sites download its whole labels instead"
-    return VERSION_LOSSES.get(name.kind, shortcut).format(version_number)
+    return VERSION_LOSSES.get(name.kind, "the patch of version {}").format(version_number)
 
 
 def _find_image_ids(cluster_path: Path, name: BlobName) -> bytes | None:

@@ -11,6 +11,7 @@ from petrel.metadata import history, publication, rounds
 from petrel.metadata.retention import find_first_kept_version
 from petrel.rpc.peers import Peers
 from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.history.sites import SiteRecorder
 from petrel.server.history.versions import VersionRecorder
 from petrel.server.publishing.publisher import Publisher
@@ -29,6 +30,7 @@ class Coordinator:
         publisher: Publisher,
         scanner: ScanCoordinator,
         archive: Archive,
+        codes: TeacherCodes,
         versions: VersionRecorder,
         sites: SiteRecorder,
     ) -> None:
@@ -38,6 +40,7 @@ class Coordinator:
         self._publisher = publisher
         self._scanner = scanner
         self._archive = archive
+        self._codes = codes
         self._versions = versions
         self._sites = sites
 
@@ -80,7 +83,9 @@ class Coordinator:
         while self.is_active and history.find_archivable_round(self._store.snapshot):
             snapshot = await self._store.read_snapshot()
             if round_ := history.find_archivable_round(snapshot):
-                await self._archive.archive_round(snapshot, round_)
+                archivable = publication.list_archivable_versions(snapshot)
+                versions = [await self._codes.drop_codes(snapshot, each) for each in archivable]
+                await self._archive.archive_round(snapshot, round_, versions)
                 await self._apply_retention(await self._store.read_snapshot())
 
     async def _apply_retention(self, snapshot: Snapshot) -> None:

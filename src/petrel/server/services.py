@@ -16,6 +16,7 @@ from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.receipts import Receipts
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.byte_workers.pool import ByteWorkerPool
 from petrel.server.byte_workers.worker import WorkerConfig
 from petrel.server.cluster_keys import ClusterKeys
@@ -126,6 +127,8 @@ class Services:
             lambda name: store.snapshot.get(records.REFERENCE_LABELS, name),
         )
         self.archive = archive = Archive(store, blobs)
+        self.compute_pool = pool = ComputePool(launcher, budget.core_count)
+        self.codes = codes = TeacherCodes(store, archive, blobs, data.computed_blobs, pool)
         self.receipts = Receipts(store, blobs, archive, keyring)
         self.migration = Migration(store, blobs, archive, keyring, config.first_membership)
         self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
@@ -143,7 +146,6 @@ class Services:
         )
         self.slice_cache = cache = SliceCache(budget.cache_bytes)
         reader = FragmentReader(peers)
-        self.compute_pool = pool = ComputePool(launcher, budget.core_count)
         tiles = TileReader(reader, data.fragments, cache, pool)
         self.fragment_reconciler = FragmentReconciler(
             index, store, planner, epoch, fragments, reader
@@ -156,15 +158,15 @@ class Services:
         self.preparer = SlicePreparer(peers, store, planner, tiles, cache, load)
         self.resume_router = ResumeRouter(peers, self.gateway, keyring)
         self.workspaces = workspaces = Workspaces(store, planner, tiles, keyring, budget)
-        self.parents = parents = ParentStateCache(store, blobs, proxy_sets, load)
+        self.parents = parents = ParentStateCache(store, blobs, codes, proxy_sets, load)
         self.round_tasks = RoundTasks(peers, store, workspaces, parents, epoch, blobs, keyring)
         self.scan_worker = ScanWorker(peers, store, workspaces, blobs, keyring, load)
         files = HistoryFiles(store, blobs, keyring)
         self.version_recorder = versions = VersionRecorder(
-            store, archive, blobs, files, keyring, load
+            store, archive, codes, files, keyring, load
         )
         self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring, load)
-        self.upload_checker = checker = UploadChecker(store, archive, blobs, files, workspaces)
+        self.upload_checker = checker = UploadChecker(store, archive, codes, files, workspaces)
         scanner = ScanCoordinator(
             peers, store, self.scan_worker, keyring, checker.check_round, load
         )
@@ -194,7 +196,7 @@ class Services:
         )
         self.scheduler = scheduler = Scheduler(store, self.schedule_monitor, planner, tiles)
         self.coordinator = Coordinator(
-            peers, store, scheduler, publisher, scanner, archive, versions, sites
+            peers, store, scheduler, publisher, scanner, archive, codes, versions, sites
         )
 
     def _should_pace_reads(self) -> bool:

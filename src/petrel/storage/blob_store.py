@@ -108,6 +108,10 @@ class BlobStore:
         self._verified: dict[BlobName, BlobDigests] = {}
         create_directory(directory)
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Another process verifies each blob itself."""
+        return BlobStore, (self._directory, self._temporary_directory)
+
     def create_writer(self) -> BlobWriter:
         return BlobWriter(self._temporary_directory)
 

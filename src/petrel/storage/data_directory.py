@@ -48,6 +48,7 @@ class DataDirectory:
             create_directory(self.temporary_path)
             self.fragments = FragmentStore(path / "fragments")
             self.blobs = BlobStore(path / "blobs", self.temporary_path)
+            self.computed_blobs = BlobStore(self.temporary_path / "blobs", self.temporary_path)
         except OSError as error:
             raise DataDirectoryError(f"cannot use the data directory {path}: {error}") from error
 

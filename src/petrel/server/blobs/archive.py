@@ -121,14 +121,18 @@ class Archive:
                 versions[:0] = [v for v in page.versions if v.manifest.version < before]
         return [version.manifest for version in versions[-count:]]
 
-    async def archive_round(self, snapshot: Snapshot, round_: Round) -> None:
-        """Move the oldest round, the audit log and old versions out of etcd. Raises ApiError."""
+    async def archive_round(
+        self, snapshot: Snapshot, round_: Round, versions: list[Version]
+    ) -> None:
+        """Move the oldest round, the audit log and the oldest `versions` out of etcd.
+
+        Raises ApiError.
+        """
         number, pointers = round_.number, list_pointers(snapshot)
         uploads = snapshot.get_all(records.UPLOADS.select_round(number))
         runs = snapshot.get(records.KEY_INDEX) or []
         audit_names = set(snapshot.get_all(records.AUDIT_LOG))
         audit_records = get_live_audit_records(snapshot)
-        versions = publication.list_archivable_versions(snapshot)
         page = ArchivePage(records.FORMAT_VERSION, [], [])
         if previous := snapshot.get(records.ARCHIVE, publication.get_page_index(number)):
             page = await self.read_page(previous)

@@ -19,7 +19,7 @@ from petrel.protocol.errors import ApiError
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
 from petrel.server.blobs.key_index import get_run_name
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
+from petrel.server.blobs.teacher_blobs import get_state_name, list_stored_blobs
 from petrel.server.concurrency import run_on_disk
 from petrel.server.epoch import StorageEpoch
 from petrel.server.proxy_sets import list_proxy_set_blobs
@@ -35,9 +35,7 @@ def get_history_name(file: HistoryFile) -> BlobName:
 
 
 def list_version_blobs(version: Version) -> list[BlobName]:
-    return list(
-        filter(None, [*get_teacher_blobs(version.manifest).values(), get_state_name(version)])
-    )
+    return list(filter(None, [*list_stored_blobs(version), get_state_name(version)]))
 
 
 class BlobReconciler:
@@ -148,7 +146,7 @@ class BlobReconciler:
             names += [get_page_name(pointer), *map(get_receipts_name, page.rounds)]
             for version in page.versions:
                 if version.manifest.version >= first_kept_version:
-                    names += get_teacher_blobs(version.manifest).values()
+                    names += list_stored_blobs(version)
         if lost_names := snapshot.get_all(records.LOST_FILES):
             names = [name for name in names if str(name) not in lost_names]
         return sorted(names, key=lambda name: -name.round_number)

@@ -15,6 +15,12 @@ def get_teacher_blobs(manifest: Manifest) -> dict[BlobKind, BlobName]:
     return {kind: BlobName(kind, manifest.round, sha) for kind, sha in digests.items() if sha}
 
 
+def list_stored_blobs(version: Version) -> list[BlobName]:
+    """Return those of `get_teacher_blobs` that the nodes keep."""
+    names = get_teacher_blobs(version.manifest).values()
+    return [name for name in names if version.has_codes or name.kind != "codes"]
+
+
 def get_state_name(version: Version) -> BlobName | None:
     if version.state_sha256 is None:
         return None

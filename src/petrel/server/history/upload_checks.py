@@ -18,7 +18,7 @@ from petrel.protocol.errors import ApiError
 from petrel.protocol.site_report import UploadProblem
 from petrel.protocol.votes import Probabilities, Rows
 from petrel.server.blobs.archive import Archive
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.history import feedback
 from petrel.server.history.feedback import Streaks
@@ -37,7 +37,7 @@ logger = structlog.get_logger()
 class UploadChecker:
     store: MetadataStore
     archive: Archive
-    blobs: ReplicatedBlobs
+    codes: TeacherCodes
     files: HistoryFiles
     workspaces: Workspaces
 
@@ -70,7 +70,7 @@ class UploadChecker:
         if manifest is None or closure is None:
             return
         parts, image_indices = await _read_votes(workspace)
-        teacher_codes = await read_teacher_rows(self.blobs, manifest, image_indices)
+        teacher_codes = await read_teacher_rows(self.codes, manifest, image_indices)
         streaks = dict(await self._read_streaks(snapshot))
 
         def check_upload(row: int, site_index: int) -> None:

@@ -19,7 +19,8 @@ from petrel.protocol.history_messages import FindingSummary, VersionHistory, Ver
 from petrel.protocol.messages import Manifest
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsChange
 from petrel.server.blobs.archive import Archive
-from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
+from petrel.server.blobs.replicated_blobs import LostFileError
+from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.history import quality
 from petrel.server.history.files import HistoryFiles
@@ -41,7 +42,7 @@ class VersionRecorder:
 
     store: MetadataStore
     archive: Archive
-    blobs: ReplicatedBlobs
+    codes: TeacherCodes
     files: HistoryFiles
     keyring: Keyring
     load: NodeLoad
@@ -109,7 +110,7 @@ class VersionRecorder:
         """An old version whose files are pruned or lost gets only its coverage."""
         if manifest.version >= publication.get_first_kept_version(snapshot):
             try:
-                codes = await read_teacher_rows(self.blobs, manifest, baseline.get_image_indices())
+                codes = await read_teacher_rows(self.codes, manifest, baseline.get_image_indices())
                 reference = await self._read_reference(snapshot, manifest)
                 return await run_on_cpu(
                     quality.assess_version, baseline, manifest, codes, reference
@@ -131,7 +132,7 @@ class VersionRecorder:
         if change.proxy_set != manifest.proxy_set:
             return None
         labels = ReferenceLabels.from_change(change)
-        codes = await read_teacher_rows(self.blobs, manifest, labels.image_indices)
+        codes = await read_teacher_rows(self.codes, manifest, labels.image_indices)
         return Reference(label_set.id, labels, codes)
 
     async def _summarize(

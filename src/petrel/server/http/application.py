@@ -30,6 +30,7 @@ from petrel.server.http.router import Router, translate_errors
 from petrel.server.http.routes import get_routes
 from petrel.server.http.seen_versions import SeenVersionHandlers
 from petrel.server.http.site_reports import SiteReportHandlers
+from petrel.server.http.teacher_reader import TeacherReader
 from petrel.server.http.teachers import TeacherHandlers
 from petrel.server.http.uploads import UploadHandlers
 from petrel.server.listener.cpu_accounts import CpuScheduler
@@ -75,7 +76,7 @@ def _create_handlers(services: Services) -> list[object]:
         ),
         SiteReportHandlers(store, services.receipts, services.upload_checker),
         SeenVersionHandlers(store, archive, services.keys, get_time),
-        TeacherHandlers(store, archive, services.blobs, get_time),
+        TeacherHandlers(store, archive, TeacherReader(services.blobs, services.codes), get_time),
         StatusHandlers(
             config,
             store,

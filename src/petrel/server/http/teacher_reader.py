@@ -6,12 +6,13 @@ from functools import partial
 
 import numpy as np
 
-from petrel.protocol.codes import Codes, decode_codes
+from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import NotFoundError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.teacher_files import build_labels_header, encode_patch
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_teacher_blobs
+from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.http.block_cache import CAPACITY_BYTES, BlockCache
 from petrel.server.http.files import RangeReader, prepend_bytes
@@ -35,7 +36,8 @@ class TeacherFile:
 class TeacherReader:
     """Its methods raise ApiError."""
 
-    def __init__(self, blobs: ReplicatedBlobs) -> None:
+    def __init__(self, blobs: ReplicatedBlobs, codes: TeacherCodes) -> None:
+        self._codes = codes
         self._blobs = blobs
         self._cache = BlockCache()
         self._patch_budget = TokenBucket(PATCH_BURST_CELL_COUNT, PATCH_CELLS_PER_SECOND)
@@ -43,18 +45,20 @@ class TeacherReader:
     async def open_stored_file(self, manifest: Manifest, kind: BlobKind) -> TeacherFile:
         if (name := get_teacher_blobs(manifest).get(kind)) is None:
             raise NotFoundError(f"version {manifest.version} has no {kind} file")
-        read_block = partial(
-            self._cache.read_block, name, BLOCK_SIZE, partial(self._read_block, name)
-        )
-        return TeacherFile(await self._blobs.ensure_blob(name), name.sha256, read_block)
+        if kind == "codes":
+            size, load_block = await self._open_codes(manifest), partial(self._read_codes, manifest)
+        else:
+            size, load_block = await self._blobs.ensure_blob(name), partial(self._read_block, name)
+        read_block = partial(self._cache.read_block, name, BLOCK_SIZE, load_block)
+        return TeacherFile(size, name.sha256, read_block)
 
     async def open_labels(self, manifest: Manifest) -> TeacherFile:
-        name = get_teacher_blobs(manifest)["codes"]
         header = build_labels_header(manifest.image_count, len(manifest.findings))
-        size = len(header) + LABEL_SIZE * await self._blobs.ensure_blob(name)
+        size = len(header) + LABEL_SIZE * await self._open_codes(manifest)
 
         async def decode_block(index: int) -> bytes:
-            return (await run_on_cpu(decode_codes, await self._read_codes(name, index))).tobytes()
+            codes = np.frombuffer(await self._read_codes(manifest, index), np.uint8)
+            return (await run_on_cpu(decode_codes, codes)).tobytes()
 
         read_block = partial(
             self._cache.read_block, manifest.sha256, LABEL_SIZE * BLOCK_SIZE, decode_block
@@ -85,10 +89,10 @@ class TeacherReader:
             raise refusal
         cell_count = manifest.image_count * len(manifest.findings)
         self._patch_budget.charge(cell_count)
-        names = [get_teacher_blobs(version)["codes"] for version in (manifest, base)]
         patch = bytearray()
         for index in range(-(-cell_count // BLOCK_SIZE)):
-            codes, base_codes = [await self._read_codes(name, index) for name in names]
+            blocks = [await self._read_codes(version, index) for version in (manifest, base)]
+            codes, base_codes = (np.frombuffer(block, np.uint8) for block in blocks)
             patch += await run_on_cpu(encode_patch, codes, base_codes)
             if len(patch) > MAX_DERIVED_PATCH_BYTES:
                 raise refusal
@@ -98,5 +102,11 @@ class TeacherReader:
         start = block_index * BLOCK_SIZE
         return await self._blobs.read_range(name, start, start + BLOCK_SIZE)
 
-    async def _read_codes(self, name: BlobName, block_index: int) -> Codes:
-        return np.frombuffer(await self._read_block(name, block_index), np.uint8)
+    async def _open_codes(self, manifest: Manifest) -> int:
+        """Return their size once they are readable, so that an error precedes the response."""
+        await self._codes.read_range(manifest, 0, 0, is_download=True)
+        return manifest.image_count * len(manifest.findings)
+
+    async def _read_codes(self, manifest: Manifest, block_index: int) -> bytes:
+        start = block_index * BLOCK_SIZE
+        return await self._codes.read_range(manifest, start, start + BLOCK_SIZE, is_download=True)

@@ -24,7 +24,6 @@ from petrel.protocol.messages import (
     Manifest,
 )
 from petrel.server.blobs.archive import Archive
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.access import ALL_ROLES, Caller
 from petrel.server.http.exchange import OpenFile
 from petrel.server.http.files import (
@@ -64,13 +63,13 @@ class TeacherHandlers:
         self,
         store: MetadataStore,
         archive: Archive,
-        blobs: ReplicatedBlobs,
+        reader: TeacherReader,
         get_time: Callable[[], datetime],
     ) -> None:
         self._get_time = get_time
         self._store = store
         self._archive = archive
-        self._reader = TeacherReader(blobs)
+        self._reader = reader
 
     @route(
         "GET",

@@ -18,6 +18,7 @@ from petrel.protocol.errors import ConflictError
 from petrel.protocol.teacher_files import apply_patch
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
+from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.node_load import NodeLoad
 from petrel.server.proxy_sets import ProxySets
@@ -39,11 +40,17 @@ class ParentStateCache:
     """Keeps one state, 2 bytes per cell. Its key is a digest, which a retraction cannot outdate."""
 
     def __init__(
-        self, store: MetadataStore, blobs: ReplicatedBlobs, proxy_sets: ProxySets, load: NodeLoad
+        self,
+        store: MetadataStore,
+        blobs: ReplicatedBlobs,
+        codes: TeacherCodes,
+        proxy_sets: ProxySets,
+        load: NodeLoad,
     ) -> None:
         self._load = load
         self._store = store
         self._blobs = blobs
+        self._codes = codes
         self._proxy_sets = proxy_sets
         self._states: dict[tuple[str | None, ...], ParentState] = {}
         self._loads = SingleFlight[tuple[str | None, ...], ParentState]()
@@ -92,7 +99,7 @@ class ParentStateCache:
 
     async def _estimate_cells(self, version: Version) -> State:
         blobs, patch = get_teacher_blobs(version.manifest), None
-        codes = await self._blobs.read_range(blobs["codes"])
+        codes = await self._codes.read_range(version.manifest)
         if (provisional := blobs.get("provisional")) and not self._blobs.is_lost(provisional):
             patch = await self._blobs.read_range(provisional)
         return await run_on_cpu(_estimate_state, codes, patch)
