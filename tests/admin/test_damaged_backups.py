@@ -90,9 +90,9 @@ def test_old_version_and_receipts_are_named_and_the_rest_is_restored(network, tm
     losses = restore_without(network, tmp_path, "files/patch-2-*", "files/receipts-3-*")
 
     assert losses == [
+        "the labels of version 1",
         "the patch of version 2",
         "the receipts of round 3",
-        "the labels of version 1",
     ]
     assert list_readable_versions(network) == [2, 3, 4, 5]
     with network.create_client() as client:

@@ -51,13 +51,13 @@ class BlobReconciler:
         self._archive = archive
         self._epoch = epoch
         self._referenced: dict[BlobName, None] = {}
-        self._damaged: set[BlobName] = set()
+        self._corrupt: set[BlobName] = set()
         """Blobs that a scrub could neither verify nor replace."""
         self._reconciled_state: object = None
 
     @property
     def has_repairs(self) -> bool:
-        return bool(self.repair_backlog or self._damaged)
+        return bool(self.repair_backlog or self._corrupt)
 
     async def fetch_latest_teacher(self) -> None:
         if latest := get_latest_teacher(self._store.snapshot):
@@ -80,7 +80,7 @@ class BlobReconciler:
             self._epoch.value,
             time.monotonic() // RECONCILE_INTERVAL_SECONDS,
         )
-        if state == self._reconciled_state and not self._damaged:
+        if state == self._reconciled_state and not self._corrupt:
             return
         snapshot = await self._store.read_snapshot()
         pointers = list_pointers(snapshot)
@@ -94,14 +94,14 @@ class BlobReconciler:
             is_unused = name.kind == "statistics" and round_ is not None and round_.is_finished
             if is_unused or name.round_number <= last_archived_round:
                 await run_on_disk(self._blobs.store.delete_blob, name)
-        self._damaged.intersection_update(self._referenced)
-        intact = present - self._damaged
+        self._corrupt.intersection_update(self._referenced)
+        intact = present - self._corrupt
         missing = [name for name in self._referenced if name not in intact]
         self.repair_backlog = len(missing)
         for name in missing:
             with suppress(ApiError):
                 await self._blobs.scrub_blob(name)
-                self._damaged.discard(name)
+                self._corrupt.discard(name)
                 self.repair_backlog -= 1
         if self.repair_backlog == 0:
             self._reconciled_state = state
@@ -123,7 +123,7 @@ class BlobReconciler:
                 try:
                     await self._blobs.scrub_blob(name)
                 except ApiError:
-                    self._damaged.add(name)
+                    self._corrupt.add(name)
             size = self._blobs.store.get_verified_size(name) or 0
             await asyncio.sleep(max(MIN_SCRUB_PAUSE_SECONDS, size / SCRUB_BYTES_PER_SECOND))
 

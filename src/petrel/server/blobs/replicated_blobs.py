@@ -110,7 +110,7 @@ class ReplicatedBlobs:
         return size
 
     async def read_range(self, name: BlobName, start: int = 0, stop: int = sys.maxsize) -> bytes:
-        """Return verified bytes, replacing a damaged local copy first. Raises ApiError."""
+        """Return verified bytes, replacing a corrupt local copy first. Raises ApiError."""
         await self.ensure_blob(name)
         with suppress(BlobMissingError), self._report_loss(name):
             return await run_on_disk(self.store.read_range, name, start, stop)
@@ -122,7 +122,7 @@ class ReplicatedBlobs:
         return await self.read_range(name, offset, (offset // BLOCK_SIZE + 1) * BLOCK_SIZE)
 
     async def scrub_blob(self, name: BlobName) -> None:
-        """Hash the local copy again, and fetch the blob if that copy is absent or damaged."""
+        """Hash the local copy again, and fetch the blob if that copy is absent or corrupt."""
         with suppress(BlobMissingError), self._report_loss(name):
             await run_on_disk(self.store.verify_blob, name)
         await self.ensure_blob(name)
