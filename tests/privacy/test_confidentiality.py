@@ -251,7 +251,7 @@ def test_walk_reaches_the_content_of_every_readable_route(observer):
     reads = [exchange for exchange in observer.exchanges if exchange.method == "GET"]
     answered_routes = {exchange.route for exchange in reads if exchange.status == 200}
     assert {exchange.route for exchange in reads} == answered_routes
-    assert {"/metrics", "/v1/admin/status", "/v1/teachers/{version}/delta"} <= answered_routes
+    assert {"/metrics", "/v1/admin/status", "/v1/teachers/{version}/patch"} <= answered_routes
     assert max(exchange.status for exchange in observer.exchanges) < 500
 
 
