@@ -129,6 +129,7 @@ def test_upload_is_saved_whichever_request_goes_silent(
 
     network.publish_round()
     client.get_latest_teacher()
+    network.publish_round()  # A site presents its version only if that is not the latest.
     silenced_requests = []
     record_chunk_offsets(monkeypatch, silence_once)
     started_at = time.monotonic()

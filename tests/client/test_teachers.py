@@ -12,7 +12,7 @@ import pytest
 
 from petrel import Client, RoundAbandonedError, TeacherTimeoutError
 from petrel.client import transport
-from petrel.client.errors import UnknownImageError
+from petrel.client.errors import ProblemError, UnknownImageError
 from petrel.protocol.errors import VerificationError
 from tests.client.network import create_predictions
 
@@ -252,3 +252,32 @@ def test_stalled_download_continues_on_another_node(network, credentials, interc
         release.set()
     assert np.array_equal(teacher.codes, expected.codes)
     assert sizes == sorted(set(sizes))
+
+
+def test_job_sends_no_request_twice_and_waits_without_receipt_lookups(
+    network, credentials, interceptor
+):
+    network.publish_round()
+    with Client(interceptor.route(credentials)) as client:
+        client.get_latest_teacher()
+        interceptor.requests.clear()
+        receipt = client.upload_predictions(create_predictions(1000), should_validate=False)
+        with pytest.raises(TeacherTimeoutError, match="closes by"):
+            client.wait_for_teacher(receipt.round, timeout=1)
+    paths = [path.partition("?")[0] for _, path, _ in interceptor.requests]
+    assert [path for path in paths if "/uploads" not in path and "/latest" not in path] == [
+        "/v1/site",
+        "/v1/rounds/current",
+    ]
+
+
+def test_token_that_is_revoked_during_a_poll_gets_no_manifest(network, credentials):
+    version = network.publish_round().version
+    with Client(credentials) as client, ThreadPoolExecutor() as executor:
+        client.get_current_round()
+        path = f"/v1/teachers/latest?after={version}&wait=60"
+        poll = executor.submit(client.transport.send_request, "GET", path)
+        network.cluster.operator.revoke_sites([credentials.name])
+        network.publish_round()
+        with pytest.raises(ProblemError, match="invalid_token"):
+            poll.result()

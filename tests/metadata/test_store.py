@@ -155,3 +155,16 @@ async def test_requests_during_the_pause_of_paced_reads_share_the_next_one(monke
     assert 1 <= client.read_count - initial_count <= pause_count + 2
     assert all(snapshot.get(COUNTERS, "name") == 1 for snapshot in snapshots)
     task.cancel()
+
+
+async def test_waiting_reader_shares_only_a_read_that_began_after_it_arrived(store):
+    await store.read_snapshot()
+    earlier_read = asyncio.create_task(store.read_snapshot())
+    read_count = store.started_read_count
+    while store.started_read_count == read_count:
+        await asyncio.sleep(0)
+    arrival_count = store.started_read_count
+    await earlier_read
+    for _ in range(5):
+        await store.read_snapshot_after(arrival_count)
+        assert store.started_read_count == arrival_count + 1

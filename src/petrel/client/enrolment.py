@@ -11,7 +11,7 @@ from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info, load_proxy_s
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.messages import ProxySetInfo, SiteInfo
+from petrel.protocol.messages import ProxySetInfo, SiteInfo, SiteStatus
 from petrel.protocol.proxy_set import CellMapping
 
 logger = logging.getLogger(__name__)
@@ -37,6 +37,8 @@ class Enrolment(msgspec.Struct, frozen=True):
 
 class EnrolmentReader:
     def __init__(self, transport: Transport, state: StateDirectory, token: str) -> None:
+        self.latest_signature: str | None = None
+        """That of the cluster's latest version at the last refresh, if the cluster answered."""
         self._transport = transport
         self._state = state
         self._path = state.get_token_path(token)
@@ -114,13 +116,16 @@ class EnrolmentReader:
 
     def _fetch_enrolment(self, retry_seconds: float | None) -> Enrolment:
         send_get = partial(self._transport.send_request, "GET", retry_seconds=retry_seconds)
-        current = send_get("/v1/proxy-set").decode(ProxySetInfo)
+        self.latest_signature = None
         try:
-            site = send_get("/v1/site").decode(SiteInfo)
+            response = send_get("/v1/site")
         except ProblemError as error:
             if error.code is not ErrorCode.FORBIDDEN:
                 raise
-            return Enrolment(None, current)
+            return Enrolment(None, send_get("/v1/proxy-set").decode(ProxySetInfo))
+        site, status = response.decode(SiteInfo), response.decode(SiteStatus)
+        self.latest_signature = status.latest_signature
+        current = status.current_proxy_set or send_get("/v1/proxy-set").decode(ProxySetInfo)
         if site.proxy_set in (None, current.id):
             return Enrolment(site, current)
         accepted = send_get(f"/v1/proxy-sets/{site.proxy_set}").decode(ProxySetInfo)

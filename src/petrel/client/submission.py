@@ -78,7 +78,9 @@ class Submitter:
         # Evidence of a fork must arrive before the round closes. The upload is saved regardless.
         try:
             with suppress(ProblemError, TransportError, StateError):
-                self._history.present_newest(enrolment.site.cluster_id, retry_seconds=0)
+                seen = self._state.read_newest_manifest(cluster_id := enrolment.site.cluster_id)
+                if seen and seen.signature != self._enrolments.latest_signature:
+                    self._history.present_newest(cluster_id, retry_seconds=0)
         except HistoryForkError as error:
             logger.warning("%s", error)
         with self._transport.override_retry_seconds(retry_seconds):

@@ -39,6 +39,8 @@ MIN_POLL_SECONDS = 1.0
 """A poll that lasted longer was probably dropped as idle, and restarts without backoff."""
 PREFERRED_NODE_GRACE_SECONDS = 0.25
 """Without it, the node that answers first would serve twice its share of the downloads."""
+HEDGE_SECONDS = 0.5
+"""The first request costs a linearizable read, so a second node gets it only after this."""
 MIN_ANSWER_SECONDS = 5.0
 """A shorter timeout still lets the cluster answer once."""
 
@@ -131,6 +133,10 @@ class ManifestWaiter:
         """Start the missing polls; return when the backoff of another endpoint ends."""
         next_start_at = math.inf
         for endpoint in self._transport.endpoints:
+            if self._after_version is None and self._polls:
+                hedge_at = max(map(self._started_at.__getitem__, self._polls)) + HEDGE_SECONDS
+                if time.monotonic() < hedge_at:
+                    return hedge_at
             if len(self._polls) == POLL_COUNT:
                 return math.inf
             if endpoint in self._polls:

@@ -63,6 +63,13 @@ class SiteInfo(msgspec.Struct, frozen=True):
     rounding_phase: int = 0
 
 
+class SiteStatus(SiteInfo, frozen=True):
+    """Also what a job would otherwise ask in two more requests before its upload."""
+
+    current_proxy_set: ProxySetInfo | None = None
+    latest_signature: str | None = None
+
+
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
     """Proof that an upload is saved. `sha256` is the digest of the request body.
 

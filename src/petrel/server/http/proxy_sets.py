@@ -9,10 +9,11 @@ from aiohttp import web
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.proxy_sets import accept_proxy_set
+from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotFoundError
-from petrel.protocol.messages import ProxySetInfo, SiteInfo
+from petrel.protocol.messages import ProxySetInfo, SiteStatus
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.votes import get_rounding_phase
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -73,7 +74,7 @@ class ProxySetHandlers:
         return await self._send_image_ids(request, self._find_set(id), is_immutable=True)
 
     @route("POST", "/v1/proxy-sets/{id}/accept", SITES)
-    async def accept_proxy_set(self, caller: Caller, id: ProxySetId) -> SiteInfo:
+    async def accept_proxy_set(self, caller: Caller, id: ProxySetId) -> SiteStatus:
         """Record that the caller's arrays now have the order of this later set."""
         number = self._find_set(id).number
         if number < (accepted := self.proxy_sets.get_accepted_set(caller.name)).number:
@@ -83,8 +84,8 @@ class ProxySetHandlers:
         return await self.get_site(caller)
 
     @route("GET", "/v1/site", SITES)
-    async def get_site(self, caller: Caller) -> SiteInfo:
-        """The caller's name, approved findings, accepted proxy set and rounding phase."""
+    async def get_site(self, caller: Caller) -> SiteStatus:
+        """The caller's enrolment, the open round's proxy set and the latest version's signature."""
         site = self.store.snapshot.get_all(records.SITES)[caller.name]
         findings = self.proxy_sets.list_findings_by_key()
         approved = findings if site.roster is None else [findings[key] for key in site.roster]
@@ -92,7 +93,12 @@ class ProxySetHandlers:
         approved = [finding for finding in approved if finding in existing]
         accepted = self.proxy_sets.get_accepted_set(caller.name)
         phase = get_rounding_phase(site.index)
-        return SiteInfo(caller.name, self.cluster_id, approved, accepted.id, phase)
+        current = self.proxy_sets.describe_set(self.proxy_sets.get_current_set())
+        latest = get_latest_teacher(self.store.snapshot)
+        signature = latest.manifest.signature if latest else None
+        return SiteStatus(
+            caller.name, self.cluster_id, approved, accepted.id, phase, current, signature
+        )
 
     def _select_current_set(self, request: web.Request, caller: Caller) -> ProxySet:
         """Refuse the 0.1.0 SDK a set that its site has not accepted.
