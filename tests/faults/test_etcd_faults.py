@@ -1,6 +1,7 @@
 """Faults of the etcd member under a real node."""
 
 import asyncio
+import shutil
 import ssl
 from contextlib import contextmanager
 
@@ -9,8 +10,10 @@ import pytest
 
 from petrel import Client
 from petrel.etcd.client import EtcdClient
+from petrel.etcd.supervisor.peer_port import PeerPort
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import run_command, wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, create_predictions
 from tests.faults.testbed.tracer import trace_processes
 
@@ -76,3 +79,41 @@ def test_space_alarm_is_reported_and_cleared(cluster, tmp_path, should_restart):
     with Client(credentials, state_directory=tmp_path / "state") as client:
         assert client.upload_predictions(create_predictions(0)).round == 1
     assert any("etcd space alarm" in cluster.get_log_path(index).read_text() for index in range(3))
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True)
+def test_status_names_the_way_out_after_one_of_two_disks_is_erased(cluster, tmp_path):
+    credentials, _ = cluster.add_sites(["uploader", "absent"])
+    admin_path = cluster.admin_credentials_path
+    declaration = ("node", "declare-lost", cluster.get_node_directory(0), 1)
+    with Client(credentials, state_directory=tmp_path / "state") as client:
+        receipt = client.upload_predictions(create_predictions(0))
+        cluster.kill_node(1)
+        shutil.rmtree(cluster.get_data_directory(1))
+        wait_until(lambda: "empty disks" in run_command(admin_path, *declaration, exit_code=1))
+        cluster.kill_node(0)
+        for index in (0, 1):
+            cluster.start_node(index)
+        wait_until(lambda: "declare-lost" in run_command(admin_path, "status", exit_code=1))
+        run_command(admin_path, *declaration)
+        cluster.wait_until_ready()
+        assert client.get_receipt(receipt.round).sha256 == receipt.sha256
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_two_members_commit_after_the_streams_between_them_are_closed(cluster):
+    """etcd 3.5 needs that after a partition; test_long_partition.py shows it there."""
+    certificates = NodeDirectory(cluster.get_node_directory(0)).peer_certificates
+    context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
+    sender, receiver, _ = cluster.addresses
+
+    async def close_streams():
+        port = PeerPort(sender.etcd_peer_url, context)
+        assert receiver.etcd_peer_url in await port.read_voter_ids()
+        await port.close_streams(receiver.etcd_peer_url)
+        await port.close()
+
+    asyncio.run(close_streams())
+    cluster.kill_node(2)
+    wait_until(lambda: cluster.operator.get_status().nodes[2].state == "unreachable")
+    assert len(cluster.add_sites(["site"])) == 1

@@ -1,8 +1,7 @@
 """The etcd requests that supervision needs. Each is sent once and raises EtcdError."""
 
 import ssl
-from base64 import b64decode, b64encode
-from collections.abc import Collection
+from base64 import b64decode
 from ipaddress import IPv4Address
 from typing import NamedTuple, TypeVar
 
@@ -11,7 +10,6 @@ import msgspec
 from petrel.etcd.checksums import is_damaged
 from petrel.etcd.client import EtcdCaller, EtcdError, encode_key
 from petrel.etcd.conditions import send_transactions
-from petrel.etcd.errors import EtcdFailure
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.supervisor.peer_port import PeerPort
 from petrel.etcd.supervisor.replacement_rules import Member, ReplacementRecord
@@ -20,7 +18,6 @@ from petrel.rpc.node_list import NodeList, NodeRegistry
 
 BARRIER_KEY = encode_key("/membership/barrier")
 RECORD_KEY = "/membership/replacement"
-DETACHED_TIMELINE_KEY = encode_key("/membership/detached-timeline")
 
 Record = TypeVar("Record")
 
@@ -112,26 +109,6 @@ class EtcdAdmin:
         # etcd requires a unique URL for a detached voter too. Nothing can listen on port 0.
         url = f"https://{IPv4Address('127.0.0.0') + member_id % 2**24}:0"
         await self._client.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [url]})
-
-    async def detach_lost_voters(self, timeline_number: int, lost_nodes: Collection[int]) -> None:
-        """Keep the leader from sending a snapshot over the data of a lost node that still runs.
-
-        Idempotent. The list precedes the read, so it has no member that rejoined after the write.
-        """
-        members = await self.list_members()
-        value = b64encode(str(timeline_number).encode()).decode()
-        response = await self._client.call("kv/range", {"key": DETACHED_TIMELINE_KEY})
-        if any(entry["value"] == value for entry in response.get("kvs", [])):
-            return
-        for member in members:
-            if member.node_index in lost_nodes and not member.is_learner:
-                await self.detach_member(member.member_id)
-        try:
-            await self._client.call("kv/put", {"key": DETACHED_TIMELINE_KEY, "value": value})
-        except EtcdError as error:
-            # Only a serving node frees space, and no member can rejoin before that.
-            if error.failure is not EtcdFailure.NO_SPACE:
-                raise
 
     async def add_learner(self, node_index: int) -> tuple[int, int]:
         """Return the IDs of the cluster and of the new member."""

@@ -232,9 +232,6 @@ class MemberMonitor:
             return
         # The write also makes the voter's promotion durable on the node with the highest log.
         member_id = (await self._admin.commit_barrier()).member_id
-        number, _ = self._member.get_timeline()
-        if number and (lost_nodes := self._member.history[number].lost_nodes):
-            await self._admin.detach_lost_voters(number, lost_nodes)
         await self._member.record_commit(self.process, member_id)
         self.has_committed = not self.process.has_exited
 

@@ -1,7 +1,7 @@
 """Stopping a running member that a recovery has left behind.
 
-A node that was declared lost may only have been cut off. When it reconnects, Raft takes its
-commits for those of the new leader, and it would answer reads from its own history.
+A node that was declared lost may only have been cut off. Its member then has an earlier etcd
+cluster ID, so it reaches no other, and only its next start compares its log with the cluster's.
 """
 
 import asyncio
