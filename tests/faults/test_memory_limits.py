@@ -46,9 +46,7 @@ def start_node(directory, monkeypatch, memory_bytes, shape, **settings):
         ThreadPoolExecutor() as pool,
         LocalCluster(directory / "cluster", 1, *shape, settings) as cluster,
     ):
-        arguments = str(cluster.get_node_directory(0))
-        [node] = (child for child in psutil.Process().children() if arguments in child.cmdline())
-        pool.submit(measure_memory, node)
+        pool.submit(measure_memory, psutil.Process(cluster.get_process_id(0)))
         yield cluster, lambda: max(sizes)
 
 
