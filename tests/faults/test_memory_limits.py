@@ -76,24 +76,21 @@ def publish_round(cluster, sites, shape, number):
     wait_until(lambda: not (cluster.get_data_directory(0) / f"fragments/{number}").exists(), 900)
 
 
-@pytest.mark.parametrize(
-    ("site_count", "shape", "memory_bytes"),
-    [(6000, (4000, 20), 2 * GIBIBYTE), (600, (4000, 200), GIBIBYTE)],
-    ids=["6000 sites", "200 findings"],
-)
-def test_scan_stays_within_the_memory_limit(tmp_path, monkeypatch, site_count, shape, memory_bytes):
-    with start_node(tmp_path, monkeypatch, memory_bytes, shape) as (cluster, get_peak_bytes):
+@pytest.mark.parametrize(("site_count", "finding_count"), [(6000, 20), (600, 200)])
+def test_scan_stays_within_the_memory_limit(tmp_path, monkeypatch, site_count, finding_count):
+    shape = 4000, finding_count
+    with start_node(tmp_path, monkeypatch, GIBIBYTE, shape) as (cluster, get_peak_bytes):
         sites = cluster.add_sites([f"site-{index}" for index in range(site_count)])
         publish_round(cluster, sites, shape, 1)
 
     print(f"peak: {get_peak_bytes() >> 20} MiB")
     assert "collusion scan" not in cluster.get_log_path(0).read_text()
-    assert get_peak_bytes() < memory_bytes
+    assert get_peak_bytes() < GIBIBYTE
 
 
-def test_retraction_stays_within_the_memory_limit(tmp_path, monkeypatch):
-    shape = 10_000_000, 10
-    with start_node(tmp_path, monkeypatch, GIBIBYTE, shape, **TWO_SITES) as (
+def test_retraction_stays_within_its_minimum(tmp_path, monkeypatch):
+    shape, memory_bytes = (4_000_000, 10), 629 * 2**20
+    with start_node(tmp_path, monkeypatch, memory_bytes, shape, **TWO_SITES) as (
         cluster,
         get_peak_bytes,
     ):
@@ -103,7 +100,7 @@ def test_retraction_stays_within_the_memory_limit(tmp_path, monkeypatch):
         assert cluster.operator.retract_teachers(2, "test").version == 3
 
     print(f"peak: {get_peak_bytes() >> 20} MiB")
-    assert get_peak_bytes() < GIBIBYTE
+    assert get_peak_bytes() < memory_bytes
 
 
 def test_retraction_that_would_exceed_the_limit_names_its_minimum(tmp_path, monkeypatch):
