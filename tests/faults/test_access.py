@@ -19,7 +19,6 @@ from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.recorder import OPERATOR, Recorder
 from tests.faults.clients.workload import Workload
 from tests.faults.history import History, Operation
-from tests.faults.injectors.disks import flip_file_bits
 from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
 from tests.faults.predictions import get_plaintext_markers
@@ -136,19 +135,29 @@ def test_internal_ports_require_a_peer_certificate_and_end_silent_connections(tm
     assert not report.violations, str(report)
 
 
-def list_temporary_files(node) -> list[Path]:
-    """Return the descriptors' paths of the node's non-empty files that have no name."""
-    paths = []
-    for path in Path(f"/proc/{node.process.pid}/fd").iterdir():
-        with suppress(FileNotFoundError):
-            is_temporary = path.readlink().parent == node.disk.data_directory / "tmp"
-            if is_temporary and path.stat().st_nlink == 0 and path.stat().st_size:
-                paths.append(path)
-    return paths
+def read_open_files(node) -> dict[str, bytes]:
+    """Return the content of each regular file that a process of the node has open, by its link."""
+    contents = {}
+    for process in node.list_processes():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for path in Path(f"/proc/{process.pid}/fd").iterdir():
+                with suppress(FileNotFoundError):
+                    link = f"{path.readlink()} {path}"
+                    if (
+                        link.startswith(("/memfd:", str(node.disk.data_directory)))
+                        and path.is_file()
+                    ):
+                        contents[link] = path.read_bytes()
+    return contents
 
 
-def test_slices_rebuilt_early_are_encrypted_and_may_be_corrupted(tmp_path):
-    async def corrupt_caches(run):
+def list_plaintext_links(node) -> list[str]:
+    markers, contents = get_plaintext_markers(), read_open_files(node)
+    return [link for link, content in contents.items() if any(m in content for m in markers)]
+
+
+def test_cached_votes_are_only_in_anonymous_memory_and_survive_the_workers(tmp_path):
+    async def inspect_caches(run):
         Workload(run.sender).start_readers()
         await upload_from_sites(run, 1, run.deployment.site_names[1:])
         kill_nodes(run.nodes[:2])
@@ -156,18 +165,31 @@ def test_slices_rebuilt_early_are_encrypted_and_may_be_corrupted(tmp_path):
         run.final_node_indices = [node.index for node in survivors]
 
         async def get_problem():
-            return None if all(map(list_temporary_files, survivors)) else "a node has no cache"
+            return None if all(map(list_plaintext_links, survivors)) else "a node has no cache"
 
         await wait_until_resolved(get_problem)
         for node in survivors:
-            with node.pause(includes_etcd=False):
-                for path in list_temporary_files(node):
-                    content = path.read_bytes()
-                    assert not any(marker in content for marker in get_plaintext_markers())
-                    flip_file_bits(path, run.random)
+            assert all(link.startswith("/memfd:") for link in list_plaintext_links(node))
+            for process in node.list_processes():
+                if process.name() == "petrel-compute":
+                    process.kill()
         await close_round(run, 1)
         await run.require_publication(1)
 
     settings = MANUAL_ROUND_SETTINGS | {"storage.redundancy": "coded"}
-    report = run_scenario(corrupt_caches, tmp_path, 5, settings, cache_mib=0)
+    report = run_scenario(inspect_caches, tmp_path, 5, settings)
+    assert not report.violations, str(report)
+
+
+def test_round_is_published_without_a_cache_and_without_two_owners(tmp_path):
+    async def close_without_owners(run):
+        Workload(run.sender).start_readers()
+        await upload_from_sites(run, 1, run.deployment.site_names[1:])
+        kill_nodes(run.nodes[:2])
+        run.final_node_indices = [node.index for node in run.nodes[2:]]
+        await close_round(run, 1)
+        await run.require_publication(1)
+
+    settings = MANUAL_ROUND_SETTINGS | {"storage.redundancy": "coded"}
+    report = run_scenario(close_without_owners, tmp_path, 5, settings, cache_mib=0)
     assert not report.violations, str(report)
