@@ -17,7 +17,7 @@ from petrel.aggregation.levels import Floats
 from petrel.aggregation.release import combine_shard
 from petrel.aggregation.state import get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
-from petrel.aggregation.vote_formats import VOTE_FORMATS, Indices, SliceCutter
+from petrel.aggregation.vote_formats import VOTE_FORMATS, Indices, SliceSplitter
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
 from petrel.protocol.errors import ApiError
@@ -174,15 +174,15 @@ class Aggregator:
     def _encode_slices(self, values: Probabilities | Codes, site_indices: list[int]) -> list[Rows]:
         """Return what a cluster stores of `values` [site, finding, image], by shard."""
         vote_format = VOTE_FORMATS[self.code_table_version]
-        cutter = SliceCutter(vote_format, len(self._state), len(self._list_shards()[0]))
+        splitter = SliceSplitter(vote_format, len(self._state), len(self._list_shards()[0]))
         step = get_block_image_count(*self._state.shape)
         site_phases = [self.rounding_phases.get(i, get_rounding_phase(i)) for i in site_indices]
         phases = np.repeat(site_phases, values.shape[1])
         for start in range(0, len(self._state), step):
             block = values[..., start : start + step]
             rows = vote_format.encode_block(block.reshape(-1, block.shape[-1]), phases)
-            cutter.add_block(rows.reshape(*block.shape[:2], -1), block.shape[-1])
-        return list(cutter.slices)
+            splitter.add_block(rows.reshape(*block.shape[:2], -1), block.shape[-1])
+        return list(splitter.slices)
 
     def _list_shards(self) -> list[range]:
         vote_format, images = VOTE_FORMATS[self.code_table_version], range(len(self._state))

@@ -215,8 +215,8 @@ VOTE_FORMATS: dict[int, VoteFormat] = {1: EIGHT_BIT_FORMAT, 2: FOUR_BIT_FORMAT}
 """By a round's `code_table_version`."""
 
 
-class SliceCutter:
-    """Cuts consecutive blocks into `slices`. Only 8-bit shards span several blocks."""
+class SliceSplitter:
+    """Splits consecutive blocks into `slices`. Only 8-bit shards span several blocks."""
 
     def __init__(self, vote_format: VoteFormat, image_count: int, shard_image_count: int) -> None:
         self.slices: deque[Rows] = deque()

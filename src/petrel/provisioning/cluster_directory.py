@@ -33,7 +33,7 @@ from petrel.provisioning.node_addresses import (
     get_default_bind_host,
     get_endpoint_host,
 )
-from petrel.provisioning.proxy_sets import ProxySet
+from petrel.provisioning.proxy_sets import ProxySetSource
 from petrel.rpc.addresses import NodeAddress
 from petrel.server import config
 from petrel.server.config import ConfigError, NodeConfig, NodeDirectory, NodeSecrets, ProxySetConfig
@@ -116,7 +116,7 @@ def replace_peer_authority(cluster_path: Path) -> None:
 def create_cluster_directory(
     path: Path,
     addresses: Sequence[NodeAddress],
-    proxy_set: ProxySet,
+    proxy_set: ProxySetSource,
     settings: Settings,
     *,
     bind_host: str | None = None,

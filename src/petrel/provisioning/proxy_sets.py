@@ -9,7 +9,7 @@ from petrel.tables.options import ColumnOptions
 
 
 @dataclass(frozen=True)
-class ProxySet:
+class ProxySetSource:
     image_id_file: bytes
     image_count: int
     findings: list[str]
@@ -19,14 +19,16 @@ class ProxySet:
         return self.image_id_file[: self.image_id_file.index(b"\n")].decode()
 
 
-def create_synthetic_proxy_set(image_count: int, finding_count: int) -> ProxySet:
+def create_synthetic_proxy_set(image_count: int, finding_count: int) -> ProxySetSource:
     findings = [f"finding-{index:02d}" for index in range(finding_count)]
-    return ProxySet(create_synthetic_image_ids(image_count), image_count, findings)
+    return ProxySetSource(create_synthetic_image_ids(image_count), image_count, findings)
 
 
-def read_proxy_set(path: Path, options: ColumnOptions, findings: Sequence[str] = ()) -> ProxySet:
+def read_proxy_set(
+    path: Path, options: ColumnOptions, findings: Sequence[str] = ()
+) -> ProxySetSource:
     """`findings` replaces the table's other columns. Raises TableError."""
     from petrel.tables.proxy_sets import read_proxy_table  # pyarrow is slow to import.
 
     image_ids, findings = read_proxy_table(path, options, findings)
-    return ProxySet(join_image_ids(image_ids), len(image_ids), findings)
+    return ProxySetSource(join_image_ids(image_ids), len(image_ids), findings)

@@ -295,7 +295,11 @@ def list_steps(services: Services) -> list[Loop]:
         Loop(coordinator.publish_backlog, publishing),
         Loop(services.round_tasks.start_own_tasks, publishing),
         Loop(
-            coordinator.scan_published_rounds, [ROUNDS], pause_seconds=0.5, is_pending=has_fragments
+            coordinator.scan_published_rounds,
+            [ROUNDS],
+            pause_seconds=0.5,
+            is_pending=has_fragments,
+            is_optional=True,
         ),
         Loop(
             coordinator.record_version_history,

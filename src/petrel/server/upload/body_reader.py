@@ -4,7 +4,7 @@ from collections import deque
 
 import numpy as np
 
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, EightBitFormat, SliceCutter
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, EightBitFormat, SliceSplitter
 from petrel.placement.geometry import Geometry
 from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import ApiError, ErrorCode
@@ -35,7 +35,7 @@ class BodyReader:
             geometry.image_count, geometry.finding_count
         )
         self._next_image_index = 0
-        self._cutter = SliceCutter(
+        self._splitter = SliceSplitter(
             geometry.vote_format, geometry.image_count, geometry.shard_image_count
         )
 
@@ -45,7 +45,7 @@ class BodyReader:
 
     @property
     def buffered_size(self) -> int:
-        return self._unread_size + sum(rows.nbytes for rows in self._cutter.slices)
+        return self._unread_size + sum(rows.nbytes for rows in self._splitter.slices)
 
     def add_chunk(self, chunk: bytes) -> None:
         if self._chunks and len(self._chunks[-1]) + len(chunk) <= MAX_JOINED_CHUNK_BYTES:
@@ -71,10 +71,10 @@ class BodyReader:
 
     def read_shard(self) -> Rows:
         """Return the next shard's slice [finding, byte]; requires `has_shards(1)`."""
-        while not self._cutter.slices:
+        while not self._splitter.slices:
             self._read_blocks()
         self.next_shard_index += 1
-        return self._cutter.slices.popleft()
+        return self._splitter.slices.popleft()
 
     @property
     def can_restore(self) -> bool:
@@ -129,7 +129,7 @@ class BodyReader:
                 blocks.append(header.decode_values(data, images))
             encoded = vote_format.encode_blocks(blocks, self.rounding_phase)
         for rows in encoded:
-            self._cutter.add_block(rows, image_count)
+            self._splitter.add_block(rows, image_count)
 
     def _get_next_block(self) -> range:
         return range(self._next_image_index, self._geometry.image_count)[: self._block_image_count]
