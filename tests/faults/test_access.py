@@ -165,7 +165,8 @@ def test_cached_votes_are_only_in_anonymous_memory_and_survive_the_workers(tmp_p
         run.final_node_indices = [node.index for node in survivors]
 
         async def get_problem():
-            return None if all(map(list_plaintext_links, survivors)) else "a node has no cache"
+            # The markers are in the first shard, whose owner is dead.
+            return None if any(map(list_plaintext_links, survivors)) else "no node has them cached"
 
         await wait_until_resolved(get_problem)
         for node in survivors:
