@@ -76,7 +76,9 @@ class EndpointHandlers:
         if text and request.path.startswith("/v1/") and not request.path.startswith(FORK_PATHS):
             if not (text.isascii() and text.isdecimal() and len(text) <= MAX_VERSION_DIGITS):
                 raise InvalidInputError(f"{ENDPOINTS_HEADER} is {text[:40]!r}; expected an integer")
-            if int(text) > (version := self._get_list().version):
+            # Until it has its records, a node knows of no restore, and serves nothing either.
+            has_records = self._store.snapshot.get(records.CLUSTER) is not None
+            if has_records and int(text) > (version := self._get_list().version):
                 raise ApiError(
                     ErrorCode.STALE_NODE,
                     f"{ENDPOINTS_HEADER} is {text}, but this node has version {version}, so its "

@@ -3,64 +3,30 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 from threading import Event
 from types import SimpleNamespace
 
 import numpy as np
 
-from petrel.client.proxy_set import ProxySet
-from petrel.client.teacher import Teacher
 from petrel.protocol.errors import PetrelError
-from petrel.protocol.messages import Receipt
 from tests.admin.operator_support import create_predictions
 from tests.admin.small_network import SITE_INDICES
 from tests.admin.test_proxy_set_update import NEW_FINDINGS, NEW_IDS, OLD_IDS
-from tests.faults.year_checker import convert_values
+from tests.faults.lifetime.oracle import convert_values
+from tests.faults.lifetime.record import Failure, Read, Upload
 
 POLL_INTERVAL_SECONDS = 0.25
 ALL_CELLS = SimpleNamespace(image_ids=sorted({*OLD_IDS, *NEW_IDS}), findings=NEW_FINDINGS)
 """Sites score these, so that they agree on an image whichever set they have accepted."""
 
 
-@dataclass(frozen=True)
-class Upload:
-    site_index: int
-    proxy_set: ProxySet
-    values: np.ndarray
-    receipt: Receipt
-
-
-@dataclass(frozen=True)
-class Read:
-    """`document` is the latest manifest as served, because the SDK would hide a stale one."""
-
-    start_time: float
-    end_time: float
-    document: bytes
-
-
-@dataclass(frozen=True)
-class Failure:
-    start_time: float
-    end_time: float
-    error: PetrelError
-
-
-@dataclass
-class SiteRecord:
-    uploads: list[Upload] = field(default_factory=list)
-    reads: list[Read] = field(default_factory=list)
-    teachers: list[Teacher] = field(default_factory=list)
-    failures: list[Failure] = field(default_factory=list)
-
-
 class Sites:
     """Sites in `poisoning_indices` invert their votes; those in `accepting_indices` follow sets."""
 
-    def __init__(self, network, accepting_indices):
+    def __init__(self, network, record, accepting_indices):
         self.network, self.accepting_indices = network, accepting_indices
-        self.record = SiteRecord()
+        self.record = record
+        record.teachers = {index: [] for index in SITE_INDICES}
         self.poisoning_indices = ()
         self._stop_event = Event()
         self._futures = []
@@ -86,12 +52,12 @@ class Sites:
             while not self._stop_event.wait(POLL_INTERVAL_SECONDS):
                 teacher = None
                 with self._record_failure():
-                    teacher = self._read_teacher(client)
+                    teacher = self._read_teacher(index, client)
                 with self._record_failure():
                     is_outdated = teacher and teacher.manifest.proxy_set != proxy_set.id
                     if is_outdated and values is None and index in self.accepting_indices:
                         proxy_set = client.accept_proxy_set()
-                    if values is None and client.get_current_round().round > last_round:
+                    if values is None and client.get_current_round().round != last_round:
                         upload_count += 1
                         values = self._create_values(index, proxy_set, upload_count)
                     if values is not None:
@@ -105,18 +71,19 @@ class Sites:
         values = convert_values(values, ALL_CELLS, proxy_set)
         return (1 - values if index in self.poisoning_indices else values).astype(np.float16)
 
-    def _read_teacher(self, client):
-        start_time = time.monotonic()
+    def _read_teacher(self, index, client):
+        start_time = time.time()
         document = client.transport.send_request("GET", "/v1/teachers/latest").body
-        self.record.reads.append(Read(start_time, time.monotonic(), document))
+        self.record.reads.append(Read(start_time, time.time(), document))
         teacher = client.get_latest_teacher(include_provisional=True)
-        self.record.teachers.append(teacher)
+        if teacher is not None:
+            self.record.teachers[index].append(teacher)
         return teacher
 
     @contextmanager
     def _record_failure(self):
-        start_time = time.monotonic()
+        start_time = time.time()
         try:
             yield
         except PetrelError as error:
-            self.record.failures.append(Failure(start_time, time.monotonic(), error))
+            self.record.failures.append(Failure(start_time, time.time(), error))
