@@ -9,7 +9,8 @@ from petrel.etcd.client import KeyChange
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import publication, records, rounds
 from petrel.metadata.bootstrap import initialize_cluster
-from petrel.metadata.membership import get_membership, record_first_membership
+from petrel.metadata.membership import get_membership
+from petrel.metadata.migrations import record_first_membership
 from petrel.placement.membership import Membership, create_first_membership
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.settings import Settings

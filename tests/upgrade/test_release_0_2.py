@@ -3,6 +3,7 @@
 import json
 import shutil
 import sys
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -13,8 +14,16 @@ from petrel.aggregation import ALGORITHM_VERSION
 from petrel.client.operator import OperatorClient
 from petrel.simulation.local_cluster import ClusterStartError
 from tests.admin.operator_support import wait_until
+from tests.admin.test_proxy_set_update import write_table
 from tests.release import RELEASE_0_2, build_publication_stall, install_release
-from tests.upgrade.released_cluster import SITE_COUNT, ReleasedCluster, check_labels
+from tests.upgrade.released_cluster import (
+    NODE_COUNT,
+    SHAPE,
+    SITE_COUNT,
+    TRUTH,
+    ReleasedCluster,
+    check_labels,
+)
 from tests.upgrade.test_upgrade import check_receipts, download_with_command, upload_with_command
 
 STALLED_ROUND = 5
@@ -209,9 +218,48 @@ def test_release_refuses_migrated_data_and_leaves_it_whole(tmp_path, release_pyt
             logs = (cluster.get_log_path(index).read_text() for index in range(cluster.node_count))
             return any("etcd holds Cluster(format_version=3" in log for log in logs)
 
-        wait_until(lambda: find_refusal() or not any(map(cluster.is_running, range(5))))
+        wait_until(lambda: find_refusal() or not any(map(cluster.is_running, range(NODE_COUNT))))
         with pytest.raises(ClusterStartError):
             cluster.wait_until_ready(timeout=5)
         cluster.stop_nodes()
         cluster.start_nodes(sys.executable)
         check_receipts(cluster, receipts)
+
+
+def test_changed_nodes_proxy_set_and_reference_labels_survive_an_upgrade(tmp_path, release_python):
+    with ReleasedCluster(tmp_path / "cluster", release_python, {}, spare_node_count=1) as cluster:
+        cluster.enrol_sites()
+        run_release_command = partial(run_operator_command, cluster, release_python)
+        run_release_command("node", "add", cluster.directory)
+        cluster.start_node(NODE_COUNT)
+        run_release_command("node", "remove", 0)
+        cluster.kill_node(0)
+        proxy_set = cluster.operator.download_proxy_set()
+        cluster.operator.set_reference_labels(
+            np.where(np.arange(SHAPE[0])[:, None] < 200, TRUTH > -2, np.nan)
+        )
+        table_path = write_table(tmp_path, proxy_set.image_ids[::-1], proxy_set.findings)
+        run_release_command("proxy-set", "update", table_path)
+        receipts = cluster.upload_sites(1)
+        cluster.end_round(1, "close")
+        cluster.wait_for_labels(1)
+        receipts |= cluster.upload_sites(2)
+        paths = ("nodes", "reference-labels")
+        nodes, reference_labels = read_operator_documents(cluster, *paths)
+
+        current_nodes = range(1, NODE_COUNT + 1)
+        for index in current_nodes:
+            cluster.kill_node(index)
+        for index in current_nodes:
+            cluster.upgrade_node(index)
+        cluster.wait_until_ready(current_nodes)
+
+        cluster.end_round(2, "close")
+        check_labels(cluster.wait_for_labels(2)[::-1])
+        # The release's client still has the first order, and its credentials lack the added node.
+        check_labels(download_with_command(cluster, release_python, 2))
+        check_receipts(cluster, receipts)
+        new_nodes, new_reference_labels = read_operator_documents(cluster, *paths)
+        assert [n["state"] for n in new_nodes["nodes"]] == [n["state"] for n in nodes["nodes"]]
+        assert new_reference_labels == reference_labels and reference_labels["image_count"] == 200
+        assert wait_until(lambda: read_records(cluster).upload_counts.get(2)) == SITE_COUNT

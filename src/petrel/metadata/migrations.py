@@ -91,6 +91,16 @@ def extract_version(transaction: Transaction, round_number: str) -> None:
     transaction.put(records.ROUNDS, round_number, link_version(round_, version))
 
 
+def record_first_membership(transaction: Transaction, membership: Membership) -> None:
+    """Store the nodes that format 1 knew only from node.toml, also in its rounds. Idempotent."""
+    if transaction.get(records.MEMBERSHIP) is None:
+        transaction.put(records.MEMBERSHIP, "", membership)
+    for name, round_ in transaction.get_all(records.ROUNDS).items():
+        if round_.membership == records.UNRECORDED_MEMBERSHIP:
+            transaction.require_unchanged(records.ROUNDS, name)
+            transaction.put(records.ROUNDS, name, replace(round_, membership=membership))
+
+
 def add_checksums(transaction: Transaction) -> bool:
     """Rewrite a batch of the records that have no checksum; return whether there was one."""
     byte_count = 0

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import migrations, records
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.membership import record_first_membership
 from petrel.metadata.migrations import Fields
 from petrel.metadata.records import ArchivedRound, ArchivePointer, Version
 from petrel.placement.membership import Membership
@@ -78,7 +77,7 @@ class Migration:
                 pass
         while await self._convert_next_page():
             pass
-        await store.run_transaction(record_first_membership, self._membership)
+        await store.run_transaction(migrations.record_first_membership, self._membership)
         while await store.run_transaction(migrations.add_checksums):
             pass
 

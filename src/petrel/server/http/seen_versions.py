@@ -63,7 +63,7 @@ class SeenVersionHandlers:
         signer = next((key for key in states if _is_signed_by(body, key)), None)
         fork = Fork(manifest, caller.name, self.get_time())
         if signer is None or states[signer] == "retired":
-            # Release 039d992 of the SDK stores only the fields that it knows.
+            # This is no proof, so it must not raise the privacy loss of a known lost history.
             if find_lost_history(snapshot, manifest.version):
                 return SeenVersion(manifest.version, is_lost=True)
             if signer is not None:
