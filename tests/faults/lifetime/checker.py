@@ -7,6 +7,7 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
+from petrel.client.errors import HistoryForkError
 from petrel.protocol.errors import ErrorCode, VerificationError
 from petrel.protocol.messages import Manifest, Receipt
 from petrel.protocol.signatures import decode_signed
@@ -143,7 +144,14 @@ def check_final_versions(evidence: Evidence):
             parent.signature,
         )
         is_replacement = manifest.retractions != parent.retractions
-        if not is_child or not (manifest.round > parent.round or is_replacement):
+        has_valid_number = manifest.version == parent.version + 1 or any(
+            get_signing_time(parent) < recovery.resolved_at
+            and recovery.stopped_at < get_signing_time(manifest)
+            for recovery in record.recoveries
+        )
+        if not (
+            is_child and has_valid_number and (manifest.round > parent.round or is_replacement)
+        ):
             yield Violation("P3", "broken_chain", f"{manifest} after {parent}")
     for manifest in evidence.manifests:
         if manifest not in final and not evidence.may_be_lost(get_signing_time(manifest)):
@@ -190,16 +198,26 @@ def check_site_teachers(evidence: Evidence):
 
 
 def check_failures(evidence: Evidence):
-    """A call may fail only before the first version, or until an outage has been resolved."""
+    """A call may fail only before the first version, or during an outage.
+
+    After a recovery, a site also fails until the next version if it holds a lost one, and after a
+    rollback if the reopened round has its earlier upload.
+    """
     record = evidence.record
-    outages = [*record.restarts, *((r.stopped_at, r.settled_at) for r in record.recoveries)]
+    outages = [*record.restarts, *((r.stopped_at, r.resolved_at) for r in record.recoveries)]
     first_read_time = min(read.end_time for read in record.reads)
     for failure in record.failures:
         is_early = getattr(failure.error, "code", None) is ErrorCode.NO_TEACHER and (
             failure.start_time < first_read_time
         )
         is_in_outage = any(a <= failure.end_time and failure.start_time <= b for a, b in outages)
-        if not (is_early or is_in_outage):
+        is_consequence = any(
+            isinstance(failure.error, HistoryForkError)
+            or (not recovery.is_restore and "already_uploaded" in str(failure.error))
+            for recovery in record.recoveries
+            if recovery.resolved_at < failure.start_time <= recovery.settled_at
+        )
+        if not (is_early or is_in_outage or is_consequence):
             yield Violation("P8", "unexpected_error", repr(failure))
 
 

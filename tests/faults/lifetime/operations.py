@@ -148,6 +148,7 @@ class Operations:
         recovery.detected_at = recovery.stopped_at
         self.run_command("backup", "restore", backup.path, self.cluster.directory)
         self._start_nodes()
+        recovery.resolved_at = time.time()
         run_command(self.cluster.admin_credentials_path, "status", "--wait", 120)
         while_paused()
         self.run_command("round", "resume")
@@ -165,6 +166,7 @@ class Operations:
         fork = wait_until(lambda: self.operator.get_status().fork)
         recovery.detected_at = fork.detected_at.timestamp()
         self.run_command("teacher", "acknowledge-fork")
+        recovery.resolved_at = time.time()
         self._wait_until_settled(recovery)
 
     def read_final_state(self):
@@ -204,7 +206,6 @@ class Operations:
         return self.record.recoveries[-1]
 
     def _wait_until_settled(self, recovery: Recovery):
-        recovery.resolved_at = time.time()
         self.wait_for_rounds()
         recovery.settled_at = time.time()
 

@@ -53,7 +53,7 @@ class Recovery:
     """All disks returned to a copy or a backup that was begun at `copied_at`.
 
     The lost history ran until `stopped_at`. Only a rollback can publish before `detected_at`.
-    The operator was done at `resolved_at`, and every site had a new version at `settled_at`.
+    The cluster served again at `resolved_at`, and every site had a new version at `settled_at`.
     """
 
     is_restore: bool
