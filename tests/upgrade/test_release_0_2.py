@@ -261,5 +261,6 @@ def test_changed_nodes_proxy_set_and_reference_labels_survive_an_upgrade(tmp_pat
         check_receipts(cluster, receipts)
         new_nodes, new_reference_labels = read_operator_documents(cluster, *paths)
         assert [n["state"] for n in new_nodes["nodes"]] == [n["state"] for n in nodes["nodes"]]
-        assert new_reference_labels == reference_labels and reference_labels["image_count"] == 200
+        assert new_reference_labels == reference_labels | {"next_round": 4}
+        assert reference_labels["image_count"] == 200
         assert wait_until(lambda: read_records(cluster).upload_counts.get(2)) == SITE_COUNT
