@@ -76,10 +76,9 @@ def compute_deviations(votes: Codes) -> Floats:
     """Return the standard deviation of each image's `votes` [site, image], in codes."""
     has_voted = (votes != NAN_CODE).view(np.uint8)
     codes, counts = votes * has_voted, has_voted.sum(axis=0, dtype=np.uint16).clip(min=1)
-    sums = codes.sum(axis=0, dtype=np.uint32)
-    squares = np.square(codes, dtype=np.uint16).sum(axis=0, dtype=np.uint32)
-    variances = squares / counts - np.square(sums / counts)
-    return np.asarray(np.sqrt(variances.clip(min=0)))
+    powers = codes, np.square(codes, dtype=np.uint16)
+    means, squares = (power.sum(axis=0, dtype=np.uint32) / counts for power in powers)
+    return np.asarray(np.sqrt((squares - np.square(means)).clip(min=0)))
 
 
 def sum_squares(matrix: Floats) -> Floats:

@@ -32,16 +32,8 @@ REMAINING_SITES_PER_FAULT = 3
 THRESHOLD_FACTORS = (0.9, 1.1)
 """The range of a secret factor, so that colluders cannot place the decision where one honest vote
 flips it."""
-
-
-class GroupTest(NamedTuple):
-    evidence_count: int
-    strength_threshold: float
-    min_group_size: int
-
-
-TESTS = (GroupTest(20, 5, MIN_GROUP_SIZE), GroupTest(5, 14, 12))
-"""Small groups share a few images by chance."""
+TESTS = ((20, 5, MIN_GROUP_SIZE), (5, 14, 12))
+"""Evidence images, strength and fewest sites. Small groups share a few images by chance."""
 
 
 class FoundGroup(NamedTuple):
@@ -81,17 +73,13 @@ class FindingScan:
 
     def search_groups(self, sample: Rows, selection: Selection) -> list[FoundGroup]:
         """Return the disjoint groups to limit, given the merged selection of all shards."""
-        if self.image_count < MIN_IMAGE_COUNT or len(selection.votes) == 0:
+        if self.image_count < MIN_IMAGE_COUNT or not selection.votes.size:
             return []
         factor = np.random.default_rng([*self.seeds, 1]).uniform(*THRESHOLD_FACTORS)
         search = GroupSearch(*self._fit_model(sample, len(self.rows)), selection, self.image_count)
-        remaining_count = self.max_limited_count
-        groups = []
-        for test in (test for test in TESTS if test.min_group_size <= self.fault_budget):
-            threshold = factor * test.strength_threshold
-            for rows, count in search.find_groups(
-                test.evidence_count, threshold, test.min_group_size
-            ):
+        groups, remaining_count = [], self.max_limited_count
+        for evidence_count, strength, min_size in (t for t in TESTS if t[-1] <= self.fault_budget):
+            for rows, count in search.find_groups(evidence_count, factor * strength, min_size):
                 if site_indices := self.site_indices[rows[:remaining_count]].tolist():
                     groups.append(FoundGroup(site_indices, round(count, 1 - len(str(count)))))
                     remaining_count -= len(site_indices)
@@ -129,14 +117,10 @@ def plan_scans(
         majority_count = int(statistics.is_eligible[:, index].sum()) // 2 + 1
         max_count = len(rows) - max(REMAINING_SITES_PER_FAULT * budget, majority_count)
         if inputs.settings.enable_audit and min(budget, max_count) >= MIN_GROUP_SIZE:
+            site_indices = np.take(inputs.site_indices, rows)
+            scanned = SiteStatistics(statistics.sites[rows, index, None], [])
+            seeds = draw_integers(secret, f"collusion scan {index}", inputs.round_number, 4)
             scans[index] = FindingScan(
-                rows,
-                np.take(inputs.site_indices, rows),
-                SiteStatistics(statistics.sites[rows, index, None], []),
-                budget,
-                max_count,
-                image_count,
-                vote_format,
-                draw_integers(secret, f"collusion scan {index}", inputs.round_number, 4),
+                rows, site_indices, scanned, budget, max_count, image_count, vote_format, seeds
             )
     return scans

@@ -41,6 +41,9 @@ class SiteRecorder:
 
     async def read_histories(self, snapshot: Snapshot) -> SiteHistories:
         histories = await self.files.read_file(snapshot, SITES_FILE, SiteHistories)
+        for site in histories.sites if histories else ():
+            # Release 0.2.0 gave the members of limited groups a category.
+            site.spans[:] = [span for span in site.spans if span.category != "excluded"]
         return histories or SiteHistories(None, [])
 
     async def record_rounds(self) -> None:
