@@ -58,6 +58,7 @@ WORKLOAD_OPTIONS = [
         help="--sdk --distilling --spread-seconds 200, and with `local` --round-trip-ms 60.",
     ),
     click.option("--spread-seconds", default=0.0, type=SECONDS, help="Spread the arrivals."),
+    click.option("--burst-rounds", default=0, help="Spread no arrivals up to this round."),
     click.option(
         "--rush-seconds",
         default=0.0,

@@ -16,6 +16,8 @@ class Traffic:
 
     spread_seconds: float = 0
     """Uploads start at uniformly random times within this period."""
+    burst_rounds: int = 0
+    """The rounds up to this number ignore `spread_seconds`, to reach later versions sooner."""
     rush_seconds: float = 0
     """If positive, uploads are timed to end within this period before the deadline's margin."""
     limit_uplinks: bool = False
@@ -58,11 +60,12 @@ def schedule_sites(
     stalled_indices = set(shuffled_indices[: round(traffic.stalled_fraction * site_count)])
     busy_indices = set(shuffled_indices[::-1][: round(traffic.busy_fraction * site_count)])
     latest_end_time = deadline - DEADLINE_MARGIN_SECONDS
+    spread_seconds = traffic.spread_seconds if round_number > traffic.burst_rounds else 0
     schedules = []
     for site_index in range(site_count):
         bytes_per_second = _draw_link_rate(generator) if traffic.limit_uplinks else math.inf
         transfer_seconds = body_size / bytes_per_second
-        site_start_time = start_time + generator.uniform(0, traffic.spread_seconds)
+        site_start_time = start_time + generator.uniform(0, spread_seconds)
         if traffic.rush_seconds:
             end_time = latest_end_time - generator.uniform(0, traffic.rush_seconds)
             site_start_time = max(start_time, end_time - transfer_seconds)
