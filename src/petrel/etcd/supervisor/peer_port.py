@@ -1,7 +1,9 @@
 """The requests to a member's peer port, which needs no quorum. Each raises EtcdError."""
 
 import asyncio
+import socket
 import ssl
+import struct
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Any
@@ -14,6 +16,7 @@ from petrel.etcd.supervisor.messages import KeyHash
 
 HASH_TIMEOUT_SECONDS = 10.0
 PROBE_TIMEOUT_SECONDS = 1.0
+ZERO_LINGER = struct.pack("ii", 1, 0)
 
 
 class PeerPort:
@@ -60,9 +63,11 @@ class PeerPort:
         for kind in ("message", "msgapp"):
             path = f"/raft/stream/{kind}/{member_ids[receiver_url]:x}"
             async with self._open_response(path, headers=headers) as response:
-                # The member reads nothing here, so it would never finish an orderly TLS close.
-                if response.connection and response.connection.transport:
-                    response.connection.transport.abort()
+                # The member reads nothing here, so only a TCP reset fails its next write.
+                if response.connection and (transport := response.connection.transport):
+                    connection = transport.get_extra_info("socket")
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, ZERO_LINGER)
+                    transport.abort()
 
     async def _read_json(
         self, path: str, request: object = None, timeout_seconds: float = PROBE_TIMEOUT_SECONDS

@@ -72,11 +72,11 @@ class MemberSupervisor:
             messages.CONFIRM_RECOVERY: LocalMember.confirm_recovery,
             messages.START_MEMBER: LocalMember.start_in_recovery,
             messages.SYNC_NODE_LIST: self._sync_node_list,
-            messages.CALL_ETCD: lambda _, call: self._client.call(call.method, call.request),
         }
-        self.handlers = {
+        self.handlers: dict[Method[Any, Any], Callable[[Any], Awaitable[Any]]] = {
             method: partial(self._handle_request, handler) for method, handler in handlers.items()
         }
+        self.handlers[messages.CALL_ETCD] = self._call_etcd
         self._options = EtcdOptions(cluster_id, node_index, registry, bind_host, certificates)
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
         self._etcd_binary = etcd_binary
@@ -258,6 +258,11 @@ class MemberSupervisor:
         if reply is None:
             raise UnavailableError(f"declined: {self.get_status().format_message()}")
         return reply
+
+    async def _call_etcd(self, call: messages.EtcdCall) -> dict[str, Any]:
+        if self._member is None:
+            raise EtcdError(self._status.format_message())
+        return await self._client.call(call.method, call.request)
 
     async def _may_be_candidate(self, member: LocalMember, _: Empty) -> bool:
         return member.is_running and not await self._get_admin(self._peers.node_index).has_leader()
