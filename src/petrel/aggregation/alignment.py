@@ -25,6 +25,8 @@ HALF_RANGE_DEVIATIONS = 1.25
 """The length of the shortest range that holds half of a normal sample."""
 LEVEL_SPREAD_FACTOR = 1.5
 """Half of a gap in the mean probability counts if it is this many deviations of the sites' gaps."""
+CORRELATIONS, MIN_GAP_SHARES = (0.8, 0.96), (0.4, 0)
+"""At least this share of the gap counts, by the sites' correlation with their consensus."""
 ROUNDING_BIAS = -0.025
 """In deviations of a 4-bit vote's rounding error, because the upper levels are further apart."""
 MAX_LABEL_VARIANCE = 0.04
@@ -95,7 +97,7 @@ class Aligner:
 
         Votes that scatter around the consensus have a higher mean probability than it has. That
         gap is real if each site knows only a part of the signal, and an artifact if the sites are
-        merely noisy. It counts as far as the sites agree on it, or as far as they are sharpened.
+        merely noisy. It counts as far as the sites agree on it, or have not converged.
         """
         probabilities, has_voted = compute_probabilities(logits), self.votes != NAN_CODE
         expected_sums = multiply_exactly(has_voted, np.ceil(probabilities * PROBABILITY_ONE))
@@ -107,7 +109,8 @@ class Aligner:
             return float(gap)
         gap -= self.rounding_logits**2 * np.average(1 / 2 - probabilities, weights=variances)
         agreement = gap**2 / (gap**2 + (LEVEL_SPREAD_FACTOR * spread) ** 2)
-        return float(max(gap, 0) * max(agreement, 1 - self.calibration.sharpening**-3))
+        min_share = np.interp(self.calibration.correlation, CORRELATIONS, MIN_GAP_SHARES)
+        return float(max(gap, 0) * max(agreement, min_share))
 
     def _estimate_label_biases(self, logits: Doubles, importances: Doubles) -> Doubles:
         """Return how far above `logits` [image] a site ends up that fits their noisy labels."""

@@ -36,6 +36,8 @@ class Calibration:
     consensus: Doubles
     importances: Doubles
     """[image]: integers, proportional to p (1 - p) at the typical site's probability p."""
+    correlation: float
+    """The median site's correlation with the consensus."""
     sharpening: float
     """The factor in `gains` that undoes the shrinkage from combining."""
     needs_alignment: bool
@@ -73,7 +75,7 @@ def fit_calibration(
     deviations = gains * fit.scales * fit.consensus.std() * unexplained
     deviation = compute_quantile(deviations, weights)
     return Calibration(
-        gains, offsets, deviation, fit.consensus, importances, sharpening, is_enabled
+        gains, offsets, deviation, fit.consensus, importances, correlation, sharpening, is_enabled
     )
 
 
