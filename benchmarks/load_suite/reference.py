@@ -41,6 +41,7 @@ class ReferenceFinding:
     step: int
     precision: int
     outlier_step: int
+    stride: int
     sample_noise: Callable[[int], Integers]
     """Takes the index of a pass, and returns one sample per image."""
 
@@ -68,7 +69,9 @@ class ReferenceFinding:
             is_trusted |= is_unverified & is_first & (released >= 2432)
 
         offsets = centers - 8 * codes
-        moves = np.where((offsets >= -16) & (offsets < 16), 0, 3 * _divide_rounding(offsets, 24))
+        deadband = {1: 6, 2: 11, 3: 16}[self.stride]
+        moves = self.stride * _divide_rounding(offsets, 8 * self.stride)
+        moves[(offsets >= -deadband) & (offsets < deadband)] = 0
         codes = np.where(is_first, _divide_rounding(centers, 8), (codes + moves).clip(0, 254))
         tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
         state = (

@@ -23,11 +23,11 @@ OUTLIER_DEVIATIONS = 3.5
 """A site whose level or scale is this far from the typical one has no influence on it."""
 HALF_RANGE_DEVIATIONS = 1.25
 """The length of the shortest range that holds half of a normal sample."""
-LEVEL_SPREAD_FACTOR = 1.5
+LEVEL_SPREAD_FACTOR = 2
 """Half of a gap in the mean probability counts if it is this many deviations of the sites' gaps."""
-CORRELATIONS, MIN_GAP_SHARES = (0.8, 0.96), (0.4, 0)
+CORRELATIONS, MIN_GAP_SHARES = (0.8, 0.95), (0.5, 0)
 """At least this share of the gap counts, by the sites' correlation with their consensus."""
-ROUNDING_BIAS = -0.025
+ROUNDING_BIAS = -0.03
 """In deviations of a 4-bit vote's rounding error, because the upper levels are further apart."""
 MAX_LABEL_VARIANCE = 0.04
 """In squared logits. Labels that differ from the consensus by more than this lag a real change."""

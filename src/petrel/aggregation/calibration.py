@@ -13,7 +13,7 @@ from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, get_decoding_table
 
 MAX_SHARPENING = 1.6
-CONVERGED_CORRELATION = 0.9
+CONVERGED_CORRELATION = 0.85
 """Sharpening ends at this correlation, so it cannot compound while the sites distill."""
 MAX_SCALE_RATIO = 2
 """A site keeps its scale within this factor of the median, because it reflects its skill."""

@@ -187,7 +187,8 @@ def combine_shard(
         found, has_passed = _search_centers(tile, replace(mechanism, images=images), is_tested)
         tiers[:, images] += has_passed
         centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
-    return np.ascontiguousarray(update_state(parent, centers, tiers, is_first_release).T)
+    strides = np.array([finding.stride for finding in findings], np.int32)[:, None]
+    return np.ascontiguousarray(update_state(parent, centers, tiers, is_first_release, strides).T)
 
 
 @dataclass(frozen=True)

@@ -7,8 +7,8 @@
 | 2     | 1 if any version so far has published the cell as trusted           |
 | 0..1  | the Tier in this version                                            |
 
-The published code changes only when the offset no longer fits, which is a deadband of 2 codes. It
-then moves by a multiple of 3 codes, which takes a quarter off a patch (journal/teacher-wait.md).
+The published code moves by a multiple of a *stride* of up to 3 codes, once the offset exceeds a
+deadband of 2/3 of the stride. Both keep patches small (journal/teacher-wait.md).
 A cell that was never released has state 0.
 """
 
@@ -25,9 +25,9 @@ State = NDArray[np.uint16]
 
 CENTER_BITS = 3
 """A center is in codes << CENTER_BITS."""
+MAX_STRIDE = 3
 
 _DEADBAND = 2 << CENTER_BITS
-_CODE_STRIDE = 3
 _CODE_SHIFT = 8
 _OFFSET_SHIFT = 3
 _TRUSTED_BEFORE_FLAG = 0b100
@@ -74,13 +74,19 @@ def select_released_cells(parent: State, tiers: Codes) -> tuple[Mask, Mask]:
     return (tiers >= min_update_tiers) & ~is_first_release, is_first_release
 
 
-def update_state(parent: State, centers: Integers, tiers: Codes, is_exact: Mask) -> State:
+def update_state(
+    parent: State,
+    centers: Integers,
+    tiers: Codes,
+    is_exact: Mask,
+    strides: Integers | int = MAX_STRIDE,
+) -> State:
     """Return the state with the new `centers` and `tiers`. `is_exact` cells have no deadband."""
     codes = (parent >> _CODE_SHIFT).astype(np.int32)
     offsets = centers - (codes << CENTER_BITS)
-    is_changed = (offsets < -_DEADBAND) | (offsets >= _DEADBAND)
-    stride = _CODE_STRIDE << CENTER_BITS
-    codes += is_changed * ((offsets + stride // 2) // stride * _CODE_STRIDE)
+    deadbands, units = (_DEADBAND * strides + 2) // MAX_STRIDE, strides << CENTER_BITS
+    is_changed = (offsets < -deadbands) | (offsets >= deadbands)
+    codes += is_changed * ((offsets + units // 2) // units * strides)
     codes = np.where(is_exact, round_centers(centers), codes.clip(0, MAX_CODE))
     flags = parent & _TRUSTED_BEFORE_FLAG | tiers
     flags |= (tiers == Tier.TRUSTED.value) * np.uint16(_TRUSTED_BEFORE_FLAG)

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Voters
 from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, build_tables
+from petrel.aggregation.state import MAX_STRIDE
 from petrel.aggregation.windows import SIGN_WINDOW, Window
 from petrel.protocol.codes import Codes
 
@@ -69,6 +70,8 @@ class FindingParameters(msgspec.Struct, frozen=True):
     """The factor by which this round's updates have less noise."""
     outlier_step: int = 0
     """The step of a cell whose pull neither the noise nor faulty sites can explain."""
+    stride: int = MAX_STRIDE
+    """A published code moves by a multiple of this."""
 
 
 class FindingVoters(NamedTuple):

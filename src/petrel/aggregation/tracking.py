@@ -7,7 +7,7 @@ only the private share of their loss, so the teacher learns from them in proport
 
 from dataclasses import dataclass, replace
 from functools import cached_property
-from math import sqrt
+from math import ceil, sqrt
 from typing import Any, Self
 
 import numpy as np
@@ -20,7 +20,7 @@ from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Floats
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import Tile
-from petrel.aggregation.state import CENTER_BITS, State, get_centers
+from petrel.aggregation.state import CENTER_BITS, MAX_STRIDE, State, get_centers
 from petrel.aggregation.statistics import MAX_WEIGHT, FindingParameters, SiteStatistics
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
@@ -35,13 +35,17 @@ CONVERGENCE_DEVIATIONS = (0.5 * CODES_PER_LOGIT, 0.8 * CODES_PER_LOGIT)
 """Votes that deviate by less than the first have converged, and by over the second have not."""
 MAX_FAULTY_DISTANCE = 0.7
 """How far faulty sites can move the consensus, in deviations."""
-MIN_GAIN, BASE_GAIN = 1 / 16, 1 / 4
-"""The base gain keeps an attack on few images small in the one round before the scan limits it."""
+MIN_GAIN = 1 / 16
+BASE_GAINS = (0.4, 0.25)
+"""With and without convergence. The second keeps an attack on few images small in the one round
+before the collusion scan limits it."""
 MAX_NOISE_CODES, MAX_NOISE_PER_SCATTER = 1.6, 0.45
 """Converged sites get a higher gain, as far as a step's noise stays below both. The first keeps
 the patch small, and the second keeps the teacher more precise than the sites."""
 MAX_NOISE_PER_SCALE, MAX_OUTLIER_NOISE_PER_SCALE = 0.075, 0.15
 """The most noise of a step, over the standard deviation of the finding's centers."""
+STRIDE_PER_NOISE = 2.5
+"""Labels with little noise are published more finely, so that small changes reach the sites."""
 MIN_INSIDE_SHARE = 0.3
 
 
@@ -112,7 +116,8 @@ class WeightedSample:
         )
 
         max_noise = np.interp(scatter, CONVERGENCE_DEVIATIONS, (MAX_NOISE_CODES, 0))
-        gain = max(min(max_noise, MAX_NOISE_PER_SCATTER * scatter) / noise / precision, BASE_GAIN)
+        base_gain = np.interp(scatter, CONVERGENCE_DEVIATIONS, BASE_GAINS)
+        gain = max(min(max_noise, MAX_NOISE_PER_SCATTER * scatter) / noise / precision, base_gain)
         scale = self.centers.std() / (1 << CENTER_BITS)
         gain = min(gain, MAX_NOISE_PER_SCALE * scale / noise)
         move_gain = move**2 / (move**2 + (MAX_FAULTY_DISTANCE * scatter) ** 2 + noise**2)
@@ -121,7 +126,8 @@ class WeightedSample:
             round(windows.UNIT_STEP * full_step * min(value, 1))
             for value in (gain, max(gain, MAX_OUTLIER_NOISE_PER_SCALE * scale / noise))
         )
-        return FindingParameters(self.window, step, precision, outlier_step)
+        stride = min(ceil(STRIDE_PER_NOISE * min(gain, 1) * noise * precision + move), MAX_STRIDE)
+        return FindingParameters(self.window, step, precision, outlier_step, stride)
 
     def _align_centers(self, aligner: Aligner | None) -> Self:
         """Move the centers to rest under the weights and the limits, and then align them."""
