@@ -102,7 +102,7 @@ class ReferenceFinding:
         steps = np.full(len(centers), step)
         if pass_index == 0:
             radii = np.where(released < 0, *self.window)
-            faulty_pulls = self.fault_budget * sensitivities * radii // sum(self.window)
+            faulty_pulls = -(-self.fault_budget * radii // sum(self.window)) * sensitivities
             excesses = (np.abs(released) - faulty_pulls - 1792).clip(0, SIGMA)
             steps += max(self.outlier_step - step, 0) * excesses // SIGMA
         moves = steps * shifts.clip(-8 * sum(self.window), 8 * sum(self.window))

@@ -46,6 +46,8 @@ def create_statistics(
     precision=1,
     priors=None,
     is_in_family=False,
+    outlier_step=0,
+    stride=3,
 ):
     """Return statistics with `weights` [site, finding] and no calibration."""
     sites = np.zeros(np.shape(weights), SITE_DTYPE)
@@ -58,4 +60,6 @@ def create_statistics(
     sites["prior"] = weights if priors is None else priors
     sites["group"] = np.where(is_excluded, Group.CONCENTRATED, Group.FAMILY * is_in_family)
     window = Window(window_width // 3, window_width - window_width // 3)
-    return SiteStatistics(sites, [FindingParameters(window, step, precision)] * sites.shape[1])
+    return SiteStatistics(
+        sites, [FindingParameters(window, step, precision, outlier_step, stride)] * sites.shape[1]
+    )

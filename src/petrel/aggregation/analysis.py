@@ -128,7 +128,7 @@ def analyze_finding(
     aligner = Aligner(
         sample.votes[rows],
         levels[rows],
-        scores.compute_mean_probabilities()[rows],
+        scores.mean_probabilities[rows],
         parent_state,
         calibration,
         calibrated.rounding / CODES_PER_LOGIT,

@@ -10,16 +10,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Integers, Voters
-from petrel.aggregation.levels import Doubles, Floats, Mask, apply_tables, build_tables
+from petrel.aggregation.levels import (
+    Doubles,
+    Floats,
+    Mask,
+    apply_tables,
+    build_tables,
+    compute_probabilities,
+)
 from petrel.aggregation.state import CENTER_BITS
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import (
-    CODES_PER_LOGIT,
     MAX_CODE,
-    MIN_LOGIT,
     NAN_CODE,
     Codes,
-    get_decoding_table,
 )
 
 MEAN_SCORE = MAX_CODE // 2
@@ -59,21 +63,16 @@ class StandardScores:
         vote_counts: NDArray[np.int64] = counts.sum(axis=1)
         self.vote_shares = vote_counts / votes.shape[1]
         self._divisors = np.maximum(vote_counts, 1)
-        means, self.deviations = self._compute_moments(counts, np.nan_to_num(levels))
+        logits = np.nan_to_num(levels)
+        means, self.deviations = self._compute_moments(counts, logits)
         self._gains = SCORES_PER_DEVIATION / self.deviations.clip(min=MIN_DEVIATION_LOGITS)
         self._offsets = MEAN_SCORE - self._gains * means
         self.tables = build_tables(levels, self._gains, self._offsets)
         # These differ from MEAN_SCORE and SCORES_PER_DEVIATION by the tables' clipping.
         self._score_moments = self._compute_moments(counts, self.tables[:, :level_count])
         self._votes, self._scores = votes, apply_tables(self.tables, votes)
-        self._levels, self._counts = levels, counts
-
-    def compute_mean_probabilities(self) -> Doubles:
-        """Return each site's mean probability over the images that it voted on."""
-        gains = np.full(len(self._levels), CODES_PER_LOGIT)
-        codes = build_tables(self._levels, gains, -MIN_LOGIT * gains)[:, : self._levels.shape[1]]
-        probabilities = np.nan_to_num(get_decoding_table().astype(np.float32))[codes]
-        return self._compute_moments(self._counts, probabilities)[0]
+        probabilities = compute_probabilities(logits.astype(np.float64))
+        self.mean_probabilities = (counts * probabilities).sum(axis=1) / self._divisors
 
     def locate_consensus(self, votes: Codes, weights: NDArray[np.integer]) -> Integers:
         """Return a robust mean of the standard scores of `votes` [site, image], as centers."""

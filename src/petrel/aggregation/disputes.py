@@ -43,7 +43,7 @@ FULL_CORRELATION = 0.8
 def find_uninformed_sites(scores: StandardScores) -> Mask:
     """Return the sites whose scores are all near zero, as after training on negatives only."""
     is_flat = scores.deviations < MAX_FLAT_DEVIATION_LOGITS
-    return is_flat & (scores.compute_mean_probabilities() <= MAX_FLAT_MEAN_PROBABILITY)
+    return is_flat & (scores.mean_probabilities <= MAX_FLAT_MEAN_PROBABILITY)
 
 
 def shrink_calibration(
@@ -62,7 +62,7 @@ def shrink_calibration(
     the consensus. `centers` are those of the sample under `calibration`. The bounds on the level
     and the scale count sites, because colluders can win the weights of reference labels.
     """
-    mean_probabilities = scores.compute_mean_probabilities()
+    mean_probabilities = scores.mean_probabilities
     is_varied = scores.deviations >= MAX_FLAT_DEVIATION_LOGITS
     weights = priors + rejected_weights * (is_varied & (mean_probabilities > MIN_MEAN_PROBABILITY))
     unit_weights = np.sign(weights)

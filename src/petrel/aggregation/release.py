@@ -234,14 +234,19 @@ def _choose_steps(
     The sample misses a change on few images. A cell's own pull shows it once it exceeds the most
     that the fault budget can add, plus the noise.
     """
-    steps, outlier_steps, lower_radii, upper_radii = np.array(
-        [(f.step, max(f.step, f.outlier_step), *f.window) for f in tile.statistics.findings]
+    findings, budgets = tile.statistics.findings, tile.inputs.fault_budgets
+    steps, outlier_steps, lower_pulls, upper_pulls = np.array(
+        [
+            (f.step, max(f.step, f.outlier_step), *(-(-b * r // f.window.width) for r in f.window))
+            for f, b in zip(findings, budgets, strict=True)
+        ],
+        np.int32,
     ).T[..., None]
-    budgets = np.array(tile.inputs.fault_budgets)[:, None]
-    radii = np.where(released < 0, lower_radii, upper_radii)
-    faulty_pulls = sensitivities * budgets * radii // (lower_radii + upper_radii)
-    excesses = (np.abs(released) - faulty_pulls - OUTLIER_NOISE).clip(0, SIGMA)
-    return np.asarray(steps + (outlier_steps - steps) * excesses // SIGMA, np.int32)
+    excesses = np.maximum(
+        released - upper_pulls * sensitivities, -released - lower_pulls * sensitivities
+    )
+    excesses = (excesses - OUTLIER_NOISE).clip(0, SIGMA).astype(np.int32)
+    return np.asarray(steps + (outlier_steps - steps) * excesses // SIGMA)
 
 
 def _search_centers(tile: Tile, mechanism: _Mechanism, is_tested: Mask) -> tuple[Integers, Mask]:
