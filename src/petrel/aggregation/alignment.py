@@ -23,11 +23,13 @@ OUTLIER_DEVIATIONS = 3.5
 """A site whose level or scale is this far from the typical one has no influence on it."""
 HALF_RANGE_DEVIATIONS = 1.25
 """The length of the shortest range that holds half of a normal sample."""
-LEVEL_SPREAD_FACTOR = 2
+LEVEL_SPREAD_FACTOR = 1.25
 """Half of a gap in the mean probability counts if it is this many deviations of the sites' gaps."""
 CORRELATIONS, MIN_GAP_SHARES = (0.8, 0.95), (0.5, 0)
 """At least this share of the gap counts, by the sites' correlation with their consensus."""
-ROUNDING_BIAS = -0.03
+MAX_LEVEL_LOSS = 0.15
+"""In logits. A larger gap comes from overconfident sites, which overstate a rare finding."""
+ROUNDING_BIAS = -0.024
 """In deviations of a 4-bit vote's rounding error, because the upper levels are further apart."""
 MAX_LABEL_VARIANCE = 0.04
 """In squared logits. Labels that differ from the consensus by more than this lag a real change."""
@@ -108,9 +110,9 @@ class Aligner:
         if gap < 0:
             return float(gap)
         gap -= self.rounding_logits**2 * np.average(1 / 2 - probabilities, weights=variances)
-        agreement = gap**2 / (gap**2 + (LEVEL_SPREAD_FACTOR * spread) ** 2)
+        agreement = gap**4 / (gap**4 + (LEVEL_SPREAD_FACTOR * spread) ** 4)
         min_share = np.interp(self.calibration.correlation, CORRELATIONS, MIN_GAP_SHARES)
-        return float(max(gap, 0) * max(agreement, min_share))
+        return float(np.clip(gap * max(agreement, min_share), 0, MAX_LEVEL_LOSS))
 
     def _estimate_label_biases(self, logits: Doubles, importances: Doubles) -> Doubles:
         """Return how far above `logits` [image] a site ends up that fits their noisy labels."""
