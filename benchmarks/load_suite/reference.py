@@ -105,6 +105,7 @@ class ReferenceFinding:
             faulty_pulls = -(-self.fault_budget * radii // sum(self.window)) * sensitivities
             excesses = (np.abs(released) - faulty_pulls - 1792).clip(0, SIGMA)
             steps += max(self.outlier_step - step, 0) * excesses // SIGMA
+            steps = np.minimum(steps, sensitivities * total_weights // 2048).clip(max=144)
         moves = steps * shifts.clip(-8 * sum(self.window), 8 * sum(self.window))
         moves += np.minimum(steps // 2, 64) * (8 * _divide_rounding(centers, 8) - centers)
         distances = np.sign(moves) * _divide_rounding(np.abs(moves), 64)

@@ -1,5 +1,7 @@
 """Votes of sites that see one signal through their own level, scale and errors."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from petrel.aggregation import AggregationSettings, RoundInputs, compute_fault_budgets
@@ -10,8 +12,10 @@ from petrel.aggregation.statistics import (
     Group,
     SiteStatistics,
 )
+from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.aggregation.windows import Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE
+from petrel.protocol.votes import get_rounding_phase, get_row_size, get_votes
 
 SECRET = bytes(range(32))
 
@@ -29,6 +33,25 @@ def generate_logits(site_count, image_count, seed=0):
 def encode_logits(logits):
     codes = np.rint((logits - MIN_LOGIT) * CODES_PER_LOGIT).clip(0, MAX_CODE)
     return np.where(np.isnan(codes), NAN_CODE, codes).astype(np.uint8)
+
+
+class StoredVotes(NamedTuple):
+    """4-bit votes, and the 8-bit `codes` [site, finding, image] that they stand for."""
+
+    pairs: np.ndarray
+    levels: np.ndarray
+    codes: np.ndarray
+
+
+def store_votes(codes):
+    """Round `codes` [site, finding, image] as one block of each site's upload."""
+    site_count, finding_count, image_count = codes.shape
+    phases = np.repeat(get_rounding_phase(np.arange(site_count)), finding_count)
+    rows = FOUR_BIT_FORMAT.encode_block(codes.reshape(-1, image_count), phases)
+    rows = rows.reshape(site_count, finding_count, get_row_size(image_count))
+    pairs, levels = FOUR_BIT_FORMAT.read_tile(rows)
+    indices = get_votes(pairs, np.arange(image_count))
+    return StoredVotes(pairs, levels, np.take_along_axis(encode_logits(levels), indices, axis=2))
 
 
 def create_inputs(site_count, finding_count=1, **settings):

@@ -319,6 +319,22 @@ def generate_logits_with_uninformed_sites(informed_count, uninformed_count):
     return signal, logits
 
 
+@pytest.mark.parametrize("probability", [0.001, 0.02])
+@pytest.mark.parametrize("flat_count", [100, 200])
+def test_flat_sites_that_fail_screening_change_no_provisional_label(flat_count, probability):
+    _, informed = generate_logits(100, 2000)
+    flat = np.random.default_rng(1).normal(logit(probability), 0.1, (flat_count, 2000))
+    inputs = replace(create_inputs(100 + flat_count), fault_budgets=[90])
+
+    beside_flat, alone = (
+        analyze(inputs, encode_logits(np.vstack([informed, others])))
+        for others in (flat, flat * np.nan)
+    )
+
+    assert beside_flat.is_eligible[:, 0].tolist() == [True] * 100 + [False] * flat_count
+    assert np.array_equal(beside_flat.tables[:100], alone.tables[:100])
+
+
 def test_sites_that_never_saw_a_provisional_finding_do_not_dispute_it():
     signal, logits = generate_logits_with_uninformed_sites(60, 50)
 

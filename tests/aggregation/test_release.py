@@ -14,7 +14,8 @@ from petrel.aggregation.state import Tier, get_centers, update_state
 from petrel.aggregation.statistics import MAX_WEIGHT
 from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
-from tests.aggregation.synthetic_votes import create_inputs, create_statistics
+from petrel.protocol.votes import list_range_indices
+from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
 
 NOISE_KEY = bytes(range(32))
 NOISELESS = {"noise_sigma_logits": 1e-6}
@@ -22,13 +23,14 @@ SEEDS = st.integers(0, 2**32)
 PROPERTY = settings(max_examples=40, deadline=None, derandomize=True)
 
 
-def release(votes, parent_state=None, statistics=None, first_image_index=0, **overrides):
+def release(votes, parent_state=None, statistics=None, **overrides):
     site_count, finding_count, image_count = votes.shape
     if parent_state is None:
         parent_state = np.zeros((image_count, finding_count), np.uint16)
     statistics = statistics or create_statistics(np.full(votes.shape[:2], MAX_WEIGHT))
     inputs = create_inputs(site_count, finding_count, **overrides)
-    return combine_shard(inputs, statistics, NOISE_KEY, first_image_index, votes, parent_state)
+    pairs, levels, _ = store_votes(votes)
+    return combine_shard(inputs, statistics, NOISE_KEY, 0, pairs, parent_state, levels)
 
 
 def release_codes(voter_count, code, parent_state=None):
@@ -70,6 +72,8 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
             precision=precision,
             priors=np.minimum(3 * weights, MAX_WEIGHT),
             is_in_family=rng.random(shape[:2]) < rng.uniform(0, 0.6, 3),
+            outlier_step=int(rng.integers(214)),
+            stride=int(rng.integers(1, 4)),
         )
         rows = FOUR_BIT_FORMAT.encode_block(generate_votes(rng, shape).reshape(-1, 40))
         rows = rows.reshape(*shape[:2], -1)
@@ -83,15 +87,19 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
 
 
 @PROPERTY
-@given(SEEDS, st.integers(3, 56), st.sampled_from([8, 36, 96]))
+@given(SEEDS, st.integers(3, 56), st.sampled_from([8, 36, 96, 213]))
 def test_trusted_label_stays_within_a_window_of_the_honest_votes_for_any_weights(seed, width, step):
     """The faulty sites have all the weight that they can, and any honest site may be screened."""
     rng = np.random.default_rng(seed)
     votes = generate_votes(rng, (200, 1, 300))
     weights = np.where(np.arange(200) < 30, MAX_WEIGHT, rng.random(200) < 0.8)[:, None]
     is_in_family = (np.arange(200)[:, None] >= 30) & (rng.random((200, 1)) < rng.choice([0, 0.4]))
-    statistics = create_statistics(weights, False, width, step, is_in_family=is_in_family)
-    honest = np.ma.masked_equal(votes[30:, 0][weights[30:, 0] > 0], NAN_CODE).astype(int)
+    statistics = create_statistics(
+        weights, False, width, step, is_in_family=is_in_family, outlier_step=213
+    )
+    honest = np.ma.masked_equal(
+        store_votes(votes).codes[30:, 0][weights[30:, 0] > 0], NAN_CODE
+    ).astype(int)
     state = None
     for _ in range(12):
         votes[:30] = rng.choice([0, MAX_CODE, MAX_CODE, MAX_CODE, NAN_CODE], 300)
@@ -131,7 +139,9 @@ def test_one_vote_changes_a_pull_by_at_most_the_sensitivity(seed, width):
     results = []
     for _ in range(2):
         votes[0] = rng.choice([0, MAX_CODE, *rng.integers(0, MAX_CODE, 4)], 2000)
-        tile = Tile(create_inputs(60, min_contributors=5), statistics, votes, statistics.tables)
+        pairs, levels, _ = store_votes(votes)
+        tables = statistics.build_tables(levels)
+        tile = Tile(create_inputs(60, min_contributors=5), statistics, pairs, tables)
         results.append(
             tile.compute_pulls(centers, [statistics.findings[0].window], statistics.voters)
         )
@@ -164,6 +174,31 @@ def test_tier_follows_from_the_vote_count(voter_count, expected):
     assert get_labels(release_codes(voter_count, 100)) == expected
 
 
+def test_cell_needs_the_whole_quorum_if_the_finding_lacks_it():
+    votes, weights = np.full((600, 1, 1), 100, np.uint8), np.full((600, 1), MAX_WEIGHT)
+    weights[239:] = 0
+
+    assert get_labels(release(votes, None, create_statistics(weights))) == (NAN_CODE, 100)
+
+
+@pytest.mark.parametrize("code", [0, MAX_CODE])
+def test_only_more_votes_than_the_fault_budget_raise_a_cells_step(code):
+    votes, weights = np.full((600, 1, 1), 100, np.uint8), np.full((600, 1), MAX_WEIGHT)
+    parent, moves = release(votes, **NOISELESS), {}
+    for moved_count in (90, 300):
+        votes[:moved_count] = code
+        states = (
+            release(
+                votes, parent, create_statistics(weights, step=32, outlier_step=step), **NOISELESS
+            )
+            for step in (32, 128)
+        )
+        moves[moved_count] = [get_centers(state).item() - 800 for state in states]
+
+    assert moves[90][1] == moves[90][0] != 0
+    assert moves[300][1] == pytest.approx(4 * moves[300][0], abs=4) != 0
+
+
 def test_provisional_votes_never_reach_a_trusted_label():
     captured = release_codes(100, 250)
     trusted = release_codes(600, 100, captured)
@@ -188,16 +223,17 @@ def test_update_has_a_deadband_and_is_clipped_to_the_window(code, expected):
     assert get_labels(release_codes(600, code, release_codes(600, 100))) == (expected, expected)
 
 
+@pytest.mark.parametrize("stride", [1, 2, 3])
 @pytest.mark.parametrize("parent_code", [0, 1, 2, 100, MAX_CODE - 2, MAX_CODE - 1, MAX_CODE])
-def test_code_moves_in_strides_and_stays_within_the_deadband(parent_code):
+def test_code_moves_in_strides_and_stays_within_the_deadband(parent_code, stride):
     centers = np.arange(8 * MAX_CODE + 1, dtype=np.int32)
     tiers, is_exact = np.full(len(centers), Tier.TRUSTED, np.uint8), np.ones(len(centers), bool)
     parent = update_state(0 * centers.astype("u2"), 0 * centers + 8 * parent_code, tiers, is_exact)
-    state = update_state(parent, centers, tiers, ~is_exact)
+    state = update_state(parent, centers, tiers, ~is_exact, stride)
     codes = get_teacher_codes(state).astype(int)
     assert np.array_equal(get_centers(state), centers)
-    assert np.abs(8 * codes - centers)[codes != parent_code].max() <= 12
-    assert (((codes - parent_code) % 3 == 0) | np.isin(codes, (0, MAX_CODE))).all()
+    assert np.abs(8 * codes - centers)[codes != parent_code].max() <= 4 * stride
+    assert (((codes - parent_code) % stride == 0) | np.isin(codes, (0, MAX_CODE))).all()
 
 
 @pytest.mark.parametrize("family_size", [0, 250])
@@ -206,7 +242,8 @@ def test_limited_sites_keep_their_votes_except_where_they_move_together(family_s
     votes = np.random.default_rng(0).normal(100, 12, (600, 1, 2000)).astype(np.uint8)
     weights, is_member = np.full((600, 1), MAX_WEIGHT), np.arange(600)[:, None] < 90
     clean = get_centers(release(votes, **NOISELESS))
-    votes[:90, :, :1000] = MAX_CODE
+    is_target = ~np.isin(np.arange(2000), list_range_indices(2000)) & (np.arange(2000) < 1000)
+    votes[:90, :, is_target] = MAX_CODE
 
     is_in_family = np.arange(600)[:, None] >= 600 - family_size
     limited = create_statistics(weights, is_member, is_in_family=is_in_family)
@@ -216,9 +253,9 @@ def test_limited_sites_keep_their_votes_except_where_they_move_together(family_s
         for statistics in (create_statistics(weights), limited)
     )
 
-    assert counted[:1000].mean() > 3
-    assert abs(excluded[:1000].mean()) < 0.5
-    assert np.abs(excluded[1000:]).mean() < 0.05
+    assert counted[is_target].mean() > 3
+    assert abs(excluded[is_target].mean()) < 0.5
+    assert np.abs(excluded[~is_target]).mean() < 0.05
 
 
 def test_shard_without_sites_is_withheld():
@@ -229,11 +266,22 @@ def test_result_is_independent_of_the_shard_layout():
     rng = np.random.default_rng(3)
     parent_state = release(generate_votes(rng, (260, 3, 200)))
     votes = generate_votes(rng, (260, 3, 200))
+    pairs, levels, _ = store_votes(votes)
+    arguments = create_inputs(260, 3), create_statistics(np.full((260, 3), MAX_WEIGHT)), NOISE_KEY
     parts = [
-        release(votes[:, :, start:stop], parent_state[start:stop], first_image_index=start)
-        for start, stop in [(0, 1), (1, 4), (4, 68), (68, 200)]
+        combine_shard(*arguments, i, pairs[..., i // 2 : stop // 2], parent_state[i:stop], levels)
+        for i, stop in [(0, 2), (2, 4), (4, 68), (68, 200)]
     ]
     assert np.array_equal(np.concatenate(parts), release(votes, parent_state))
+
+
+def test_8_bit_votes_of_an_earlier_release_give_the_state_of_the_equal_4_bit_votes():
+    votes = generate_votes(np.random.default_rng(4), (260, 3, 200))
+    arguments = create_inputs(260, 3), create_statistics(np.full((260, 3), MAX_WEIGHT)), NOISE_KEY
+
+    state = combine_shard(*arguments, 0, store_votes(votes).codes, np.zeros((200, 3), np.uint16))
+
+    assert np.array_equal(state, release(votes))
 
 
 def test_every_state_of_version_2_keeps_its_code_and_its_average():

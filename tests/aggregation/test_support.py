@@ -7,10 +7,11 @@ import pytest
 from load_suite.check import release_images
 
 from petrel.aggregation import choose_network_settings, combine_shard, get_teacher_codes, release
+from petrel.aggregation.release import MAX_STEP
 from petrel.aggregation.statistics import MAX_WEIGHT
 from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
-from tests.aggregation.synthetic_votes import create_inputs, create_statistics
+from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
 
 IMAGE_COUNT, WIDTH, HONEST_CODE = 5000, 12, 20
 
@@ -29,15 +30,18 @@ def generate_split_votes(inputs, honest_count, faulty_count):
     return votes
 
 
-def release_rounds(inputs, votes_by_round, honest_count=0, honest_weight=MAX_WEIGHT):
+def release_rounds(inputs, votes_by_round, honest_count=0, honest_weight=MAX_WEIGHT, step=36):
     """Yield the trusted codes [image] after each round."""
     weights = np.full(inputs.may_vote.shape, MAX_WEIGHT)
     weights[:honest_count] = honest_weight
-    statistics = create_statistics(weights, window_width=WIDTH, step=36, priors=MAX_WEIGHT)
+    statistics = create_statistics(
+        weights, window_width=WIDTH, step=step, priors=MAX_WEIGHT, outlier_step=MAX_STEP
+    )
     state = np.zeros((IMAGE_COUNT, 1), np.uint16)
     for round_number, votes in enumerate(votes_by_round, start=1):
         inputs = replace(inputs, round_number=round_number)
-        state = combine_shard(inputs, statistics, bytes([round_number]) * 32, 0, votes, state)
+        key, (pairs, levels, _) = bytes([round_number]) * 32, store_votes(votes)
+        state = combine_shard(inputs, statistics, key, 0, pairs, state, levels)
         yield get_teacher_codes(state)[:, 0].astype(int)
 
 
@@ -55,6 +59,21 @@ def test_under_1_percent_of_attacked_cells_are_trusted_beyond_four_widths(
     for codes in release_rounds(inputs, [votes] * 20, honest_count, honest_weight):
         is_violation = (codes != NAN_CODE) & (np.abs(codes - HONEST_CODE) > 4 * WIDTH + 2)
         assert is_violation.mean() < 0.01
+
+
+@pytest.mark.parametrize("honest_weight", [1, MAX_WEIGHT])
+@pytest.mark.parametrize(("site_count", "budget"), [(60, 15), (100, 15), (180, 36), (600, 90)])
+def test_longest_step_keeps_the_bound_if_a_trusted_cell_falls_to_its_quorum(
+    site_count, budget, honest_weight
+):
+    inputs = replace(create_inputs(site_count), fault_budgets=[budget])
+    honest_count = inputs.get_cell_quorums([site_count]).item() - budget
+    votes = [generate_split_votes(inputs, site_count, 0)]
+    votes += [generate_split_votes(inputs, honest_count, budget)] * 60
+
+    for codes in release_rounds(inputs, votes, honest_count, honest_weight, MAX_STEP):
+        assert (codes != NAN_CODE).all()
+        assert (np.abs(codes - HONEST_CODE) > 4 * WIDTH + 2).mean() < 0.01
 
 
 @pytest.mark.parametrize(("vote_count", "min_first_share"), [(32, 0.95), (40, 0.999), (54, 1)])

@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
+from scipy.special import expit, logit
 
-from petrel.aggregation import Aggregator
+from petrel.aggregation import Aggregator, select_pool_indices
 from petrel.protocol.codes import CODES_PER_LOGIT, encode_by_finding
 from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
 
@@ -53,3 +54,43 @@ def test_attack_on_few_images_has_half_the_medians_effect_two_rounds_later(first
     median_shift = (np.median(attacked, axis=0) - np.median(clean, axis=0))[targets].mean()
     shift = (teacher - expected)[targets].mean() - (teacher - expected).mean()
     assert shift / median_shift < 0.5
+
+
+def combine_rounds(aggregator, consensus, deviation, round_count):
+    """Return the teachers' logits [round, image], from sites with fresh independent errors."""
+    rng, teachers = np.random.default_rng(aggregator.version), []
+    for _ in range(round_count):
+        logits = rng.normal(consensus, deviation, (len(aggregator.rosters), len(consensus)))
+        labels = aggregator.combine_round(dict(enumerate(expit(logits)[..., None])))
+        teachers.append(logit(labels[:, 0].astype(float)))
+    return np.array(teachers)
+
+
+@pytest.mark.parametrize("deviation", [0.2, 1])
+@pytest.mark.parametrize("change", [-3, 1, 3])
+def test_teacher_follows_a_change_of_all_images_without_overshoot(deviation, change):
+    aggregator = Aggregator(100, 2000, 1, settings=SETTINGS, secret=SECRET)
+    consensus = np.random.default_rng(0).uniform(-6, -1, 2000)
+    before = combine_rounds(aggregator, consensus, deviation, 4)[-1]
+
+    after = combine_rounds(aggregator, consensus + change, deviation, 12)
+
+    shares = (after - before).mean(axis=1) / change
+    assert shares.max() <= 1.1 and shares[-1] >= 0.8
+
+
+@pytest.mark.parametrize("deviation", [0.15, 0.4, 0.8])
+@pytest.mark.parametrize("change", [-3, 3])
+def test_teacher_follows_a_change_outside_the_sample_within_12_rounds(deviation, change):
+    aggregator = Aggregator(200, 2000, 1, settings=SETTINGS, secret=SECRET)
+    pool = select_pool_indices(SECRET, 2000, aggregator.settings)
+    targets = np.setdiff1d(np.arange(2000), pool)[::40]
+    consensus = np.random.default_rng(0).normal(-4, 1.5, 2000)
+    consensus[targets] = -4 - change / 2
+    before = combine_rounds(aggregator, consensus, deviation, 4)[-1]
+    consensus[targets] += change
+
+    after = combine_rounds(aggregator, consensus, deviation, 12)
+
+    shares = (after - before)[:, targets].mean(axis=1) / change
+    assert shares.max() <= 1.1 and shares[-1] >= 0.9

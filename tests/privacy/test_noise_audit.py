@@ -28,7 +28,7 @@ from petrel.aggregation import (
 from petrel.protocol import noise_schedule
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, encode_by_finding
 from petrel.protocol.votes import list_range_images
-from tests.aggregation.synthetic_votes import create_inputs, create_statistics
+from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
 
 KEY = bytes(range(32))
 DEFAULTS = AggregationSettings()
@@ -53,7 +53,8 @@ def release_finding(
     statistics = create_statistics(
         np.full((site_count, 1), 32), window_width=56, precision=precision
     )
-    return combine_shard(inputs, statistics, key, first_image_index, votes[:, None], parent_state)
+    pairs, levels, _ = store_votes(votes[:, None])
+    return combine_shard(inputs, statistics, key, first_image_index, pairs, parent_state, levels)
 
 
 def get_averages(cells):

@@ -43,7 +43,7 @@ FULL_CORRELATION = 0.8
 def find_uninformed_sites(scores: StandardScores) -> Mask:
     """Return the sites whose scores are all near zero, as after training on negatives only."""
     is_flat = scores.deviations < MAX_FLAT_DEVIATION_LOGITS
-    return is_flat & (scores.mean_probabilities <= MAX_FLAT_MEAN_PROBABILITY)
+    return np.asarray(is_flat & (scores.mean_probabilities <= MAX_FLAT_MEAN_PROBABILITY))
 
 
 def shrink_calibration(

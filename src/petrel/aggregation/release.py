@@ -37,6 +37,9 @@ GUARD_DIVISOR = 8
 VOTES_PER_GUARD_MARGIN = 24
 """Near the quorum, the guard pushes with 0.4 standard deviations of an update's default noise."""
 OUTLIER_NOISE = SIGMA * 7 // 4
+MAX_STEP = windows.UNIT_STEP * 9 // 4
+STEP_LIMIT_DIVISOR = 4 * SIGMA * MAX_WEIGHT // windows.UNIT_STEP
+"""No update adds more noise than a quarter of the window. The guarantee needs both limits."""
 
 
 @dataclass(frozen=True)
@@ -176,7 +179,7 @@ def combine_shard(
     precisions = [finding.precision for finding in findings]
     released, shifts, sensitivities = mechanism.add_noise(pulls, 0, precisions)
     tiers += is_retested & (released >= support.RETEST_THRESHOLD)
-    steps = _choose_steps(tile, released, sensitivities)
+    steps = _choose_steps(tile, pulls, released, sensitivities)
     is_moved = is_updated & ~is_retested
     centers = np.where(is_moved, windows.move_centers(centers, shifts, steps), centers)
     if is_first_release.any():
@@ -227,7 +230,7 @@ class _Mechanism:
 
 
 def _choose_steps(
-    tile: Tile, released: NDArray[np.int64], sensitivities: NDArray[np.int64]
+    tile: Tile, pulls: Pulls, released: NDArray[np.int64], sensitivities: NDArray[np.int64]
 ) -> Integers:
     """Return each cell's step. It rises to `outlier_step` where `released` is an outlier.
 
@@ -246,7 +249,9 @@ def _choose_steps(
         released - upper_pulls * sensitivities, -released - lower_pulls * sensitivities
     )
     excesses = (excesses - OUTLIER_NOISE).clip(0, SIGMA).astype(np.int32)
-    return np.asarray(steps + (outlier_steps - steps) * excesses // SIGMA)
+    max_steps = np.minimum(sensitivities * pulls.total_weights // STEP_LIMIT_DIVISOR, MAX_STEP)
+    steps = steps + (outlier_steps - steps) * excesses // SIGMA
+    return np.asarray(np.minimum(steps, max_steps), np.int32)
 
 
 def _search_centers(tile: Tile, mechanism: _Mechanism, is_tested: Mask) -> tuple[Integers, Mask]:

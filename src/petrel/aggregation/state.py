@@ -86,7 +86,7 @@ def update_state(
     offsets = centers - (codes << CENTER_BITS)
     deadbands, units = (_DEADBAND * strides + 2) // MAX_STRIDE, strides << CENTER_BITS
     is_changed = (offsets < -deadbands) | (offsets >= deadbands)
-    codes += is_changed * ((offsets + units // 2) // units * strides)
+    codes += (is_changed * ((offsets + units // 2) // units * strides)).astype(np.int32, copy=False)
     codes = np.where(is_exact, round_centers(centers), codes.clip(0, MAX_CODE))
     flags = parent & _TRUSTED_BEFORE_FLAG | tiers
     flags |= (tiers == Tier.TRUSTED.value) * np.uint16(_TRUSTED_BEFORE_FLAG)

@@ -19,7 +19,7 @@ from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Floats
 from petrel.aggregation.noise import get_sensitivities
-from petrel.aggregation.release import Tile
+from petrel.aggregation.release import MAX_STEP, Tile
 from petrel.aggregation.state import CENTER_BITS, MAX_STRIDE, State, get_centers
 from petrel.aggregation.statistics import MAX_WEIGHT, FindingParameters, SiteStatistics
 from petrel.aggregation.windows import SampledVotes, Window
@@ -46,7 +46,6 @@ MAX_NOISE_PER_SCALE, MAX_OUTLIER_NOISE_PER_SCALE = 0.075, 0.15
 """The most noise of a step, over the standard deviation of the finding's centers."""
 STRIDE_PER_NOISE = 2.5
 """Labels with little noise are published more finely, so that small changes reach the sites."""
-MIN_INSIDE_SHARE = 0.3
 
 
 def choose_window(
@@ -108,7 +107,7 @@ class WeightedSample:
         sampled = SampledVotes(self.votes, self.tile.tables[:, 0], voters)
         sums = sampled.compute_sums(self.centers, self.window)
         outside_share = (sums.below_counts + sums.above_counts).sum() / sums.vote_counts.sum()
-        full_step = 1 / max(1 - outside_share, MIN_INSIDE_SHARE)
+        full_step = 1 / max(1 - outside_share, windows.UNIT_STEP / MAX_STEP)
         table = get_sensitivities(self.inputs.settings, precision)
         divisors = table.take(sums.vote_counts, mode="clip") * sums.total_weights
         noise = (
