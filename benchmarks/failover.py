@@ -22,9 +22,9 @@ import click
 from petrel.etcd.errors import EtcdError
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.messages import RemoteMember
+from petrel.rpc.client import call_once
 from petrel.rpc.methods import Method
 from petrel.rpc.node_list import NodeRegistry
-from petrel.rpc.transport import call_once
 from petrel.server.config import NodeDirectory
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.injectors.partitions import isolate_nodes

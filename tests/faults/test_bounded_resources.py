@@ -9,7 +9,7 @@ import pytest
 from petrel.etcd.client import encode_prefix
 from petrel.etcd.supervisor.messages import CALL_ETCD, EtcdCall
 from petrel.protocol.errors import ApiError
-from petrel.rpc.transport import call_once
+from petrel.rpc.client import call_once
 from petrel.server.config import NodeDirectory
 from tests.faults.clients import hostile_traffic
 from tests.faults.clients.progress import wait_until_resolved
