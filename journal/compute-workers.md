@@ -30,7 +30,19 @@ kept new uploads away from it; only a closed round's reads do that now.
 
 ## Threads or processes
 
-THREADS
+`experiments/compute_threads.py` combines shards of 200 sites, as a whole and in the C kernel alone,
+which releases the GIL for about 0.2 ms per call. The table has the median of three runs:
+
+| Shards per second | 1 worker | 2 | 8 |
+|---|---|---|---|
+| The whole rule, threads | 62 | 100 | 83 |
+| The whole rule, **processes** | 63 | 134 | **427** |
+| The kernel alone, threads | 316 | 509 | 491 |
+| The kernel alone, processes | 229 | 516 | 1,719 |
+
+Even the existing kernel stops scaling at two threads, and it is only a quarter of a shard's time.
+Threads would need the whole rule, the analysis and the scan in C, each beside its NumPy reference.
+That was not built. Processes run the same NumPy code as `Aggregator`.
 
 The real nodes agree. With 100 sites on 24 cores, three alternating runs of d46a393 (threads) and
 2e9e47c (processes, with the two changes of the next section) logged these stages:
@@ -43,11 +55,22 @@ The real nodes agree. With 100 sites on 24 cores, three alternating runs of d46a
 | Versions 2 and 3: whole publication | 2.9 to 4.8 | 0.5 to 1.0 |
 
 The benchmark's teacher check failed on both of those commits, because it replayed the first scan's
-limits differently from the nodes. The runs with 200 sites below passed it.
+limits differently from the nodes.
 
 ## What was left on the critical path
 
-SCALING
+With workers alone, versions 2 and 3 took 1.33 to 1.83 s from close to
+publication on 6 cores, and 0.74 to 1.04 s on 24: a ratio of 1.6. The logs showed two serial parts.
+
+| Part, on 24 cores | Change | Before | After |
+|---|---|---|---|
+| A read of etcd that was paced for the burst delayed the close or the statistics | The pause ends within 20 ms when a round closes | 0.2 to 0.3 s | Under 0.01 s |
+| One thread assembled the files, and finished after the last shard | One thread decodes while another hashes and writes | 0.09 to 0.23 s | 0.02 to 0.08 s |
+
+On f7246b4, the coordinator logged 1.17 to 1.41 s on 6 cores and 0.56 to 0.79 s on 24, in three runs
+each. The medians, 1.22 and 0.60 s, have a ratio of 2.05. Version 1 took 15.3 to 16.2 s and 5.8 to
+6.8 s, of which the scan is three quarters. The teacher check failed in five of these six runs for
+the reason above.
 
 ## Starting a worker
 

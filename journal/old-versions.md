@@ -25,7 +25,9 @@ Versions that an earlier release archived also stay whole.
 
 ## Figures
 
-SIZES
+With 60 distilling sites on one node (`benchmarks/round.py local --sdk --distilling --rounds 8 --set
+storage.kept_state_count=1`), the patches of versions 4 to 8 had 3.5 to 3.6 MB, and `provisional`
+3 kB. With a 24th of the 20 MB `codes` file, an old version takes 4.4 MB per node.
 
 Computing a version took 0.16, 0.6 and 1.07 core-seconds with 1, 12 and 23 synthetic patches of
 3 MB. A node starts from the nearer whole version, so it usually needs at most 12. Downloads of old
