@@ -211,6 +211,16 @@ def test_exclusions_apply_from_the_next_round_and_expire():
     assert excluded_counts == [0, 0, BAD_COUNT, BAD_COUNT, 0]
 
 
+def test_replay_with_the_recorded_exclusions_gives_the_same_teachers():
+    votes = encode_logits(attack_images(slice(0, None, 50)))[:, None]
+    original, replay, site_indices = create_aggregator(), create_aggregator(), [*range(SITE_COUNT)]
+
+    for _ in range(2):
+        expected = original.combine_codes(site_indices, votes)
+        labels = replay.combine_codes(site_indices, votes, exclusions=sorted(COLLUDERS))
+        assert labels.tobytes() == expected.tobytes()
+
+
 def test_scan_leaves_three_times_the_fault_budget():
     aggregator = create_aggregator()
 
