@@ -206,10 +206,13 @@ class Aggregator:
             self._secret, inputs.round_number, self._image_keys, self.settings
         )
         sample = vote_format.sample_slices(slices, len(shards[0]), sample_indices)
+        is_limited, pairs = inputs.is_limited, None
+        if self.version == 0:  # Its scan follows the analysis, and so must the replayed limits.
+            inputs = replace(inputs, is_limited=np.zeros_like(is_limited))
         statistics = self._analyze_sample(inputs, slices, sample, sample_indices)
-        pairs = None
-        if self.version == 0 and not is_replay:
-            pairs = self._scan_slices(inputs, statistics, slices, sample)
+        if self.version == 0:
+            pairs = [(inputs.site_indices[row], i) for row, i in np.argwhere(is_limited).tolist()]
+            pairs = pairs if is_replay else self._scan_slices(inputs, statistics, slices, sample)
             statistics = statistics.limit_sites(inputs.site_indices, pairs)
         parent_sha256 = hashlib.sha256(self._state.astype("<u2").data).hexdigest()
         noise_key = keys.derive_noise_key(
