@@ -22,6 +22,7 @@ from accuracy_suite.closed_loop.goals import BASELINES
 from accuracy_suite.closed_loop.jobs import Rule, measure_history
 from accuracy_suite.closed_loop.scenarios import SCENARIOS
 from accuracy_suite.goals import Measurements
+from accuracy_suite.patch_size import measure_patch_sizes
 from accuracy_suite.populations import BENCHMARK_DESIGNS, BenchmarkPopulation
 from accuracy_suite.runs import Contender, Run, load_oracle, measure_run, measure_student_gain
 from accuracy_suite.scaling import measure_statistics
@@ -175,6 +176,14 @@ def report_open_loop(
         click.echo(tables.format_goals(by_name, rule, has_details) + "\n")
     if not is_quick:
         click.echo(tables.format_comparison(by_name))
+
+
+@main.command("patch-size", context_settings={"show_default": True})
+@click.option("--rounds", "round_count", type=click.IntRange(2), default=14)
+def report_patch_sizes(round_count: int) -> None:
+    """Estimate each version's patch for 600 sites, 1,000,000 images and 20 findings."""
+    for version, size in enumerate(measure_patch_sizes(round_count), start=2):
+        click.echo(f"Version {version}: {size / 1e6:.2f} MB")
 
 
 @main.command("scaling")
