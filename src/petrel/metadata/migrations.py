@@ -19,7 +19,7 @@ from petrel.metadata import records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.publication import get_page_index, require_copies
 from petrel.metadata.records import ArchivePointer, KeyRun, Round, Version
-from petrel.metadata.rounds import list_backlog
+from petrel.metadata.rounds import RoundRule, get_newest_round, list_backlog, open_next_round
 from petrel.placement.membership import Membership
 
 BATCH_RECORD_COUNT = 50
@@ -131,11 +131,14 @@ def replace_archive_page(
     transaction.put(records.KEY_INDEX, "", key_runs)
 
 
-def finish_migration(transaction: Transaction, now: datetime) -> None:
+def finish_migration(transaction: Transaction, rule: RoundRule, now: datetime) -> None:
     cluster = transaction.get(records.CLUSTER)
     if cluster is not None and cluster.format_version < records.FORMAT_VERSION:
         transaction.delete_all(KEY_HISTORIES)
         transaction.put(records.FIRST_START, "", now)
+        # Between two windows, format 1 has no open round.
+        if not get_newest_round(transaction.snapshot).is_open:
+            open_next_round(transaction, rule, now)
         # The current rule finishes these rounds, and cannot use an earlier rule's statistics.
         for round_ in list_backlog(transaction.snapshot):
             transaction.delete(records.STATISTICS, round_.number)

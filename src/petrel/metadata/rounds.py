@@ -182,9 +182,6 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Obs
     snapshot, now = transaction.snapshot, observation.now
     round_ = get_newest_round(snapshot)
     transaction.require_unchanged(records.ROUNDS, round_.number)
-    if not round_.is_open:  # As stored by format 1 between two windows.
-        _open_next_round(transaction, rule, now)
-        return
     previous = _get_previous_round(snapshot, round_.number)
     uploads = records.UPLOADS.select_round(round_.number)
     # A site with a receipt has relied on the round's signed settings.
@@ -252,7 +249,7 @@ def abandon_round(
     transaction.delete_all(records.ATTEMPTS.select_round(number))
     record_action(transaction, now, actor, "round.abandon", round=number)
     if round_.is_open:
-        _open_next_round(transaction, rule, now)
+        open_next_round(transaction, rule, now)
 
 
 def _get_opened_round(transaction: Transaction, number: int) -> Round | None:
@@ -286,7 +283,7 @@ def _is_close_due(
     return schedule.is_deadline_final(round_, observation, gateways)
 
 
-def _open_next_round(transaction: Transaction, rule: RoundRule, now: datetime) -> None:
+def open_next_round(transaction: Transaction, rule: RoundRule, now: datetime) -> None:
     transaction.require_unchanged(records.SETTINGS)
     transaction.require_no_puts(records.LOST_HISTORIES)
     transaction.require_unchanged(records.FORK)
@@ -309,4 +306,4 @@ def _write_closure(transaction: Transaction, round_: Round, rule: RoundRule, now
     transaction.put(records.ROUNDS, round_.number, round_.change_state("closed", closed_at=now))
     transaction.put(records.CLOSURES, round_.number, closure)
     transaction.delete_all(records.ATTEMPTS.select_round(round_.number))
-    _open_next_round(transaction, rule, now)
+    open_next_round(transaction, rule, now)

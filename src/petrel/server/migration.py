@@ -12,6 +12,7 @@ from petrel.metadata import migrations, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.migrations import Fields
 from petrel.metadata.records import ArchivedRound, ArchivePointer, Version
+from petrel.metadata.rounds import RoundRule
 from petrel.placement.membership import Membership
 from petrel.protocol.messages import Receipt
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
@@ -48,12 +49,14 @@ class Migration:
         archive: Archive,
         keyring: Keyring,
         membership: Membership,
+        rule: RoundRule,
     ) -> None:
         self._store = store
         self._blobs = blobs
         self._archive = archive
         self._keyring = keyring
         self._membership = membership
+        self._rule = rule
         self._round_slots = asyncio.Semaphore(CONCURRENT_ROUND_COUNT)
 
     async def migrate_cluster(self) -> None:
@@ -63,7 +66,9 @@ class Migration:
             return
         if cluster.format_version == 1:
             await self._convert_format_1()
-        await self._store.run_transaction(migrations.finish_migration, datetime.now(UTC))
+        await self._store.run_transaction(
+            migrations.finish_migration, self._rule, datetime.now(UTC)
+        )
         logger.info("migration finished", format_version=records.FORMAT_VERSION)
 
     async def _convert_format_1(self) -> None:

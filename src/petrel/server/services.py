@@ -130,7 +130,9 @@ class Services:
         self.compute_pool = pool = ComputePool(launcher, budget.core_count)
         self.codes = codes = TeacherCodes(store, archive, blobs, data.computed_blobs, pool)
         self.receipts = Receipts(store, blobs, archive, keyring)
-        self.migration = Migration(store, blobs, archive, keyring, config.first_membership)
+        self.migration = Migration(
+            store, blobs, archive, keyring, config.first_membership, planner.rule
+        )
         self.blob_reconciler = BlobReconciler(store, blobs, archive, epoch)
         worker_config = WorkerConfig(
             index,

@@ -11,7 +11,7 @@ from aiohttp import web
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import rounds
-from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
+from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.messages import (
     Receipt,
     RoundInfo,
@@ -79,8 +79,6 @@ class RoundHandlers:
 
 def _describe_current_round(snapshot: Snapshot, now: datetime) -> RoundInfo:
     newest = rounds.get_newest_round(snapshot)
-    if not newest.is_open:
-        raise UnavailableError(f"round {newest.number + 1} is about to open")
     state: Literal["open", "scheduled"] = "open" if newest.has_window_begun(now) else "scheduled"
     privacy = get_privacy_settings(newest.settings)
     return RoundInfo(newest.number, state, newest.window_start, newest.deadline, now, privacy)
