@@ -17,7 +17,7 @@ On commit 2249c7a, one damaged file of a year-old version stopped a whole restor
 |---|---|
 | Labels | The version answers as a pruned one. If it is the latest, the next round builds on its parent |
 | Smoothing state, provisional labels | The state is estimated from the labels, and first releases are charged again |
-| Patch | Sites download the whole labels |
+| Patch | Sites download the whole labels. An archived version that only this patch reproduces is lost, and named |
 | Key index | Rebuilt from the receipts. Dropping it would let an old upload count twice |
 | Archive page | Its versions count as a lost history, so that a site which holds one raises no fork |
 | Histories, statistics | They start again, or show no categories until the next version |

@@ -81,3 +81,6 @@ wrote 18 defects into a real record to test it.
 Designing the sequences found that a rollback left the cluster directory with the lost history's
 nodes, so that the next `node add` failed and a returned node got no keys. Running them found that a
 starting node of a restored cluster called itself stale until it had read its records.
+
+On commit 2249c7a, seed 0 stalls after a rollback past two rotations, and in seed 1 the second restore
+of one backup ends in a fork. Seeds 0 to 5 pass now.
