@@ -27,6 +27,8 @@ Families had a clip at 1/40 of the width times the total weight, and the scan's 
 
 The fold at 1/40 is better than the two limits against false families, and needs one sum fewer. We had expected a fold to cost much more on honest families, since it discards their pull exactly where they disagree with the others. A fold at 1/80 resists better still, but its cost is at the goal of 0.002.
 
+With rule 4, `benchmarks/collusion_scan.py accuracy --seed 501`, a seed that we did not tune on, gave a cost of at most 0.0003 on nine populations, and 0.0016 with specialists. Seed 0 gave 0.0012 and 0.0024, with an earlier form of that rule. The specialists' share of the cost is what a limit means: they cannot move the images on which only they are right.
+
 One set has a flaw that two did not. A majority has no limit, so honest families of 2b sites could have freed a group of the scan. Families are therefore left out when they would complete a majority, and the scan stops short of one.
 
 The two searches stay separate (argued, not measured). The scan runs after the publication, so a family that it found would be limited a round late, and colluders could attack in every second round.
@@ -59,6 +61,8 @@ A scan of each finding in every second or fourth round would save half or three 
 
 The rule takes nearly whole steps once sites have converged, which is the normal state of a network. A second round then gives an attack almost all of its effect, so every round scans every finding.
 
+In the closed loop of 200 rounds (seed 1, commit eea5a3b), persistent and on-off attacks on 40 images reached a shift of 0.05 to 0.45 in their worst 10 rounds, and 0.53 to 0.80 in their worst round. With sites that memorize the teacher, it was at most 0.26. A slow ramp on 8 images reached 1.18 and 1.48, which misses the goal of 1. The scan needs a large push to find so few images, and the teacher's own noise on 8 images gives 0.46 and 1.37 with no attack.
+
 ## Version 1
 
 The coordinator searched all findings, and received every node's selections one at a time. Each node fitted the models of all findings, and its threads shared the GIL. Now each finding has one node, which fits its model, reads the other nodes' selections and searches them. All of it runs in worker processes. The groups are recorded without scanning the round a second time.
@@ -86,3 +90,5 @@ A node deletes the fragments of published rounds when under three reserves of it
 ## The mismatch with `Aggregator`
 
 The coordinator merged selections in the order in which nodes replied, and `Aggregator` in the order of the shards. The search sums floats over the selected images. If many sites have equal votes, the last bits decide which of them are members. With 300 sites that each drew 25 blocks from 24 variants, one of eight seeds gave 137 limited sites in one order and 115 in another. The limited sites enter the noise key, so most cells then differed. Selections are now sorted by image, and ties go to the lowest index.
+
+Rule 4 added a second cause. Its alignment reads the limits, which the scan before version 1 finds only after the analysis. A replay with `exclusions=` applied them first, and now applies them afterwards too.
