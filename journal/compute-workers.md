@@ -81,6 +81,9 @@ the reason above.
 | `multiprocessing`'s fork server | It imports a second time, and a stopped server blocks the node's event loop |
 | **A launcher, forked before the first thread** | Chosen. The node ends if the launcher does, which its service manager handles |
 
+A compute task first has 120 s. That limit doubles after each timeout, because a fixed one would
+stop publication for ever on a machine or a disk that is only slow.
+
 ## The cache
 
 The plan was to map the cached tiles into the workers, and to combine them in place. Measuring
@@ -108,6 +111,13 @@ needs the key and an offset before the commit. It was not built.
 own disk and no longer caches it. That halves such a node's cache. With k > 1 the standby still
 fetches 10 MB per upload, and the node's own process still receives and decrypts those bytes.
 Pushing them from the gateway would save about 4 ms per upload (estimated), and was not built.
+
+**Beyond the cache.** Asking the kernel for all of a node's uncached slices at the close gained
+nothing over the existing read-ahead per tile: 0.70 and 0.73 s against 0.63 and 0.68 s for 640 MB
+on a cold virtual disk. It was not kept.
+
+**Memory.** Three nodes of two cores with 600 sites peaked at 755 MiB beside the cache (PSS, with
+etcd), during version 1 after a burst. Of that, the compute workers had 257 MiB.
 
 ## Not built: publishing ahead of the close
 

@@ -40,3 +40,7 @@ backup has one copy, and there one damaged file could have lost 23 versions. Cha
 both directions, and a single damaged patch between two whole versions loses no labels. Two damaged
 patches lose the versions between them. One loses the versions before it if no earlier whole version
 is connected: before version 24, after pruning, or after a new proxy set. The restore names each.
+
+The scrubber hashed 10 MB a second without end, which took about 8% of the node process's CPU time
+in a profile of one realistic round. With a sixth of the bytes to check, 2 MB a second completes a
+pass as often as before.

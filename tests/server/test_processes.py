@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, PetrelError
-from petrel.server.processes import compute_pool, supervisor
+from petrel.server.processes import supervisor
 from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
 from petrel.server.processes.compute_pool import ComputePool
 from petrel.server.processes.launcher import ForkingLauncher
@@ -148,14 +148,17 @@ async def test_worker_reads_a_shared_value_and_writes_shared_memory(pool):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, 0])
-async def test_worker_that_dies_stops_or_hangs_costs_a_retry(
-    pool, tmp_path, monkeypatch, signal_number
-):
-    monkeypatch.setattr(compute_pool, "TASK_TIMEOUT_SECONDS", 30 if signal_number else 1)
+async def test_worker_that_dies_stops_or_hangs_costs_a_retry(pool, tmp_path, signal_number):
+    pool._timeout_seconds = 30 if signal_number else 1
     marker_path = tmp_path / "marker"
     process_id = await asyncio.wait_for(pool.run_task(fail_once, marker_path, signal_number), 20)
     assert process_id not in (int(marker_path.read_text()), os.getpid())
     wait_for_exit(int(marker_path.read_text()))
+
+
+async def test_task_that_is_slower_than_the_first_timeout_finishes(pool):
+    pool._timeout_seconds = 0.5
+    assert await pool.run_task(time.sleep, 0.6) is None
 
 
 async def test_task_that_kills_every_worker_fails_and_the_pool_recovers(pool):

@@ -26,7 +26,8 @@ from petrel.server.proxy_sets import list_proxy_set_blobs
 from petrel.storage.blob_store import BlobName
 
 RECONCILE_INTERVAL_SECONDS = 60
-SCRUB_BYTES_PER_SECOND = 10 * 2**20
+# A year of hourly versions, 40 GB, takes about six hours.
+SCRUB_BYTES_PER_SECOND = 2 * 2**20
 MIN_SCRUB_PAUSE_SECONDS = 0.05
 
 

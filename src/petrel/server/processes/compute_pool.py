@@ -19,7 +19,8 @@ Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
 
 MAX_ATTEMPT_COUNT = 3
-TASK_TIMEOUT_SECONDS = 120
+FIRST_TIMEOUT_SECONDS = 120.0
+"""It doubles after each timeout, so a task that is only slow finishes in the end."""
 IDLE_SECONDS = 5
 
 
@@ -27,10 +28,10 @@ class ComputePool:
     """Tasks start in the order of their calls."""
 
     def __init__(self, launcher: Launcher, worker_count: int) -> None:
-        self.worker_count = worker_count
         self._workers = [
             WorkerProcess(launcher, "compute", TaskRunner) for _ in range(worker_count)
         ]
+        self._timeout_seconds = FIRST_TIMEOUT_SECONDS
         self._idle_workers = list(self._workers)
         self._slots = asyncio.Semaphore(worker_count)
 
@@ -56,13 +57,15 @@ class ComputePool:
         self._idle_workers.remove(worker)
 
         async def occupy_worker() -> Result:
+            timeout_seconds = self._timeout_seconds
             try:
-                async with asyncio.timeout(TASK_TIMEOUT_SECONDS):
+                async with asyncio.timeout(timeout_seconds):
                     channel = await worker.wait_for_channel()
                     return await channel.call(TaskRunner.run_task, function, args)
             except TimeoutError:
                 worker.kill_process()
-                raise WorkerLostError(f"no result in {TASK_TIMEOUT_SECONDS} s") from None
+                self._timeout_seconds = max(self._timeout_seconds, 2 * timeout_seconds)
+                raise WorkerLostError(f"a task had no result in {timeout_seconds} s") from None
             finally:
                 self._idle_workers.append(worker)
                 self._slots.release()

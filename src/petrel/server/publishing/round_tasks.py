@@ -149,7 +149,7 @@ class RoundTasks:
         return self._keyring.seal(get_statistics_purpose(request.round_number), analysis)
 
     async def _combine_own_shards(self, workspace: RoundWorkspace, key: BuildKey) -> None:
-        started_at, cpu_started_at, plan = time.monotonic(), time.process_time(), workspace.plan
+        started_at, plan = time.monotonic(), workspace.plan
         shards = iter(plan.placement.list_shards(self._peers.node_index, plan.geometry.shard_count))
         slices = self._open_assembly(workspace, key).slices
 
@@ -159,12 +159,8 @@ class RoundTasks:
 
         count = workspace.concurrent_shard_count
         await asyncio.gather(*(combine_remaining_shards() for _ in range(count)))
-        logger.info(
-            "own shards combined",
-            round=key.round_number,
-            seconds=round(time.monotonic() - started_at, 3),
-            node_cpu_seconds=round(time.process_time() - cpu_started_at, 3),
-        )
+        seconds = round(time.monotonic() - started_at, 3)
+        logger.info("own shards combined", round=key.round_number, seconds=seconds)
 
     async def _deliver_slice(self, workspace: RoundWorkspace, key: BuildKey, index: int) -> None:
         """A slice that its previous owner has sent here is not computed again."""
