@@ -7,6 +7,7 @@ from operator import attrgetter
 import pytest
 
 from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
 from tests.faults.injectors.disks import require_repair
 from tests.faults.local_run import run_scenario
@@ -74,6 +75,30 @@ def test_saved_uploads_survive_successive_minorities(tmp_path):
 
     settings = MANUAL_ROUND_SETTINGS | {"storage.redundancy": "coded"}
     report = run_scenario(destroy_every_disk, tmp_path, 5, settings)
+    assert not report.violations, str(report)
+
+
+def test_versions_that_are_kept_as_patches_survive_the_loss_of_every_disk_in_turn(tmp_path):
+    """The final reads download each file of each version from every node."""
+
+    async def destroy_every_disk(run):
+        Workload(run.sender).start_readers()
+        for round_number, node in enumerate([*run.nodes, *run.nodes[:2]], start=1):
+            await complete_round(run, round_number)
+            kill_nodes([node])
+            node.disk.erase()
+            async with require_repair(run):
+                node.start()
+
+        async def get_problem():
+            names = {path.name for node in run.nodes for path in node.disk.list_files("blobs")}
+            whole_names = [name for name in names if name.startswith("codes-")]
+            return None if len(whole_names) == 1 else f"the nodes keep {whole_names}"
+
+        await wait_until_resolved(get_problem)
+
+    settings = MANUAL_ROUND_SETTINGS | {"storage.kept_state_count": 1}
+    report = run_scenario(destroy_every_disk, tmp_path, 3, settings)
     assert not report.violations, str(report)
 
 
