@@ -1,16 +1,17 @@
 """How many sites gain from `petrel agent` with examples/image_learner.py, and how much any loses.
 
-    python benchmarks/agent_gain.py DIRECTORY [--sites 40] [--rounds 6] [--seed 0]
+    python benchmarks/agent_gain.py DIRECTORY [--sites 40] [--rounds 6] [--seed 0] [--control]
 
 Each site runs the agent in a thread, against a real node with the settings of `--sites`. The images
 are the scans of accuracy_suite/scans.py, as PNG files. A site has one scanner, its own size and its
 own prevalences, and may never see a finding. It is tested on other photographs than any model or
-validation set has, from its scanner and weighted to its prevalences. The control trains as long as
+validation set has, from its scanner and weighted to its prevalences. `--control` trains as long as
 the agent does, with the same choice of checkpoint, but without a teacher.
 """
 
 import argparse
 import csv
+import hashlib
 import json
 import logging
 import sys
@@ -18,11 +19,13 @@ import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 import numpy as np
 import torch
 from accuracy_suite import scans
+from accuracy_suite.cache import load_or_compute
 from PIL import Image
 
 from petrel import Client
@@ -32,6 +35,7 @@ from petrel.client.agent.loop import Agent
 from petrel.simulation.local_cluster import LocalCluster
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "examples"))
+import image_learner
 from image_learner import ImageLearner, embed_images
 
 FINDINGS = ["top", "sneaker", "coat", "bag", "dress", "boot"]
@@ -40,7 +44,8 @@ PROXY_IMAGE_COUNT = 10_000
 MEDIAN_SITE_SIZE = 500
 VALIDATION_SHARE = 0.25
 UNSEEN_FINDING_SHARE = 0.1
-TRAINING_SLOTS = threading.Semaphore(3)
+TRAINING_LOCK = threading.Lock()
+"""The small steps of training hold the GIL, so threads would only slow each other."""
 
 LABELS, SCANNER_INDICES = scans.generate_labels()
 LABELS = LABELS[:, : len(FINDINGS)]
@@ -61,14 +66,21 @@ class Site:
         return rows, np.where(LABELS[rows], *ratios).prod(axis=1)
 
 
+@cache
+def embed_with_cache(paths: tuple[Path, ...]) -> torch.Tensor:
+    key = repr([image_learner.BACKBONE, image_learner.IMAGE_PIXELS, [p.name for p in paths]])
+    name = f"agent/{hashlib.sha256(key.encode()).hexdigest()}.npy"
+    return torch.tensor(load_or_compute(name, lambda: embed_images(paths).numpy()))
+
+
 class LimitedLearner(ImageLearner):
     def train_heads(self, *arguments):
-        with TRAINING_SLOTS:
+        with TRAINING_LOCK:
             super().train_heads(*arguments)
 
     def embed_proxy_images(self, image_ids):
         """All sites read one copy of the images, so the backbone sees them once."""
-        return embed_images(tuple(self.directory.parent / "scans" / name for name in image_ids))
+        return embed_with_cache(tuple(self.directory.parent / "scans" / name for name in image_ids))
 
 
 def write_scans(directory: Path) -> None:
@@ -84,7 +96,9 @@ def create_sites(directory: Path, site_count: int, seed: int) -> list[Site]:
     for index in range(site_count):
         odds = scans.PREVALENCES[: len(FINDINGS)] * generator.lognormal(0, 0.8, len(FINDINGS))
         odds *= generator.random(len(FINDINGS)) > UNSEEN_FINDING_SHARE
-        site = Site(directory / f"site-{index}", index % len(scans.SCANNERS), odds / (1 + odds))
+        site = Site(
+            directory / f"site-{seed}-{index}", index % len(scans.SCANNERS), odds / (1 + odds)
+        )
         rows, weights = site.weigh_scans("private")
         weights *= is_free[rows]
         size = int(np.clip(MEDIAN_SITE_SIZE * generator.lognormal(0, 0.8), 150, 2000))
@@ -115,20 +129,17 @@ def score_on_test_set(site: Site, learner: ImageLearner) -> float:
     return float(np.mean(aurocs))
 
 
-def run_control(site: Site, learner: ImageLearner, round_count: int) -> float:
-    """Return the test score of the best checkpoint without a teacher; leave the model as it was."""
-    initial_heads = dict(learner.heads)
+def run_control(site: Site, learner: ImageLearner, round_count: int) -> dict:
     results = [(learner.evaluate(), score_on_test_set(site, learner))]
     for _ in range(round_count):
         learner.train_heads(FINDINGS)
         results.append((learner.evaluate(), score_on_test_set(site, learner)))
-    learner.heads = initial_heads
-    return max(results, key=lambda result: result[0])[1]
+    best = max(results, key=lambda result: result[0])
+    return {"initial": results[0][1], "latest": results[-1][1], "best": best[1]}
 
 
 def run_agent(site, learner, credentials, state_directory: Path, round_count: int) -> dict:
     scores = {"initial": score_on_test_set(site, learner)}
-    scores["control"] = run_control(site, learner, round_count)
     directory = AgentDirectory(state_directory / "agent")
     with Client(credentials, state_directory=state_directory) as client, directory.lock_agent():
         Agent(client, learner, directory).run_rounds(round_count)
@@ -137,14 +148,16 @@ def run_agent(site, learner, credentials, state_directory: Path, round_count: in
     return scores | {"best": score_on_test_set(site, learner), "size": len(learner.features)}
 
 
-def measure_gains(directory: Path, site_count: int, round_count: int, seed: int) -> list[dict]:
+def measure_gains(
+    directory: Path, site_count: int, round_count: int, seed: int, is_control: bool
+) -> list[dict]:
     write_scans(directory / "scans")
     sites = create_sites(directory, site_count, seed)
-    with ThreadPoolExecutor(3) as pool:
-        learners = list(pool.map(LimitedLearner, [site.directory for site in sites]))
-        list(pool.map(score_on_test_set, sites[: len(scans.SCANNERS)], learners))
+    learners = [LimitedLearner(site.directory) for site in sites]
     image_ids = [f"{row}.png" for row in SPLITS["proxy"][:PROXY_IMAGE_COUNT]]
     learners[0].embed_proxy_images(image_ids)
+    if is_control:
+        return list(map(run_control, sites, learners, [round_count] * site_count))
     settings = {f"aggregation.{k}": v for k, v in choose_network_settings(site_count).items()}
     settings |= {"round.period_seconds": 0, "round.window_seconds": 3600}
     with tempfile.TemporaryDirectory() as name:
@@ -165,7 +178,7 @@ def measure_gains(directory: Path, site_count: int, round_count: int, seed: int)
 def print_summary(results: list[dict]) -> None:
     initial = np.array([result["initial"] for result in results])
     print(f"Initial AUROC: mean {initial.mean():.4f}, worst {initial.min():.4f}")
-    for name in ("best", "latest", "control"):
+    for name in ("best", "latest"):
         gains = np.array([result[name] for result in results]) - initial
         print(
             f"{name:8} {(gains > 0).sum()} of {len(gains)} sites gain, {(gains < 0).sum()} lose; "
@@ -179,9 +192,12 @@ if __name__ == "__main__":
     parser.add_argument("--sites", dest="site_count", type=int, default=40)
     parser.add_argument("--rounds", dest="round_count", type=int, default=6)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--control", dest="is_control", action="store_true")
     options = parser.parse_args()
     torch.set_num_threads(1)
+    image_learner.embed_images = embed_with_cache
     logging.getLogger("petrel.client").setLevel(logging.ERROR)
     site_results = measure_gains(**vars(options))
-    (options.directory / f"seed-{options.seed}.json").write_text(json.dumps(site_results))
+    run_name = "control" if options.is_control else "agent"
+    (options.directory / f"{run_name}-{options.seed}.json").write_text(json.dumps(site_results))
     print_summary(site_results)

@@ -36,3 +36,12 @@ Generated variants of seven samples (290 files) showed no silent misread after t
 ## Guesses from agreement
 
 `petrel validate` called 3 of 24 correct files invalid, with "the columns are probably swapped" (a prototype measurement). A weak head correlates with another finding more than with its own, and two such heads were enough. A swap now needs a cycle of mutual best matches, which any permutation of columns has and a chain of weak heads lacks. A verdict on one column is only a warning.
+
+On 120 correct files of linear heads on the images of `benchmarks/agent_gain.py` (40 sites, trained on all their images, on 100 and on 30), against the mean of the fully trained heads:
+
+| | `swapped` | `resembles_other` | `inverted` | Real swaps flagged, of 99 |
+|---|---|---|---|---|
+| 2249c7a | 10 | 61 | 0 | 99 |
+| Now | 0 | 6 | 1 | 95 |
+
+The four missed swaps are all in heads that were trained on 30 images.
