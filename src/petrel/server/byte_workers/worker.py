@@ -93,9 +93,11 @@ class ByteWorker:
         )
 
     async def set_view(self, view: NodeView) -> None:
-        self._view = view
+        has_round_closed, self._view = view.round_number != self._view.round_number, view
         self._peers.set_reachable_nodes(view.reachable_nodes)
         self._scheduler.set_round(view.round_number)
+        if has_round_closed:
+            await run_on_cpu(trim_heap)  # The publication needs the memory that uploads have used.
 
     async def serve_fragment_socket(self, descriptor: Descriptor, channel: PeerChannel) -> None:
         """Take over a peer's connection, whose handshake the node has completed."""
