@@ -27,10 +27,11 @@ LEVEL_SPREAD_FACTOR = 1.25
 """Half of a gap in the mean probability counts if it is this many deviations of the sites' gaps."""
 CORRELATIONS, MIN_GAP_SHARES = (0.8, 0.95), (0.5, 0)
 """At least this share of the gap counts, by the sites' correlation with their consensus."""
-MAX_LEVEL_LOSS = 0.15
+MAX_LEVEL_LOSS = 0.25
 """In logits. A larger gap comes from overconfident sites, which overstate a rare finding."""
-ROUNDING_BIAS = -0.024
-"""In deviations of a 4-bit vote's rounding error, because the upper levels are further apart."""
+ROUNDING_BIAS, ROUNDING_SLOPE = -0.027, 0.9987
+"""The upper levels of 4-bit votes are further apart, so rounding lowers the level by this many
+deviations of its error, and multiplies the scale by this factor."""
 MAX_LABEL_VARIANCE = 0.04
 """In squared logits. Labels that differ from the consensus by more than this lag a real change."""
 CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
@@ -61,6 +62,7 @@ class Aligner:
         pivot = round(importances @ centers / importances.sum())
         positions = (centers - pivot).astype(np.float64)
         level, slope = self._fit_typical_site(positions)
+        slope /= ROUNDING_SLOPE if self.rounding_logits else 1
         slope = np.clip(slope, *np.divide(GAIN_RANGE, sharpening * CENTERS_PER_LOGIT))
 
         logits = level + slope * positions - ROUNDING_BIAS * self.rounding_logits

@@ -26,7 +26,8 @@ from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
 from petrel.protocol.noise_schedule import SIGMA
 
-WIDTH_PER_DEVIATION = 1.25
+WIDTHS_PER_DEVIATION = (1.6, 1.25)
+"""With and without convergence. The wider window reaches a gain of 1 within the limits on a step."""
 MIN_WIDTH = 3
 FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
 """The share of the window below the center, by the likely share of faulty votes. Faulty votes at
@@ -39,10 +40,10 @@ MIN_GAIN = 1 / 16
 BASE_GAINS = (0.4, 0.25)
 """With and without convergence. The second keeps an attack on few images small in the one round
 before the collusion scan limits it."""
-MAX_NOISE_CODES, MAX_NOISE_PER_SCATTER = 1.6, 0.45
+MAX_NOISE_CODES, MAX_NOISE_PER_SCATTER = 2, 0.55
 """Converged sites get a higher gain, as far as a step's noise stays below both. The first keeps
 the patch small, and the second keeps the teacher more precise than the sites."""
-MAX_NOISE_PER_SCALE, MAX_OUTLIER_NOISE_PER_SCALE = 0.075, 0.15
+MAX_NOISE_PER_SCALE, MAX_OUTLIER_NOISE_PER_SCALE = 0.09, 0.15
 """The most noise of a step, over the standard deviation of the finding's centers."""
 STRIDE_PER_NOISE = 2.5
 """Labels with little noise are published more finely, so that small changes reach the sites."""
@@ -55,10 +56,11 @@ def choose_window(
     both sides to reach votes that have moved by `move` codes.
     """
     max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
-    width = max(min(WIDTH_PER_DEVIATION * deviation, max_width), MIN_WIDTH)
+    factor = float(np.interp(deviation, CONVERGENCE_DEVIATIONS, WIDTHS_PER_DEVIATION))
+    width = max(min(factor * deviation, max_width), MIN_WIDTH)
     lower_share = np.interp(inputs.group_sizes[0] / voter_count, FAULTY_SHARES, LOWER_SHARES)
     lower_share = np.interp(deviation, CONVERGENCE_DEVIATIONS, (1 / 2, lower_share))
-    full_width = min(WIDTH_PER_DEVIATION * sqrt(deviation**2 + 2 * move**2), max_width)
+    full_width = min(factor * sqrt(deviation**2 + 2 * move**2), max_width)
     margin = max(full_width - width, 0) / 2
     return Window(round(width * lower_share + margin), round(width * (1 - lower_share) + margin))
 
@@ -107,7 +109,9 @@ class WeightedSample:
         sampled = SampledVotes(self.votes, self.tile.tables[:, 0], voters)
         sums = sampled.compute_sums(self.centers, self.window)
         outside_share = (sums.below_counts + sums.above_counts).sum() / sums.vote_counts.sum()
-        full_step = 1 / max(1 - outside_share, windows.UNIT_STEP / MAX_STEP)
+        # The votes on the window's bounds count half.
+        inside_share = (1 - outside_share) * self.window.width / (self.window.width + 1)
+        full_step = 1 / max(inside_share, windows.UNIT_STEP / MAX_STEP)
         table = get_sensitivities(self.inputs.settings, precision)
         divisors = table.take(sums.vote_counts, mode="clip") * sums.total_weights
         noise = (
