@@ -10,7 +10,7 @@ from petrel.aggregation import (
     get_trusted_vote_count,
     select_pool_indices,
 )
-from petrel.protocol.codes import CODES_PER_LOGIT
+from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT
 from petrel.protocol.votes import list_range_images
 from tests.aggregation.synthetic_votes import SECRET, generate_logits
 
@@ -50,7 +50,10 @@ def test_default_noise_rarely_takes_a_label_at_its_quorum_away_from_the_honest_v
 
     labels = aggregator.combine_round(dict(enumerate(expit(logits[..., None]))))
 
-    excesses = logit(labels[::50, 0].astype(float)) - logits[budget:quorum, ::50].max(axis=0)
+    honest = aggregator.statistics.sites[budget:quorum]
+    honest_codes = honest["gain"] * logits[budget:quorum, ::50] + honest["offset"]
+    max_logits = honest_codes.max(axis=0) / CODES_PER_LOGIT + MIN_LOGIT
+    excesses = logit(labels[::50, 0].astype(float)) - max_logits
     # The support test decides the labels of the smallest roster, and its radius is 3 widths.
     width_count = 3 if roster_size == 60 else 2
     bound = (width_count * aggregator.statistics.findings[0].window.width + 2) / CODES_PER_LOGIT

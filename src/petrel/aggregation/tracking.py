@@ -27,7 +27,7 @@ from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
 from petrel.protocol.noise_schedule import SIGMA
 
 WIDTHS_PER_DEVIATION = (1.6, 1.25)
-"""With and without convergence. The wider window reaches a gain of 1 within the limits on a step."""
+"""With and without convergence. The first allows a gain of 1 within the limits on a step."""
 MIN_WIDTH = 3
 FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
 """The share of the window below the center, by the likely share of faulty votes. Faulty votes at
