@@ -119,9 +119,7 @@ def analyze_finding(
         sites["group"][is_in_family] = Group.FAMILY
         categories[is_in_family & (factors < 1 / 2)] = Category.CORRELATED_GROUP
         weights *= factors
-    # The scan of version 1 follows the analysis, so a replay must not use its result earlier.
-    is_limited = inputs.is_limited[:, 0] & (priors > 0)
-    sites["group"][is_limited & (version > 1)] = Group.CONCENTRATED
+    sites["group"][inputs.is_limited[:, 0] & (priors > 0)] = Group.CONCENTRATED
     sites["category"][:, 0] = categories
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
     sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
@@ -146,7 +144,6 @@ def analyze_finding(
     ).fit_window(parent_state, aligner if calibration.needs_alignment else None)
     move, precision = weighted.measure_move(parent_state), get_update_precision(version)
     parameters = weighted.choose_steps(move, calibrated.scatter, precision)
-    weighted.sites["group"][is_limited] = Group.CONCENTRATED
     return SiteStatistics(weighted.sites, [parameters]).to_bytes()
 
 
