@@ -44,5 +44,5 @@ def test_provisional_finding_whose_sites_agree_keeps_their_level_and_scale():
 
 
 def test_level_is_biased_without_the_alignment(monkeypatch):
-    monkeypatch.setattr("petrel.aggregation.analysis.Aligner", lambda *_: None)
+    monkeypatch.setattr("petrel.aggregation.alignment.Aligner.fit_map", lambda *_: (1, 0))
     assert measure_biases(0.3, faulty_offset=-1)[0] < -0.012

@@ -94,3 +94,25 @@ def test_teacher_follows_a_change_outside_the_sample_within_12_rounds(deviation,
 
     shares = (after - before)[:, targets].mean(axis=1) / change
     assert shares.max() <= 1.1 and shares[-1] >= 0.9
+
+
+@pytest.mark.parametrize("deviation", [0.1, 0.3, 1])
+@pytest.mark.parametrize("pattern", ["level", "random", "abstained", "nobody"])
+def test_faulty_sites_raise_the_longest_move_of_a_round_by_under_60_percent(deviation, pattern):
+    """With `abstained`, the honest sites abstain on a tenth of the images; with `nobody`, all."""
+    rng, steps = np.random.default_rng(0), {}
+    consensus = rng.normal(-4, 1.5, 2000)
+    push = 4 * (np.ones(2000) if pattern == "level" else rng.choice([-1, 1], 2000))
+    for strength in (0, 1):
+        aggregator = Aggregator(200, 2000, 1, settings=SETTINGS, secret=SECRET)
+        combine_rounds(aggregator, consensus, deviation, 4)
+        for sign in (1, 1, 1, 1, -1, 1):
+            logits = rng.normal(consensus, deviation, (200, 2000))
+            logits[:30] += strength * sign * push
+            first_abstaining = {"abstained": 30, "nobody": 0}.get(pattern, 200) if strength else 200
+            logits[first_abstaining:, ::10] = np.nan
+            aggregator.combine_round(dict(enumerate(expit(logits)[..., None])))
+            [finding] = aggregator.statistics.findings
+            steps.setdefault(strength, []).append(finding.step * finding.window.width)
+
+    assert max(steps[1]) <= 1.6 * max(steps[0])

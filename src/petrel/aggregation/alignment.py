@@ -13,7 +13,7 @@ import numpy as np
 from petrel.aggregation.calibration import MIN_TEACHER_DEVIATION_LOGITS, Calibration
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.consensus import multiply_exactly
-from petrel.aggregation.levels import Doubles, Floats, compute_probabilities, solve_level
+from petrel.aggregation.levels import Doubles, Floats, Mask, compute_probabilities, solve_level
 from petrel.aggregation.state import CENTER_BITS, State, get_teacher_codes
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
 
@@ -52,16 +52,19 @@ class Aligner:
     rounding_logits: float
     """The standard deviation of a stored vote's rounding error."""
 
-    def fit_map(self, centers: Integers) -> tuple[float, float]:
+    def fit_map(self, centers: Integers, is_covered: Mask) -> tuple[float, float]:
         """Return the gain and the offset that align the resting `centers` [image], in codes.
 
-        The last bits of the result depend on the CPU; the calibration's float32 values drop them.
+        Only the `is_covered` images count. The last bits of the result depend on the CPU;
+        the calibration's float32 values drop them.
         """
-        is_covered, sharpening = (self.votes != NAN_CODE).any(axis=0), self.calibration.sharpening
+        if not self.calibration.needs_alignment:
+            return 1, 0
+        sharpening = self.calibration.sharpening
         importances = self.calibration.importances * is_covered
         pivot = round(importances @ centers / importances.sum())
         positions = (centers - pivot).astype(np.float64)
-        level, slope = self._fit_typical_site(positions)
+        level, slope = self._fit_typical_site(positions, importances)
         slope /= ROUNDING_SLOPE if self.rounding_logits else 1
         slope = np.clip(slope, *np.divide(GAIN_RANGE, sharpening * CENTERS_PER_LOGIT))
 
@@ -78,13 +81,13 @@ class Aligner:
         level -= MIN_LOGIT + slope * pivot
         return slope * CENTERS_PER_LOGIT, level * CODES_PER_LOGIT
 
-    def _fit_typical_site(self, positions: Doubles) -> tuple[float, float]:
+    def _fit_typical_site(self, positions: Doubles, importances: Doubles) -> tuple[float, float]:
         """Regress each site's logits on `positions`; return the typical intercept and slope.
 
         The consensus is the instrument, so that a few centers that faulty sites have moved far
         have no leverage on the slope.
         """
-        has_voted, importances = self.votes != NAN_CODE, self.calibration.importances
+        has_voted = self.votes != NAN_CODE
         weights = np.stack([importances, importances * self.calibration.consensus], axis=1)
         columns = np.hstack([weights, weights * positions[:, None]])
         totals, consensus_sums, sums, products = multiply_exactly(has_voted, columns).T

@@ -1,32 +1,30 @@
-"""Screens, calibrates and weights the sites of a finding, and sets its window and its step.
+"""Screens, calibrates and weights the sites of a finding, and sets its window and its steps.
 
 All of it reads only the secret sample. It removes votes, maps them monotonically or weights them,
 and never reduces the fault budget, so the guarantee of `release` holds even if it is deceived.
 """
 
-from dataclasses import dataclass
-from math import sqrt
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation import tracking, weighting
+from petrel.aggregation import weighting
 from petrel.aggregation.alignment import Aligner
-from petrel.aggregation.calibration import Calibration, estimate_deviation, fit_calibration
-from petrel.aggregation.clipped_sums import Integers, Voters
+from petrel.aggregation.calibration import Calibration, fit_calibration
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
-from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables, build_tables
+from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables
 from petrel.aggregation.reference_labels import (
     compute_max_prevalence,
     compute_reference_weights,
     find_inverted_sites,
 )
 from petrel.aggregation.secret_weights import draw_secret_factors
-from petrel.aggregation.state import CENTER_BITS, State, round_centers
+from petrel.aggregation.state import State, round_centers
 from petrel.aggregation.statistics import (
     MAX_WEIGHT,
     SITE_DTYPE,
@@ -35,16 +33,12 @@ from petrel.aggregation.statistics import (
     Group,
     SiteStatistics,
 )
-from petrel.aggregation.windows import SampledVotes, Window
+from petrel.aggregation.tracking import CalibratedSample
 from petrel.protocol.codes import CODES_PER_LOGIT, Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_VOTE_SHARE = 1 / 8
 MIN_CORRELATION = 0.15
-RANGE_QUANTILES, RANGE_INTERVAL_COUNT = (0.023, 0.988), 9
-"""The evenly spaced levels of 4-bit votes span about these quantiles of a site's scores."""
-ROUNDING_MARGIN = 1.3
-"""The tails' wider levels raise the variance of the rounding error by up to this factor."""
 
 
 @dataclass(frozen=True)
@@ -74,41 +68,25 @@ class _Screening(NamedTuple):
     """[site]: the prior that an uncorrelated site would have had; 0 for the others."""
 
 
-@dataclass(frozen=True)
-class _CalibratedSample:
-    tables: Codes
-    deviation: float
-    window: Window
-    centers: Integers
-    """[image], with the prior weights."""
-    rounding: float
-    """The standard deviation of a vote's rounding error, in codes."""
-    scatter: float
-    """The deviation of the votes without that error."""
-
-
 def analyze_finding(
     secret: bytes, inputs: RoundInputs, version: int, finding_index: int, sample: FindingSample
 ) -> bytes:
     """Analyze one finding for teacher `version`. The result is as confidential as uploads."""
     inputs = inputs.select_finding(finding_index)
-    sites = np.zeros((len(sample.votes), 1), SITE_DTYPE)
     scores = StandardScores(sample.votes, sample.get_levels())
     screening, weights = _screen_with_references(inputs, sample, scores)
     _, priors, categories, _ = screening
     calibration = _calibrate_sites(inputs, sample, scores, screening)
+    sites = np.zeros((len(sample.votes), 1), SITE_DTYPE)
     if calibration is None:
-        categories[priors > 0] = Category.DISPUTED
-        sites["category"][:, 0] = categories
+        sites["category"][:, 0] = np.where(priors > 0, Category.DISPUTED, categories)
         return SiteStatistics(sites, [FindingParameters()]).to_bytes()
 
     calibrated = _apply_calibration(inputs, sample, calibration, priors)
     if inputs.settings.enable_collusion_filter:
+        codes = apply_tables(calibrated.tile.tables[:, 0], sample.votes)
         residuals = weighting.Residuals(
-            apply_tables(calibrated.tables, sample.votes),
-            round_centers(calibrated.centers),
-            calibrated.window,
-            calibration.importances,
+            codes, round_centers(calibrated.centers), calibrated.window, calibration.importances
         )
         order = draw_integers(secret, "blocks", inputs.round_number, len(priors))
         factors, is_in_family = weighting.compute_group_weights(
@@ -124,27 +102,12 @@ def analyze_finding(
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
     sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
 
-    levels, parent_state, rows = sample.get_levels(), sample.parent_state, np.flatnonzero(priors)
-    aligner = Aligner(
-        sample.votes[rows],
-        levels[rows],
-        scores.mean_probabilities[rows],
-        parent_state,
-        calibration,
-        calibrated.rounding / CODES_PER_LOGIT,
-    )
-    weighted = tracking.WeightedSample(
-        inputs,
-        sites,
-        sample.votes,
-        levels,
-        calibrated.window,
-        calibrated.centers,
-        calibrated.deviation,
-    ).fit_window(parent_state, aligner if calibration.needs_alignment else None)
-    move, precision = weighted.measure_move(parent_state), get_update_precision(version)
-    parameters = weighted.choose_steps(move, calibrated.scatter, precision)
-    return SiteStatistics(weighted.sites, [parameters]).to_bytes()
+    rows, parent_state = np.flatnonzero(priors), sample.parent_state
+    site_votes = sample.votes[rows], calibrated.levels[rows], scores.mean_probabilities[rows]
+    aligner = Aligner(*site_votes, parent_state, calibration, calibrated.rounding / CODES_PER_LOGIT)
+    aligned = replace(calibrated, sites=sites).fit_window(parent_state, aligner)
+    parameters = aligned.choose_steps(parent_state, get_update_precision(version))
+    return SiteStatistics(aligned.sites, [parameters]).to_bytes()
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
@@ -270,18 +233,10 @@ def _bound_prevalence(
 
 def _apply_calibration(
     inputs: RoundInputs, sample: FindingSample, calibration: Calibration, priors: NDArray[np.int64]
-) -> _CalibratedSample:
-    voters = Voters.from_weights(priors)
-    tables = build_tables(sample.get_levels(), calibration.gains, calibration.offsets)
-    sampled = SampledVotes(sample.votes, tables, voters)
-    deviation = estimate_deviation(sampled, calibration.deviation)
-    window = tracking.choose_window(inputs, len(voters.rows), deviation)
-    centers, rounding = sampled.locate_centers(window), 0.0
-    if sample.levels is not None:
-        lowest, highest = np.quantile(centers / (1 << CENTER_BITS), RANGE_QUANTILES)
-        rounding = (highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12)
-    scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
-    return _CalibratedSample(tables, deviation, window, centers, rounding, scatter)
+) -> CalibratedSample:
+    return CalibratedSample.from_votes(
+        inputs, sample.votes, sample.get_levels(), calibration, priors, sample.levels is not None
+    )
 
 
 def _round_weights(secret: bytes, inputs: RoundInputs, weights: Doubles) -> Doubles:

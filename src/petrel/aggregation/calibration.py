@@ -66,13 +66,13 @@ def fit_calibration(
     sharpening = min(max(CONVERGED_CORRELATION / correlation, 1), MAX_SHARPENING)
     if is_enabled:
         levels = fit.intercepts + fit.slopes * (importances @ fit.consensus / importances.sum())
-        min_scale = MIN_TEACHER_DEVIATION_LOGITS / max(fit.consensus.std(), 1) / correlation
+        min_scale = MIN_TEACHER_DEVIATION_LOGITS / fit.deviation / correlation
         ratios = (fit.scales / scale).clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO)
         gains = max(sharpening * scale, min_scale) * ratios / fit.scales
         offsets = compute_quantile(levels, weights) - gains * levels
     gains, offsets = gains * CODES_PER_LOGIT, (offsets - MIN_LOGIT) * CODES_PER_LOGIT
     unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))
-    deviations = gains * fit.scales * fit.consensus.std() * unexplained
+    deviations = gains * fit.scales * fit.deviation * unexplained
     deviation = compute_quantile(deviations, weights)
     return Calibration(
         gains, offsets, deviation, fit.consensus, importances, correlation, sharpening, is_enabled

@@ -46,6 +46,8 @@ class ConsensusFit:
     correlations: Doubles
     scales: Doubles
     """A site's standard deviation divided by that of the consensus, on the images it voted on."""
+    deviation: float
+    """That of the consensus, on the images that the typical site voted on."""
 
     @property
     def slopes(self) -> Doubles:
@@ -83,8 +85,10 @@ class StandardScores:
         """Regress every site on the consensus with these `weights`."""
         centers = self.locate_consensus(self._votes, weights)
         consensus = centers.astype(np.float64) - (MEAN_SCORE << CENTER_BITS)
+        has_abstained = self._scores == NAN_CODE
+        consensus[has_abstained[weights > 0].all(axis=0)] = 0
         powers = np.stack([consensus, consensus**2], axis=1)
-        abstained = multiply_exactly(self._scores == NAN_CODE, powers)
+        abstained = multiply_exactly(has_abstained, powers)
         means, squares = (powers.sum(axis=0) - abstained).T / self._divisors
         products = multiply_exactly(self._scores, consensus) - NAN_CODE * abstained[:, 0]
         deviations = np.sqrt(np.maximum(squares - means**2, 1))
@@ -94,7 +98,8 @@ class StandardScores:
         correlations = covariances / (deviations * score_deviations)
         scales = score_deviations / self._gains / deviations
         intercepts = (score_means - self._offsets) / self._gains - scales * correlations * means
-        return ConsensusFit(consensus, intercepts, correlations, scales)
+        deviation = float(np.median(deviations[weights > 0])) if weights.any() else 1
+        return ConsensusFit(consensus, intercepts, correlations, scales, deviation)
 
     def find_self_correlated_sites(
         self, correlations: Doubles, weights: NDArray[np.int64], min_correlation: float

@@ -75,7 +75,7 @@ def shrink_calibration(
 
     codes = centers / (1 << CENTER_BITS)
     min_scale, _ = _bound_median(fit.scales, unit_weights, honest_count)
-    max_deviation = min_scale * fit.consensus.std() * CODES_PER_LOGIT
+    max_deviation = min_scale * fit.deviation * CODES_PER_LOGIT
     deviation = max(codes.std(), 1)
     agreement = min_correlation / max(max_correlation, FULL_CORRELATION)
     target_deviation = max(agreement * min(max_deviation, deviation), MIN_DEVIATION_CODES)

@@ -15,13 +15,14 @@ from numpy.typing import NDArray
 
 from petrel.aggregation import windows
 from petrel.aggregation.alignment import Aligner
-from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.calibration import Calibration, estimate_deviation
+from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats
+from petrel.aggregation.levels import Floats, Mask, build_tables
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import MAX_STEP, Tile
 from petrel.aggregation.state import CENTER_BITS, MAX_STRIDE, State, get_centers
-from petrel.aggregation.statistics import MAX_WEIGHT, FindingParameters, SiteStatistics
+from petrel.aggregation.statistics import MAX_WEIGHT, SITE_DTYPE, FindingParameters, SiteStatistics
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
 from petrel.protocol.noise_schedule import SIGMA
@@ -47,6 +48,12 @@ MAX_NOISE_PER_SCALE, MAX_OUTLIER_NOISE_PER_SCALE = 0.09, 0.15
 """The most noise of a step, over the standard deviation of the finding's centers."""
 STRIDE_PER_NOISE = 2.5
 """Labels with little noise are published more finely, so that small changes reach the sites."""
+MIN_COVERAGE = 0.75
+"""In a provisional finding, an image counts if it has this share of the most votes on any."""
+RANGE_QUANTILES, RANGE_INTERVAL_COUNT = (0.023, 0.988), 9
+"""The evenly spaced levels of 4-bit votes span about these quantiles of a site's scores."""
+ROUNDING_MARGIN = 1.3
+"""The tails' wider levels raise the variance of the rounding error by up to this factor."""
 
 
 def choose_window(
@@ -66,7 +73,7 @@ def choose_window(
 
 
 @dataclass(frozen=True)
-class WeightedSample:
+class CalibratedSample:
     """One finding's sampled `votes` [site, image], with its `sites` [site, 1] of SITE_DTYPE."""
 
     inputs: RoundInputs
@@ -76,8 +83,41 @@ class WeightedSample:
     window: Window
     centers: Integers
     """[image]: near the noiseless resting points."""
+    is_covered: Mask
+    """[image]: has enough votes that faulty sites do not control its center."""
     deviation: float
     """The typical distance of a vote from its center, in codes."""
+    rounding: float
+    """The standard deviation of a vote's rounding error, in codes."""
+    scatter: float
+    """The deviation of the votes without that error."""
+
+    @classmethod
+    def from_votes(
+        cls,
+        inputs: RoundInputs,
+        votes: Codes,
+        levels: Floats,
+        calibration: Calibration,
+        priors: NDArray[np.int64],
+        has_4_bits: bool,
+    ) -> Self:
+        """Locate the centers with the weights `priors`."""
+        sites = np.zeros((len(votes), 1), SITE_DTYPE)
+        sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
+        tables = build_tables(levels, calibration.gains, calibration.offsets)
+        sampled = SampledVotes(votes, tables, Voters.from_weights(priors))
+        deviation = estimate_deviation(sampled, calibration.deviation)
+        window = choose_window(inputs, len(sampled.voters.rows), deviation)
+        centers = sampled.locate_centers(window)
+        counts = sampled.compute_sums(centers, window).vote_counts
+        is_covered = counts >= min(inputs.trusted_vote_counts[0], MIN_COVERAGE * counts.max())
+        lowest, highest = np.quantile(centers[is_covered] / (1 << CENTER_BITS), RANGE_QUANTILES)
+        rounding = has_4_bits * (highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12)
+        scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
+        return cls(
+            inputs, sites, votes, levels, window, centers, is_covered, deviation, rounding, scatter
+        )
 
     @cached_property
     def tile(self) -> Tile:
@@ -85,26 +125,27 @@ class WeightedSample:
         tables = statistics.build_tables(self.levels[:, None])
         return Tile(self.inputs, statistics, self.votes[:, None], tables)
 
-    def fit_window(self, parent_state: State, aligner: Aligner | None) -> Self:
+    def fit_window(self, parent_state: State, aligner: Aligner) -> Self:
         """Return the aligned sample, with a window that reaches the parent's centers."""
         sample = self._align_centers(aligner)
-        voter_count, move = (
-            np.count_nonzero(self.sites["weight"]),
-            sample.measure_move(parent_state),
-        )
-        window = choose_window(self.inputs, int(voter_count), sample.deviation, move)
+        voter_count = len(self.tile.statistics.voters[0].counted.rows)
+        move = sample._measure_move(parent_state)
+        window = choose_window(self.inputs, voter_count, sample.deviation, move)
         if window == self.window:
             return sample
         return replace(sample, window=window)._align_centers(aligner)
 
-    def measure_move(self, parent_state: State) -> float:
+    def _measure_move(self, parent_state: State) -> float:
         """Return the distance in codes from the parent's centers, less what faulty sites cause."""
-        distances = (self.centers - get_centers(parent_state))[parent_state != 0]
+        distances = (self.centers - get_centers(parent_state))[
+            self.is_covered & (parent_state != 0)
+        ]
         squared_distance = np.square(distances / (1 << CENTER_BITS)).sum() / max(len(distances), 1)
         return sqrt(max(squared_distance - MAX_FAULTY_DISTANCE**2 * (self.deviation**2 + 1), 0))
 
-    def choose_steps(self, move: float, scatter: float, precision: int) -> FindingParameters:
-        """`scatter` is the deviation of the votes before they were rounded, in codes."""
+    def choose_steps(self, parent_state: State, precision: int) -> FindingParameters:
+        """Use the highest gain whose noise is harmless, or that a move of the votes justifies."""
+        move, scatter = self._measure_move(parent_state), self.scatter
         voters = self.tile.statistics.voters[0].counted
         sampled = SampledVotes(self.votes, self.tile.tables[:, 0], voters)
         sums = sampled.compute_sums(self.centers, self.window)
@@ -114,14 +155,13 @@ class WeightedSample:
         full_step = 1 / max(inside_share, windows.UNIT_STEP / MAX_STEP)
         table = get_sensitivities(self.inputs.settings, precision)
         divisors = table.take(sums.vote_counts, mode="clip") * sums.total_weights
-        noise = (
-            full_step * SIGMA * MAX_WEIGHT * self.window.width / np.median(divisors[divisors > 0])
-        )
+        divisor = np.median(divisors[self.is_covered])
+        noise = full_step * SIGMA * MAX_WEIGHT * self.window.width / divisor
 
         max_noise = np.interp(scatter, CONVERGENCE_DEVIATIONS, (MAX_NOISE_CODES, 0))
         base_gain = np.interp(scatter, CONVERGENCE_DEVIATIONS, BASE_GAINS)
         gain = max(min(max_noise, MAX_NOISE_PER_SCATTER * scatter) / noise / precision, base_gain)
-        scale = self.centers.std() / (1 << CENTER_BITS)
+        scale = self.centers[self.is_covered].std() / (1 << CENTER_BITS)
         gain = min(gain, MAX_NOISE_PER_SCALE * scale / noise)
         move_gain = move**2 / (move**2 + (MAX_FAULTY_DISTANCE * scatter) ** 2 + noise**2)
         gain = max(gain, move_gain, MIN_GAIN)
@@ -132,14 +172,14 @@ class WeightedSample:
         stride = min(ceil(STRIDE_PER_NOISE * min(gain, 1) * noise * precision + move), MAX_STRIDE)
         return FindingParameters(self.window, step, precision, outlier_step, stride)
 
-    def _align_centers(self, aligner: Aligner | None) -> Self:
+    def _align_centers(self, aligner: Aligner) -> Self:
         """Move the centers to rest under the weights and the limits, and then align them."""
         centers, tile = self.centers[None], self.tile
         for step in windows.REFINEMENT_STEPS[:3]:
             pulls = tile.compute_pulls(centers, [self.window], tile.statistics.voters)
             shifts = np.rint((pulls.sums << CENTER_BITS) / pulls.total_weights.clip(min=1))
             centers = windows.move_centers(centers, shifts.astype(np.int32), step)
-        gain, offset = aligner.fit_map(centers[0]) if aligner else (1, 0)
+        gain, offset = aligner.fit_map(centers[0], self.is_covered)
         sites = self.sites.copy()
         sites["gain"], sites["offset"] = gain * sites["gain"], gain * sites["offset"] + offset
         aligned = np.rint(gain * centers[0] + offset * (1 << CENTER_BITS)).astype(np.int32)
