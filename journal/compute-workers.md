@@ -72,6 +72,9 @@ each. The medians, 1.22 and 0.60 s, have a ratio of 2.05. Version 1 took 15.3 to
 6.8 s, of which the scan is three quarters. The teacher check failed in five of these six runs for
 the reason above.
 
+A C kernel that applies a patch took 34 to 36 ms for 20 million cells, against 40 to 42 ms in NumPy.
+It was not kept.
+
 ## Starting a worker
 
 | Option | Assessment |
