@@ -4,10 +4,9 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
-import numpy as np
-
 from petrel.server.fragments.reader import SliceRead
 from petrel.server.processes.shared_memory import SharedMemory, SharedValue
+from petrel.server.processes.task_buffer import get_task_buffer
 from petrel.server.round_plans import StoredUpload
 from petrel.storage.fragment_store import FragmentStore
 
@@ -59,14 +58,14 @@ def cache_slices(
 def apply_to_tile(
     source: TileSource, function: Callable[..., Result], args: tuple[object, ...]
 ) -> Result | MissingRows:
-    """Return `function(tile, *args)`. The tile is private to the worker, and freed afterwards."""
+    """Return `function(tile, *args)`. The next task overwrites the tile."""
     uploads = source.uploads.load_value()
     geometry = uploads[0].layout.geometry
     slice_size = geometry.get_slice_size(source.slice_index)
     is_whole = source.finding_index is None
     row_size = slice_size if is_whole else slice_size // geometry.finding_count
     start = (source.finding_index or 0) * row_size
-    tile = np.empty((len(uploads), row_size), np.uint8)
+    tile = get_task_buffer(len(uploads) * row_size).reshape(len(uploads), row_size)
     buffer = memoryview(bytearray(slice_size))
     reads = [
         SliceRead(uploads[row], source.slice_index, tile[row].data if is_whole else buffer)

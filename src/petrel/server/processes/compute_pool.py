@@ -14,6 +14,7 @@ from petrel.server.processes.channel import Channel, WorkerLostError
 from petrel.server.processes.launcher import Launcher
 from petrel.server.processes.shared_memory import forget_loaded_values
 from petrel.server.processes.supervisor import WorkerProcess
+from petrel.server.processes.task_buffer import free_task_buffer
 
 Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
@@ -52,7 +53,7 @@ class ComputePool:
         self, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:
         await self._slots.acquire()
-        # The worker that was used last has the shared values, and the others' heaps stay small.
+        # The worker that was used last has the shared values and a buffer; the others stay small.
         worker = max(reversed(self._idle_workers), key=lambda idle: idle.is_running)
         self._idle_workers.remove(worker)
 
@@ -88,9 +89,10 @@ class TaskRunner:
         try:
             return await loop.run_in_executor(self._thread, function, *args)
         finally:
-            self._release = loop.call_later(IDLE_SECONDS, _release_memory)
+            self._release = loop.call_later(IDLE_SECONDS, self._thread.submit, _release_memory)
 
 
 def _release_memory() -> None:
     forget_loaded_values()
+    free_task_buffer()
     trim_heap()
