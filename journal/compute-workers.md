@@ -106,6 +106,12 @@ peers. Slices that are not cached at the close go from the page cache straight i
 authenticated plaintext is written, at an offset that is never reused, so a repeated task is
 harmless. The node frees a round's memory in a thread, since 1.4 GB would block its loop for 0.25 s.
 
+**The tile buffer.** Each task first allocated its tile. That usually cost 0.01 s with 600 sites, but
+the virtual machine returns free memory to its host, and 3 of 12 allocations took 0.14 to 0.17 s.
+With 4,000 sites, 7 of 18 took 0.3 to 0.7 s. Writing to retained memory took at most 0.02 s, so a
+worker keeps its buffer until it has been idle for 5 s. Keeping it always would leave a two-core
+node too little memory for a burst.
+
 **Passes.** Caching a slice reads, checks, decrypts and writes it, all in a worker. Filling the
 cache from the frames that a holder receives would save the first two, about 2 ms per upload, but
 needs the key and an offset before the commit. It was not built.
@@ -119,8 +125,8 @@ Pushing them from the gateway would save about 4 ms per upload (estimated), and 
 nothing over the existing read-ahead per tile: 0.70 and 0.73 s against 0.63 and 0.68 s for 640 MB
 on a cold virtual disk. It was not kept.
 
-**Memory.** Three nodes of two cores with 600 sites peaked at 755 MiB beside the cache (PSS, with
-etcd), during version 1 after a burst. Of that, the compute workers had 257 MiB.
+**Memory.** Three nodes of two cores with 600 sites peaked at 755 and, later, 721 MiB beside the
+cache (PSS, with etcd), during version 1 after a burst. Of that, the compute workers had 257 MiB.
 
 ## Not built: publishing ahead of the close
 
