@@ -2,16 +2,13 @@
 
 import asyncio
 import random
-import socket
 from collections import Counter
-from contextlib import ExitStack
 from dataclasses import dataclass
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
-from petrel.server.listener.acceptor import Acceptor
 from petrel.server.listener.cpu_accounts import (
     ALLOWANCE_SECONDS,
     MIN_WAIT_SECONDS,
@@ -19,7 +16,6 @@ from petrel.server.listener.cpu_accounts import (
     REQUEST_SECONDS,
     CpuScheduler,
 )
-from petrel.server.listener.handshake_queue import HandshakeQueue
 from petrel.server.listener.pools import FairPool
 from petrel.server.listener.registry import ConnectionRegistry
 
@@ -53,7 +49,7 @@ def test_pool_is_bounded_and_evicts_only_from_the_client_with_the_most():
     assert eviction_count > 100
 
 
-async def test_indebted_client_delays_another_by_turns_and_one_within_its_allowance_not_at_all():
+async def test_overdrawn_client_delays_another_by_turns_and_one_within_its_allowance_not_at_all():
     scheduler = CpuScheduler(lambda: 0)
     heavy, light = scheduler.get_account("heavy"), scheduler.get_account("light")
     heavy.charge(1000)
@@ -70,7 +66,7 @@ async def test_indebted_client_delays_another_by_turns_and_one_within_its_allowa
     assert not scheduler.get_account("heavy").has_deficit
 
 
-async def test_small_debt_is_repaid_before_any_turn_of_clients_with_large_debts():
+async def test_small_deficit_is_replenished_before_any_turn_of_clients_with_large_ones():
     scheduler = CpuScheduler(lambda: 0)
     accounts = [scheduler.get_account(f"heavy-{index}") for index in range(200)]
     for account in accounts:
@@ -86,7 +82,7 @@ async def test_small_debt_is_repaid_before_any_turn_of_clients_with_large_debts(
 
 
 @pytest.mark.parametrize(("is_busy", "total_fraction"), [(False, 0.1), (True, 0.01)])
-async def test_debtors_share_less_of_a_busy_event_loop(is_busy, total_fraction):
+async def test_overdrawn_clients_share_less_of_a_busy_event_loop(is_busy, total_fraction):
     scheduler = CpuScheduler(lambda: 0)
     scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
     waits = [scheduler.wait_for_replenishment(0) for _ in range(100)]
@@ -111,28 +107,3 @@ def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_lim
     assert not any(connection.abort.called for connection in connections)
     registry.add_connection(connections[-1])
     assert [c for c in connections if c.abort.called] == connections[:1]
-
-
-async def test_waiting_handshakes_of_a_suspect_address_go_last():
-    registry, started_addresses = (
-        ConnectionRegistry(CpuScheduler(lambda: 0), lambda: 0),
-        asyncio.Queue(),
-    )
-    registry.mark_suspect("127.0.0.2")
-
-    def start_connection(accepted, address, queue_seconds):
-        accepted.close()
-        started_addresses.put_nowait(address)
-
-    with socket.create_server(("127.0.0.1", 0)) as listening_socket, ExitStack() as stack:
-        for source in ["127.0.0.2", "127.0.0.2", "127.0.0.1"]:
-            client = socket.create_connection(listening_socket.getsockname(), 10, (source, 0))
-            stack.enter_context(client).sendall(b"\x16")
-        queue = HandshakeQueue(registry, start_connection, Mock())
-        acceptor = Acceptor(listening_socket, queue.add_sockets, lambda: 0)
-        tasks = [asyncio.create_task(loop) for loop in (acceptor.run(), queue.run())]
-        addresses = [await started_addresses.get() for _ in range(3)]
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
-    assert addresses == ["127.0.0.1", "127.0.0.2", "127.0.0.2"]

@@ -20,11 +20,11 @@ def test_maximum_forgets_old_values_but_not_the_smaller_ones_after_them():
 
 async def test_waiting_socket_is_reported_before_it_has_a_session():
     monitor = ScheduleMonitor(Mock(), AsyncMock(return_value=UploadActivity()), lambda: True)
-    registry = Mock(bulk_count=0, connections=(), deferred_closes={})
+    registry = Mock(bulk_count=0, connections=())
     registry.can_start_handshake.return_value = False
     waits = asyncio.Queue()
 
-    def start_connection(accepted, address, queue_seconds):
+    def start_connection(accepted, queue_seconds):
         accepted.close()
         waits.put_nowait(queue_seconds)
 

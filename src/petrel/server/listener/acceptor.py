@@ -40,7 +40,6 @@ logger = structlog.get_logger()
 
 class AcceptedSocket(NamedTuple):
     descriptor: Descriptor
-    address: str
     queued_at: float
     """When its first byte was seen. All processes of a node share the monotonic clock."""
 
@@ -55,16 +54,6 @@ def is_abandoned(descriptor: int) -> bool:
     poller = select.poll()
     poller.register(descriptor, select.POLLRDHUP)
     return bool(poller.poll(0))
-
-
-def close_oldest_socket(start_times: OrderedDict[int, float], min_age_seconds: float) -> int | None:
-    """Return the closed descriptor, or None if none has reached `min_age_seconds`."""
-    oldest = next(iter(start_times), None)
-    if oldest is None or time.monotonic() - start_times[oldest] < min_age_seconds:
-        return None
-    del start_times[oldest]
-    os.close(oldest)
-    return oldest
 
 
 def create_public_socket(bind_host: str, port: int) -> socket.socket:
@@ -91,7 +80,6 @@ class Acceptor:
         self._pass_sockets = pass_sockets
         self._count_passed_sockets = count_passed_sockets
         self._silent_since = OrderedDict[int, float]()
-        self._addresses: dict[int, str] = {}
         # The event loop's own poller costs six more system calls for each socket.
         self._silence_poller = select.epoll()
         self._warned_at = float("-inf")
@@ -133,32 +121,36 @@ class Acceptor:
                     break
             try:
                 # `accept` also builds a socket object, which doubles the cost of a silent one.
-                descriptor, (address, *_) = self._listening_socket._accept()  # type: ignore[attr-defined]
+                descriptor, _ = self._listening_socket._accept()  # type: ignore[attr-defined]
             except BlockingIOError:
                 break
             except OSError as error:
                 return f"accept failed: {error.strerror}"
-            self._silent_since[descriptor], self._addresses[descriptor] = time.monotonic(), address
+            self._silent_since[descriptor] = time.monotonic()
             self._silence_poller.register(descriptor, select.EPOLLIN | select.EPOLLONESHOT)
         return reason
 
     def _close_silent_socket(self, min_age_seconds: float) -> bool:
-        descriptor = close_oldest_socket(self._silent_since, min_age_seconds)
-        return descriptor is not None and bool(self._addresses.pop(descriptor))
+        """Close the oldest. Return False if none has reached `min_age_seconds`."""
+        oldest = next(iter(self._silent_since), None)
+        if oldest is None or time.monotonic() - self._silent_since[oldest] < min_age_seconds:
+            return False
+        del self._silent_since[oldest]
+        os.close(oldest)
+        return True
 
     def _pass_readable_sockets(self) -> None:
         sockets, now = [], time.monotonic()
         for number, _ in self._silence_poller.poll(0, MAX_DESCRIPTOR_COUNT):
             # A subprocess that is being started keeps a closed socket in the poller for a moment.
-            if (address := self._addresses.pop(number, None)) is None:
+            if self._silent_since.pop(number, None) is None:
                 continue
-            del self._silent_since[number]
             # The worker's duplicate would keep the socket in the poller.
             self._silence_poller.unregister(number)
             if is_abandoned(number):
                 os.close(number)
             else:
-                sockets.append(AcceptedSocket(Descriptor(number), address, now))
+                sockets.append(AcceptedSocket(Descriptor(number), now))
         self._pass_sockets(sockets)
 
     async def _expire_sockets(self) -> None:

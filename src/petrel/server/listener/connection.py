@@ -6,7 +6,6 @@ Invariant: the parser gets one request head at a time, and a body only after `ac
 
 import asyncio
 import math
-import os
 import socket
 import ssl
 import time
@@ -21,7 +20,6 @@ from petrel.server.listener.cpu_accounts import (
     SMALL_WRITE_SECONDS,
     CpuAccount,
 )
-from petrel.server.listener.handshakes import HandshakeCost
 from petrel.server.listener.registry import ANONYMOUS, ConnectionRegistry
 from petrel.server.listener.tls import TLS_RECORD_BYTES, TlsTransport
 
@@ -32,6 +30,9 @@ FIRST_REQUEST_TIMEOUT_SECONDS = 30.0
 KEEPALIVE_TIMEOUT_SECONDS = 75.0
 # A client that sends its whole body before it reads would lose the response to an earlier reset.
 LINGER_TIMEOUT_SECONDS = 10.0
+# Creating and closing a transport, and its first request, cost about this much. The handshake is
+# timed, because its cost depends on the key, OpenSSL and the group.
+CONNECTION_SECONDS = 1e-3
 
 BULK_READ_BYTES = 2**18
 # For a head and whatever follows it, and for a chunked body until its chunks prove large.
@@ -64,13 +65,11 @@ class PublicConnection(asyncio.BufferedProtocol):
         self,
         registry: ConnectionRegistry,
         accepted: socket.socket,
-        address: str,
         queue_seconds: float,
         tls_context: ssl.SSLContext,
         http_protocol: asyncio.Protocol,
         oversized_head_response: bytes,
     ) -> None:
-        self.address = address
         self.expires_at = time.monotonic() + FIRST_REQUEST_TIMEOUT_SECONDS
         self.request_count = 0
         self.queue_seconds = queue_seconds
@@ -89,7 +88,6 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._remaining_body_bytes: float = 0
         """Infinite for a chunked body, whose end only the parser knows."""
         self._byte_credit_seconds = 0.0
-        self._handshake = HandshakeCost(registry.handshake_time)
         self._chunked_read_size = SMALL_READ_BYTES
         self._replenishment: asyncio.Task[None] | None = None
         self._is_parser_paused = False
@@ -105,14 +103,11 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def start_handshake(self) -> None:
         self._registry.add_connection(self)
+        self._registry.handshake_time.charge(CONNECTION_SECONDS)
         spawn_task(self._create_transport())
 
     def abort(self) -> None:
         self._unregister()
-        is_in_use = self._state is State.DISCARD or not self.is_idle
-        if is_in_use and (now := time.monotonic()) < self.expires_at:
-            with suppress(OSError):
-                self._registry.deferred_closes[os.dup(self._socket.fileno())] = now
         if self._transport is not None:
             self._transport.abort()
         else:
@@ -128,14 +123,7 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def assign_client(self, client: str) -> None:
         self.client = client
-        is_excess = not self._registry.has_connection_slot(client)
         self._registry.assign_client(self, client)
-        account, handshake_seconds = self.get_account(), self._handshake.charged_seconds
-        if client != ANONYMOUS and handshake_seconds and account.consume_free_handshake():
-            if is_excess and not account.has_deficit:
-                account.charge(handshake_seconds)
-            self._handshake.release()
-            self._registry.clear_suspicion(self.address)
 
     def accept_body(self, is_stored: bool) -> None:
         """The bytes of a body that `is_stored` are bounded by the attempt budget, not as CPU."""
@@ -198,7 +186,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         if self._tls is not None and state is not State.DISCARD:
             self._process_input(self._tls.decrypt_input(_read_buffer[:byte_count]))
         if self.request_count == 0 and state is not State.DISCARD:
-            self._handshake.add_cpu_time(time.thread_time() - started_at)
+            self._registry.handshake_time.charge(time.thread_time() - started_at)
         elif self._state is not State.HOLD or state is State.BODY:
             # Otherwise the client may not be known yet. `_resume_input` charges the held bytes.
             is_head = state is State.HEAD
@@ -214,7 +202,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         return self._state is State.BODY and self._remaining_body_bytes == math.inf
 
     def _charge_read(self, byte_count: int, started_at: float, fixed_seconds: float) -> CpuAccount:
-        # The cap keeps a garbage collection during this read from indebting the client.
+        # The cap keeps a garbage collection during this read from overdrawing the account.
         cpu_seconds = min(time.thread_time() - started_at, ALLOWANCE_SECONDS / 2)
         credit_seconds = byte_count * self._byte_credit_seconds
         if self._is_reading_chunks:
@@ -233,8 +221,6 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def _unregister(self) -> None:
         self._registry.remove_connection(self)
-        if self._handshake.charged_seconds:
-            self._registry.mark_suspect(self.address)
         if self._replenishment is not None:
             self._replenishment.cancel()
 

@@ -1,7 +1,7 @@
 """Each client's allowance of CPU time, and the fair sharing of a fixed rate beyond it.
 
 A site that uploads and downloads once per round stays within its allowance and never waits.
-Clients in debt together get at most SHARED_CPU_FRACTION of one core, however many they are.
+Clients with a deficit together get at most SHARED_CPU_FRACTION of one core, however many they are.
 """
 
 import asyncio
@@ -18,12 +18,10 @@ SENT_BYTE_SECONDS = 1e-9
 
 ALLOWANCE_SECONDS = 50 * REQUEST_SECONDS
 ALLOWANCE_REFILL_PER_SECOND = REQUEST_SECONDS
-FREE_HANDSHAKE_COUNT = 32
-FREE_HANDSHAKES_PER_SECOND = 0.05
 SHARED_CPU_FRACTION = 0.1
-# While many clients are in debt and the event loop is busy. Their allowances still refill.
+# This fraction applies while many clients have a deficit and the event loop is busy.
 CONTENDED_CPU_FRACTION = 0.01
-# The most that one client repays before its share is computed again.
+# One client replenishes at most this much before its share is computed again.
 QUANTUM_SECONDS = 1e-3
 # uvloop rounds a shorter sleep to none.
 MIN_WAIT_SECONDS = 1e-3
@@ -37,7 +35,6 @@ class CpuAccount:
         self._scheduler = scheduler
         self._free_response_bytes = free_response_bytes
         self._balance = TokenBucket(ALLOWANCE_SECONDS, ALLOWANCE_REFILL_PER_SECOND)
-        self._free_handshakes = TokenBucket(FREE_HANDSHAKE_COUNT, FREE_HANDSHAKES_PER_SECOND)
         self._lock = asyncio.Lock()
 
     @property
@@ -47,14 +44,8 @@ class CpuAccount:
     def charge(self, cpu_seconds: float) -> None:
         self._balance.charge(cpu_seconds)
 
-    def consume_free_handshake(self) -> bool:
-        """Return whether one was left. A token must not buy an unlimited rate of handshakes."""
-        if is_left := self._free_handshakes.get_level() >= 1:
-            self._free_handshakes.charge(1)
-        return is_left
-
     async def acquire(self, cpu_seconds: float) -> None:
-        """Wait until the debt is repaid, then charge `cpu_seconds`."""
+        """Wait until the deficit is replenished, then charge `cpu_seconds`."""
         if self.has_deficit:
             async with self._lock:
                 while (deficit_seconds := -self._balance.get_level()) > 0:
@@ -93,7 +84,7 @@ class CpuScheduler:
     async def wait_for_replenishment(self, deficit_seconds: float) -> float:
         """Wait until the refill and an equal share cover `deficit_seconds`; return the share.
 
-        There is no queue, so a small debt is a short wait, whatever other clients do.
+        There is no queue, so a small deficit is a short wait, whatever other clients do.
         """
         self._waiting_client_count += 1
         try:

@@ -1,7 +1,6 @@
 """The TLS connections of one worker, and which of them gives way when a bound is reached."""
 
 import time
-from collections import OrderedDict
 from collections.abc import Callable
 from typing import Protocol
 
@@ -11,7 +10,7 @@ from petrel.server.listener.token_bucket import TokenBucket
 
 ANONYMOUS = ""
 
-# For handshakes that lead to no valid token. The others are refunded.
+# Handshakes get this much of a busy event loop.
 HANDSHAKE_CPU_FRACTION = 0.15
 # Sites wait behind a flood of new connections, so a short one is served, not queued.
 HANDSHAKE_BURST_SECONDS = 1.5
@@ -25,11 +24,9 @@ SHARED_COUNT = 64
 # A connection that moves bulk data buffers up to 1 MiB.
 RESERVED_BULK_COUNT_PER_CLIENT = 1
 SHARED_BULK_COUNT = 16
-MAX_SUSPECT_ADDRESS_COUNT = 16384
 
 
 class Registered(Evictable, Protocol):
-    address: str
     expires_at: float
 
     def abort(self) -> None: ...
@@ -43,15 +40,9 @@ class ConnectionRegistry:
         self._count_own_sites = count_own_sites
         self.handshake_time = TokenBucket(HANDSHAKE_BURST_SECONDS, HANDSHAKE_CPU_FRACTION)
         self.connections: set[Registered] = set()
-        self.deferred_closes = OrderedDict[int, float]()
-        """The unread descriptors of evicted connections that were in use, without TLS state.
-
-        A reset would destroy an unread refusal, and bring the client back for another handshake.
-        """
         self._anonymous_since: dict[Registered, float] = {}
         self._authenticated = FairPool[Registered](RESERVED_COUNT_PER_CLIENT, SHARED_COUNT)
         self._bulk = FairPool[Registered](RESERVED_BULK_COUNT_PER_CLIENT, SHARED_BULK_COUNT)
-        self._suspect_addresses: dict[str, None] = {}
 
     @property
     def bulk_count(self) -> int:
@@ -84,9 +75,6 @@ class ConnectionRegistry:
             if evicted := self._authenticated.add_member(client, connection):
                 evicted.abort()
 
-    def has_connection_slot(self, client: str) -> bool:
-        return self._authenticated.has_free_slot(client)
-
     def require_bulk_slot(self, connection: Registered, client: str) -> None:
         if connection in self.connections and (
             evicted := self._bulk.add_member(client, connection)
@@ -101,7 +89,7 @@ class ConnectionRegistry:
 
     def can_start_handshake(self) -> bool:
         if not self.scheduler.loop_load.is_busy:
-            # There is nothing to protect, and the debt may be that of slow sites.
+            # There is nothing to protect, and the deficit may be that of slow sites.
             self.handshake_time.charge(min(0, self.handshake_time.get_level()))
         return self.handshake_time.get_level() >= 0 and (
             len(self._anonymous_since) < self._get_anonymous_limit()
@@ -123,18 +111,6 @@ class ConnectionRegistry:
         now = time.monotonic()
         for connection in [c for c in self.connections if c.expires_at < now]:
             connection.abort()
-
-    def mark_suspect(self, address: str) -> None:
-        """Record that a handshake from `address` led to no valid token."""
-        self._suspect_addresses[address] = None
-        if len(self._suspect_addresses) > MAX_SUSPECT_ADDRESS_COUNT:
-            self.clear_suspicion(next(iter(self._suspect_addresses)))
-
-    def clear_suspicion(self, address: str) -> None:
-        self._suspect_addresses.pop(address, None)
-
-    def is_suspect(self, address: str) -> bool:
-        return address in self._suspect_addresses
 
     def _get_anonymous_limit(self) -> int:
         """All sites may connect at once, however slow their handshakes, and evict no other."""

@@ -111,9 +111,7 @@ class Frontend:
     def _report_delay(self, delay_seconds: float) -> None:
         spawn_task(self._node.record_queue_delay(delay_seconds))
 
-    def _start_connection(
-        self, accepted: socket.socket, address: str, queue_seconds: float
-    ) -> None:
+    def _start_connection(self, accepted: socket.socket, queue_seconds: float) -> None:
         http_protocol = _HttpProtocol(
             self._server,
             loop=asyncio.get_running_loop(),
@@ -124,7 +122,6 @@ class Frontend:
         PublicConnection(
             self._registry,
             accepted,
-            address,
             queue_seconds,
             self._tls_context,
             http_protocol,
