@@ -1,4 +1,4 @@
-"""A token bucket that can be overdrawn, for costs that are known only afterwards."""
+"""Token buckets, which can be overdrawn by costs that are known only afterwards."""
 
 import time
 from collections.abc import Hashable
@@ -7,7 +7,7 @@ from petrel.protocol.errors import ApiError, ErrorCode
 
 
 class TokenBucket:
-    """Starts full."""
+    """A bucket starts full."""
 
     def __init__(self, capacity: float, refill_per_second: float) -> None:
         self._capacity = capacity
