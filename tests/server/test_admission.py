@@ -50,7 +50,7 @@ def test_pool_is_bounded_and_evicts_only_from_the_client_with_the_most():
 
 
 async def test_overdrawn_client_delays_another_by_turns_and_one_within_its_allowance_not_at_all():
-    scheduler = CpuScheduler(lambda: 0)
+    scheduler = CpuScheduler(lambda: False)
     heavy, light = scheduler.get_account("heavy"), scheduler.get_account("light")
     heavy.charge(1000)
     light.charge(60 * REQUEST_SECONDS)
@@ -67,7 +67,7 @@ async def test_overdrawn_client_delays_another_by_turns_and_one_within_its_allow
 
 
 async def test_small_deficit_is_replenished_before_any_turn_of_clients_with_large_ones():
-    scheduler = CpuScheduler(lambda: 0)
+    scheduler = CpuScheduler(lambda: False)
     accounts = [scheduler.get_account(f"heavy-{index}") for index in range(200)]
     for account in accounts:
         account.charge(ALLOWANCE_SECONDS + QUANTUM_SECONDS)
@@ -83,15 +83,19 @@ async def test_small_deficit_is_replenished_before_any_turn_of_clients_with_larg
 
 @pytest.mark.parametrize(("is_busy", "total_fraction"), [(False, 0.1), (True, 0.01)])
 async def test_overdrawn_clients_share_less_of_a_busy_event_loop(is_busy, total_fraction):
-    scheduler = CpuScheduler(lambda: 0)
+    scheduler = CpuScheduler(lambda: False)
     scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
     waits = [scheduler.wait_for_replenishment(0) for _ in range(100)]
     *_, last_share_seconds = await asyncio.gather(*waits)
     assert last_share_seconds == pytest.approx(MIN_WAIT_SECONDS * total_fraction / 100)
 
 
+def test_idle_event_loop_counts_as_busy_while_uploads_wait():
+    assert [CpuScheduler(lambda v=v: v).loop_load.is_busy for v in (False, True)] == [False, True]
+
+
 def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
-    registry = ConnectionRegistry(CpuScheduler(lambda: 0), lambda: 0)
+    registry = ConnectionRegistry(CpuScheduler(lambda: False), lambda: 0)
     registry.handshake_time.charge(1000)
     for is_busy in (True, False):
         registry.scheduler.loop_load = SimpleNamespace(is_busy=is_busy)
@@ -100,7 +104,7 @@ def test_handshakes_past_their_budget_wait_only_while_the_event_loop_is_busy():
 
 @pytest.mark.parametrize(("site_count", "expected_limit"), [(100, 1024), (833, 1666)])
 def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_limit):
-    registry = ConnectionRegistry(CpuScheduler(lambda: 0), lambda: site_count)
+    registry = ConnectionRegistry(CpuScheduler(lambda: False), lambda: site_count)
     connections = [Mock() for _ in range(expected_limit + 1)]
     for connection in connections[:-1]:
         registry.add_connection(connection)

@@ -80,11 +80,13 @@ class ByteWorker:
         )
         peers.handlers.register_exchange(methods.WRITE_FRAGMENTS, self.files.handle_write)
         peers.handlers.register_exchange(methods.READ_FRAGMENTS, self.files.handle_read)
-        self.writer = AttemptWriter(
-            gateway,
-            PipelineResources(peers, config.budget, config.temporary_directory, suspend_holder),
+        resources = PipelineResources(
+            peers, config.budget, config.temporary_directory, suspend_holder
         )
-        self._scheduler = CpuScheduler(lambda: self._view.free_response_bytes)
+        self.writer = AttemptWriter(gateway, resources)
+        self._scheduler = CpuScheduler(
+            lambda: resources.waiting_count > 0, lambda: self._view.free_response_bytes
+        )
         self.frontend = Frontend(
             cast(NodeRequests, RemoteObject(channel, "requests")),
             config.tls_identity.create_context(),

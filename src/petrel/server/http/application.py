@@ -40,7 +40,7 @@ from petrel.server.services import Services
 def create_application(services: Services) -> web.Application:
     application = web.Application(middlewares=[admit_request, translate_errors])
     application[STORE] = services.store
-    application[SCHEDULER] = CpuScheduler()
+    application[SCHEDULER] = CpuScheduler(lambda: services.load.has_upload_backlog)
     authority_path = services.directory.peer_certificates.authority_path
     authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
     endpoints = EndpointHandlers(

@@ -60,8 +60,12 @@ class CpuAccount:
 
 
 class CpuScheduler:
-    def __init__(self, get_free_response_bytes: Callable[[], int] = lambda: 0) -> None:
-        self.loop_load = LoopLoad()
+    def __init__(
+        self,
+        has_upload_backlog: Callable[[], bool],
+        get_free_response_bytes: Callable[[], int] = lambda: 0,
+    ) -> None:
+        self.loop_load = LoopLoad(has_upload_backlog)
         self._get_free_response_bytes = get_free_response_bytes
         self._accounts: dict[str, CpuAccount] = {}
         self._round_number = 0
