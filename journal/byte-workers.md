@@ -52,7 +52,6 @@ runs each. Each node has its own cores. The bursts are the first after a start.
 The node's own process uses 12 to 18 ms of those on three nodes, so it would limit a node at about 16
 workers. An upload costs half as much again on 24 busy cores as on 6; the cause was not isolated.
 
-@@FINAL@@
 ## Fewer passes: little left to gain
 
 The guess was that copies dominate. They do not: joining and encrypting 2 MB takes 0.17 ms, parity for
