@@ -64,11 +64,12 @@ def create_gaussian_population(
 
 
 def create_backbone_population(
-    seed: int, site_count: int, shares: tuple[float, ...] = (0.6, 0.3, 0.1)
+    source: str, shares: tuple[float, ...], seed: int, site_count: int
 ) -> Population:
     """Sites have 150 to 2,000 scans, and each of `scans.BACKBONES` has one of `shares` of them."""
     rng = np.random.default_rng([seed, 0])
-    task = ScanTask(rng, np.array([BACKBONE_PREVALENCES[seed % len(BACKBONE_PREVALENCES)]]))
+    prevalence = BACKBONE_PREVALENCES[seed % len(BACKBONE_PREVALENCES)]
+    task = ScanTask(rng, np.array([prevalence]), source)
     proxy, proxy_truth = task.sample_split("proxy", rng, IMAGE_COUNT)
     test, test_truth = task.sample_split("test", rng, TEST_IMAGE_COUNT)
     backbone_indices, heads = rng.choice(len(shares), site_count, p=shares), []
@@ -100,5 +101,6 @@ POPULATIONS = {
     "gaussian": create_gaussian_population,
     "partial": partial(create_gaussian_population, observed_count=18),
     "cue": partial(create_gaussian_population, row_count=2000, has_cue=True),
-    "backbones": create_backbone_population,
+    "backbones": partial(create_backbone_population, "garments", (0.6, 0.3, 0.1)),
+    "digits": partial(create_backbone_population, "digits", (0.3, 0.3, 0.4)),
 }

@@ -38,7 +38,7 @@ class Scenario:
 
 _HONEST = {
     f"honest/{name}-{share}": Scenario(name, share)
-    for name in ("gaussian", "partial", "backbones")
+    for name in ("gaussian", "partial", "backbones", "digits")
     for share in PRIVATE_SHARES
 } | {"honest/memorizing-0.05": Scenario(memorized_share=0.8)}
 
@@ -65,7 +65,7 @@ _CHANGES = {
     },
     **{
         f"first/{name}-{count}": Scenario(name, site_count=count, round_count=1)
-        for name in ("gaussian", "backbones")
+        for name in ("gaussian", "backbones", "digits")
         for count in (24, 200)
     },
 }
