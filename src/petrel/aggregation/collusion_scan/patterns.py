@@ -22,6 +22,8 @@ class Calibration:
     gains: Floats
     offsets: Floats
     inverse_deviations: Floats
+    weights: Floats
+    """[site], for an image's mean. Sites that are noisier than the median site weigh less."""
 
     def compute_patterns(self, votes: Codes) -> tuple[Floats, Floats]:
         """Return the patterns and the 0-or-1 mask of the votes [site, image]; abstentions are 0."""
@@ -38,10 +40,7 @@ class Calibration:
         return patterns.clip(-MAX_PATTERN, MAX_PATTERN, out=patterns), mask
 
     def compute_means(self, masked_values: Floats, mask: Floats) -> Floats:
-        """Return each image's mean; sites that are noisier than the median site weigh less."""
-        precisions = np.square(self.inverse_deviations[:, 0])
-        weights = np.minimum(precisions / np.median(precisions), 1)
-        return np.asarray(weights @ masked_values / (weights @ mask + EPSILON))
+        return np.asarray(self.weights @ masked_values / (self.weights @ mask + EPSILON))
 
 
 def fit_calibration(sample: Codes) -> Calibration:
@@ -53,7 +52,7 @@ def fit_calibration(sample: Codes) -> Calibration:
     centered = (codes - code_means) * mask
     variances = (shares * centered * centered).sum(axis=1, keepdims=True) + 1
     ones = np.ones_like(variances)
-    calibration = Calibration(ones, 0 * ones, ones)
+    calibration = Calibration(ones, 0 * ones, ones, ones[:, 0])
     for _ in range(3):
         values = (calibration.gains * codes + calibration.offsets) * mask
         reference = calibration.compute_means(values, mask)[:, None]
@@ -68,7 +67,8 @@ def fit_calibration(sample: Codes) -> Calibration:
         # Without the floor, a site that copies the consensus would be magnified without bound.
         errors = np.maximum(errors, max(float(np.quantile(errors, 0.25)), 1))
         offsets = level + reference_means - gains * code_means
-        calibration = Calibration(gains, offsets, errors**-0.5)
+        weights = np.minimum(np.median(errors) / errors[:, 0], 1)
+        calibration = Calibration(gains, offsets, errors**-0.5, weights)
     return calibration
 
 
