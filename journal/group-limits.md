@@ -69,7 +69,9 @@ The coordinator searched all findings, and received every node's selections one 
 
 We rejected two other designs without building them. A plain median as version 1 has a shift of 1 by definition, and less accuracy. A scan of some of the images misses attacks on a few dozen.
 
-Skipping the masks of blocks without abstentions gained nothing, because nearly every block has some. Half of the remaining time is matrix products.
+The total CPU time did not fall. In three alternating runs of `benchmarks/collusion_scan.py cost --findings 10`, 2249c7a took 34 to 37 core-seconds and 538a5d9 took 40 to 44. The new figure includes the expansion of 4-bit votes and the test for rounding. The best of ten runs of one shard had suggested a gain, which was wrong. A later profile showed that a median, repeated for every block, took 7% of the selection; it is now computed once.
+
+Skipping the masks of blocks without abstentions gained nothing, because nearly every block has some. About a third of the time is matrix products.
 
 ## Memory and disk
 
