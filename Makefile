@@ -25,6 +25,7 @@ SLOW_TESTS := \
 	tests/server/test_public_port.py \
 	tests/server/test_scan_interruptions.py \
 	tests/simulation/test_accuracy_suite.py \
+	tests/simulation/test_closed_loop.py \
 	tests/simulation/test_populations.py \
 	tests/simulation/test_round_benchmark.py \
 	tests/simulation/test_simulate.py \
