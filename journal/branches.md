@@ -33,6 +33,11 @@ We considered letting a list with a newer signing key replace one with a higher 
 site that a thief has redirected. A stale node that has the newer key could then undo the protection,
 and a thief who has the site's traffic never shows it the newer key. Versions therefore only rise.
 
+The first version stopped a branch by killing its member when the list arrived. It passed the fault
+tests once, and later failed three of four. In the moments before the member's exit, the node already
+had the clients' endpoints version, and answered them from the branch. Whether a node serves is now
+computed from the list itself.
+
 ## The model check
 
 It now has every state with at most f faulty disks, and a branch is a step. With the ranking of 0.2.0

@@ -15,7 +15,28 @@ A node ran any `etcd` on `PATH`, although it writes to etcd's private log format
 
 Upgrading the default would remove most of this, but the conda-forge index that we can reach ends at 3.4.16. Debian has 3.4.23, 3.5.16 and 3.5.30, which an unprivileged `pip install` cannot use. The only build on PyPI that we found is a third party's 3.5.1, which predates the fix of a data corruption bug. So 3.4.16 stays the default, and the node works around its defects.
 
-The accepted ranges are those between builds that we ran. We first accepted all of 3.4, and withdrew that because we could not check the later patch releases; such a build on `PATH` is now ignored, since the default has the same minor version. No 3.6 build was available, so 3.6 is refused. To accept a release, run the metadata and fault tests with it on `PATH`, and extend `metadata/etcd_versions.py`.
+The accepted ranges are those between builds that we ran. We first accepted all of 3.4, and withdrew that because we could not check the later patch releases; such a build on `PATH` is now ignored, since the default has the same minor version. No 3.6 build was available, so 3.6 is refused. To accept a release, run the metadata and fault tests with it on `PATH`, and extend `etcd/versions.py`.
+
+Upstream has since reached 3.5.37, 3.6 and 3.7, but conda-forge still ended at 3.4.16 and Debian at 3.5.30. We accept 3.5.31 to 3.5.37 without having run them: a review found `server/wal` unchanged since 3.5.30, and the changelog up to 3.5.36 names no change of the log, the flags or the peer port's routes. 3.6 and 3.7 stay unaccepted, because a node writes to their log and we could test nothing. Such a release on `PATH` used to end the node; it now yields to the default.
+
+That changelog lists one fix that concerns us: before 3.5.36, a leader that has removed itself can answer ReadIndex with a stale index. A node moves the leadership away before it removes a member, but does not insist on it. We did not reproduce the defect.
+
+## Streams after a partition
+
+On 3.5.30, the first write came 26 or 49 s after a partition of 30 or 60 s; on 3.4.16, after 1.5 s. 3.5 applies no read timeout to its streams before 3.5.37, so the messages wait for TCP's next retransmission.
+
+| Option | Result |
+|---|---|
+| Restart the members | Needs a quorum or all nodes, and a partition can leave neither |
+| Close etcd's sockets from outside | Needs `CAP_NET_ADMIN` or the right to trace the process |
+| A proxy in the node | Every Raft message would pass through Python |
+| Request the same stream, and close it | Chosen. The member gives up the old stream, and posts its messages until the peer reconnects |
+
+The first version had no effect: the client's orderly TLS close waited for an answer that a stream never sends, so the member kept writing to us. An abort gave 4.8 and 5.8 s until all nodes were ready after 60 s without any link. A TCP reset, which fails the member's next write, gave 3.9, 4.5 and 4.5 s, at a load average of 120 on 32 cores. With one node of three cut off it took 1.3 to 2.5 s. Without the change, neither case was ready after 20 s.
+
+## The client port
+
+It listened on every interface, and before 3.5.33 it keeps a silent connection for ever. It now listens on a loopback address that follows from the node's host, so nodes that share a machine and a port number still differ. Nodes reach each other's members through their peer connection. A Unix socket would also save TLS, but a socket in the data directory makes ordinary copies of that directory fail.
 
 ## The single voter
 

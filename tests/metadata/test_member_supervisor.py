@@ -171,3 +171,14 @@ async def test_erased_disk_of_two_is_declared_lost(tmp_path, erased_index):
         await cluster.kill(0, 1)
         cluster.start(0, 1)
         await cluster.check_receipts()
+
+
+async def test_branch_stops_serving_as_soon_as_its_node_has_the_newer_list(tmp_path):
+    """The node then admits clients that know that list, while its member may still run."""
+    async with MemberCluster(tmp_path, 1) as cluster:
+        await cluster.kill(0)
+        cluster.start(0)
+        await cluster.wait_until_serving()
+        registry = cluster.registries[0]
+        registry.node_list = replace(registry.node_list, version=2, log_index=99, recovery_ids=())
+        assert not cluster.supervisors[0].is_serving

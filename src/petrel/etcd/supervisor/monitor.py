@@ -30,6 +30,7 @@ from petrel.etcd.supervisor.timeline_guard import TimelineGuard
 from petrel.etcd.versions import STALLING_STREAM_RANGES, is_in_ranges, parse_version
 from petrel.placement.membership import get_fault_tolerance
 from petrel.rpc.methods import Empty
+from petrel.rpc.node_list import NodeList
 
 STARTUP_POLL_INTERVAL_SECONDS = 0.1
 PROBE_INTERVAL_SECONDS = 1.5
@@ -80,11 +81,19 @@ class MemberMonitor:
         self._last_hash: KeyHash | None = None
         self._last_hash_time = 0.0
         self._guard = TimelineGuard(member.get_timeline(), peers)
+        self._branch_check: tuple[NodeList, bool] | None = None
         self._stall_count = 0
 
     @property
     def is_serving(self) -> bool:
-        return self.is_verified and self._guard.is_confirmed
+        return self.is_verified and self._guard.is_confirmed and not self._is_branch()
+
+    def _is_branch(self) -> bool:
+        """A newer list admits the clients that know it, before this member can be stopped."""
+        node_list = self._peers.registry.node_list
+        if self._branch_check is None or self._branch_check[0] is not node_list:
+            self._branch_check = node_list, is_branch(self._member.history, node_list)
+        return self._branch_check[1]
 
     async def run(self) -> None:
         """Return once the process has ended."""
@@ -164,7 +173,7 @@ class MemberMonitor:
         """Stop the member of a removed node, and one whose history lacks a change of the voters."""
         registry = self._peers.registry
         while self._peers.node_index in (node_list := registry.node_list).present_nodes:
-            if is_branch(self._member.history, node_list):
+            if self._is_branch():
                 logger.warning("etcd log branched", node_list_version=node_list.version)
                 break
             if node_list is not registry.first_list:

@@ -191,35 +191,42 @@ class RecoveryCoordinator:
         if sum(confirmations.values()) < len(reports):
             return
         logger.info("etcd recovery", logs=list(logs.items()), starting_nodes=plan.node_indices)
-
         commit_indices = share_commit_index({i: reports[i] for i in ranking}, pending_node)
-
-        async def start_member(index: int, member_id: int | None = None) -> None:
-            commit_index = commit_indices.get(index, 0)
-            request = StartMember(
-                recovery_id, logs[index], plan.term, history, commit_index, cluster_id, member_id
+        requests = {
+            i: StartMember(
+                recovery_id, logs[i], plan.term, history, commit_indices.get(i, 0), cluster_id
             )
-            await peers.send_request(index, messages.START_MEMBER, request)
-
-        urls = {index: node_list.addresses[index].etcd_peer_url for index in plan.node_indices}
-        blank_indices = {index for index in urls if logs[index] == BLANK_LOG}
-        pending_indices = sorted(urls.keys() - blank_indices, key=urls.__getitem__)
+            for i in plan.node_indices
+        }
         if is_first_start:
-            # A founding member asks its peers, in URL order, until one answers, and loses a
-            # second on each that is also starting. With 27 nodes that would take 27 seconds.
-            first_index = pending_indices.pop(0)
-            await start_member(first_index)
-            for _ in range(FIRST_MEMBER_POLL_COUNT):
-                with suppress(EtcdError):
-                    await self._get_admin(first_index).peer_port.read_version()
-                    break
-                await asyncio.sleep(0.02)
-        await asyncio.gather(*map(start_member, pending_indices))
-        if blank_indices:
+            await self._start_first_member(node_list, requests)
+        blank_requests = {i: r for i, r in requests.items() if r.log == BLANK_LOG}
+        await self._start_members({i: r for i, r in requests.items() if i not in blank_requests})
+        if blank_requests:
             voter_ids = await self._read_voter_ids(ranking[0])
-            for index in blank_indices:
-                if member_id := voter_ids.get(urls[index]):
-                    await start_member(index, member_id)
+            for index, request in blank_requests.items():
+                request.member_id = voter_ids.get(node_list.addresses[index].etcd_peer_url)
+            await self._start_members({i: r for i, r in blank_requests.items() if r.member_id})
+
+    async def _start_members(self, requests: dict[int, StartMember]) -> None:
+        send = self._peers.send_request
+        await asyncio.gather(*(send(i, messages.START_MEMBER, r) for i, r in requests.items()))
+
+    async def _start_first_member(
+        self, node_list: NodeList, requests: dict[int, StartMember]
+    ) -> None:
+        """Start the founder with the first URL, remove its request, and wait for its peer port.
+
+        A founding member asks its peers, in URL order, until one answers, and loses a second on
+        each that is also starting. With 27 nodes that would take 27 seconds.
+        """
+        index = min(requests, key=lambda i: node_list.addresses[i].etcd_peer_url)
+        await self._start_members({index: requests.pop(index)})
+        for _ in range(FIRST_MEMBER_POLL_COUNT):
+            with suppress(EtcdError):
+                await self._get_admin(index).peer_port.read_version()
+                return
+            await asyncio.sleep(0.02)
 
     async def _read_voter_ids(self, node_index: int) -> dict[str, int]:
         """Wait until the started member has replayed its log. A wrong ID costs another recovery."""
