@@ -33,10 +33,11 @@ We considered letting a list with a newer signing key replace one with a higher 
 site that a thief has redirected. A stale node that has the newer key could then undo the protection,
 and a thief who has the site's traffic never shows it the newer key. Versions therefore only rise.
 
-The first version stopped a branch by killing its member when the list arrived. It passed the fault
-tests once, and later failed three of four. In the moments before the member's exit, the node already
-had the clients' endpoints version, and answered them from the branch. Whether a node serves is now
-computed from the list itself.
+The fault tests later found stale answers to clients that had sent their version. We first blamed the
+moments between the newer list's arrival and the member's exit, in which the node already admits those
+clients. That gap was real, so whether a node serves now follows from the list itself. But 6 of 11
+tests still failed. The cause was an exemption for nodes that had not loaded their records: their
+handlers waited for the records, and got those of the branch. Such a node now answers `unavailable`.
 
 ## The model check
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.high_water_marks import get_last_lost_round
-from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, UnavailableError
 from petrel.protocol.node_messages import ENDPOINTS_HEADER, EndpointList
 from petrel.rpc.node_list import NodeList, NodeRegistry
 from petrel.server.cluster_keys import ClusterKeys
@@ -76,9 +76,11 @@ class EndpointHandlers:
         if text and request.path.startswith("/v1/") and not request.path.startswith(FORK_PATHS):
             if not (text.isascii() and text.isdecimal() and len(text) <= MAX_VERSION_DIGITS):
                 raise InvalidInputError(f"{ENDPOINTS_HEADER} is {text[:40]!r}; expected an integer")
-            # Until it has its records, a node knows of no restore, and serves nothing either.
-            has_records = self._store.snapshot.get(records.CLUSTER) is not None
-            if has_records and int(text) > (version := self._get_list().version):
+            if int(text) > (version := self._get_list().version):
+                # A node without records knows of no restore yet. It must refuse all the same,
+                # because the handler would wait for them, and they may be those of a branch.
+                if self._store.snapshot.get(records.CLUSTER) is None:
+                    raise UnavailableError("this node has not joined the metadata quorum")
                 raise ApiError(
                     ErrorCode.STALE_NODE,
                     f"{ENDPOINTS_HEADER} is {text}, but this node has version {version}, so its "
