@@ -82,5 +82,10 @@ Designing the sequences found that a rollback left the cluster directory with th
 nodes, so that the next `node add` failed and a returned node got no keys. Running them found that a
 starting node of a restored cluster called itself stale until it had read its records.
 
+Further seeds found that a round which opened before the detection kept its reused number, although
+it had no receipt yet, so that all eight sites got a second receipt under it. The transaction that
+records the fork now abandons such a round. They also found an error in the checker's oracle, which
+took the empty state after a retraction of every version for the absence of a parent.
+
 On commit 2249c7a, seed 0 stalls after a rollback past two rotations, and in seed 1 the second restore
-of one backup ends in a fork. Seeds 0 to 5 pass now.
+of one backup ends in a fork.

@@ -8,7 +8,7 @@ import pytest
 from tests.faults.lifetime.checker import check_record, format_violations
 from tests.faults.lifetime.operations import Operations, run_operations
 
-SEEDS = range(*map(int, os.environ.get("PETREL_SEQUENCE_SEEDS", "0:4").split(":")))
+SEEDS = range(*map(int, os.environ.get("PETREL_SEQUENCE_SEEDS", "0:8").split(":")))
 STEP_NAMES = 2 * ["roll_back", "restore", "rotate", "retract", "change_nodes"] + ["copy", "back_up"]
 SETTINGS = {"round.period_seconds": 1, "round.window_seconds": 1}
 

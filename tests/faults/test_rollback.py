@@ -127,9 +127,17 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
     assert privacy.cumulative_rho == pytest.approx(expected_rho)
 
 
+def test_empty_round_gives_up_its_number_as_soon_as_the_fork_is_known(rollback):
+    receipt = create_client(rollback.shells[4]).upload_predictions(create_predictions(99))
+    assert receipt.round > rollback.lost[5].round + 1
+    assert rollback.cluster.operator.get_round(3).state == "abandoned"
+
+
 def test_upload_presents_the_lost_version_and_still_counts(rollback):
     network, operator = rollback.network, rollback.cluster.operator
     client = create_client(rollback.shells[4])
+    # Without a receipt, the open round would give up its number.
+    assert create_client(rollback.shells[1]).upload_predictions(create_predictions(98)).round == 3
     receipt = client.upload_predictions(create_predictions(99))
     assert operator.get_status().fork.manifest.version == 4
 

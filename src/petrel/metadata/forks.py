@@ -15,7 +15,14 @@ from petrel.metadata import high_water_marks, records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.high_water_marks import find_lost_history
 from petrel.metadata.publication import get_latest_teacher, get_latest_version
-from petrel.metadata.rounds import RoundRule, get_settings, list_rounds, open_round
+from petrel.metadata.records import Round
+from petrel.metadata.rounds import (
+    RoundRule,
+    get_newest_round,
+    get_settings,
+    list_rounds,
+    open_round,
+)
 from petrel.protocol.accounting import get_version_rho
 from petrel.protocol.admin_messages import (
     Fork,
@@ -59,6 +66,23 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
         transaction.put(records.FORK, "", merged)
         _record_report(transaction, fork)
     return False
+
+
+def record_lost_version(transaction: Transaction, fork: Fork, rule: RoundRule) -> bool:
+    """Like `record_evidence`. An open round without receipts also gives up its number.
+
+    The lost history may have issued receipts under that number.
+    """
+    is_acknowledged = record_evidence(transaction, fork)
+    recorded, round_ = transaction.get(records.FORK), get_newest_round(transaction.snapshot)
+    assert fork.manifest is not None
+    if not (is_acknowledged or (recorded and recorded.manifest)):
+        transaction.require_unchanged(records.ROUNDS, round_.number)
+        if not transaction.get_all(records.UPLOADS.select_round(round_.number)):
+            last_round = max(round_.number, fork.manifest.round)
+            number = high_water_marks.skip_numbers(last_round, fork.detected_at) + 1
+            _abandon_round(transaction, round_, number, rule, fork.detected_at)
+    return is_acknowledged
 
 
 def record_unconfirmed_evidence(transaction: Transaction, fork: Fork) -> None:
@@ -203,14 +227,8 @@ def acknowledge_fork(
         # A round with receipts keeps its number, because they must count, unless its keys may
         # have leaked.
         has_receipts = transaction.get_all(records.UPLOADS.select_round(round_.number))
-        if round_.is_finished or (has_receipts and not fork.lost_key):
-            continue
-        abandoned = round_.change_state("abandoned", closed_at=round_.closed_at or now)
-        transaction.put(records.ROUNDS, round_.number, abandoned)
-        transaction.delete_all(records.ATTEMPTS.select_round(round_.number))
-        if round_.is_open:
-            transaction.require_unchanged(records.SETTINGS)
-            open_round(transaction, lost.last_round + 1, get_settings(snapshot), rule, now)
+        if not round_.is_finished and (fork.lost_key or not has_receipts):
+            _abandon_round(transaction, round_, lost.last_round + 1, rule, now)
     details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}
     if fork.lost_key and generation:
         details["public_key"] = generation.signing_key.public_key
@@ -237,6 +255,18 @@ def dismiss_fork(transaction: Transaction, actor: str, now: datetime) -> None:
 def get_name(lost: LostHistory) -> str:
     """Return the name of its record in LOST_HISTORIES."""
     return f"{lost.first_version}-{lost.last_version}"
+
+
+def _abandon_round(
+    transaction: Transaction, round_: Round, next_number: int, rule: RoundRule, now: datetime
+) -> None:
+    """If the round was open, the round `next_number` opens."""
+    abandoned = round_.change_state("abandoned", closed_at=round_.closed_at or now)
+    transaction.put(records.ROUNDS, round_.number, abandoned)
+    transaction.delete_all(records.ATTEMPTS.select_round(round_.number))
+    if round_.is_open:
+        transaction.require_unchanged(records.SETTINGS)
+        open_round(transaction, next_number, get_settings(transaction.snapshot), rule, now)
 
 
 def _replace_lost_key(

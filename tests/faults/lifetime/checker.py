@@ -95,16 +95,15 @@ def check_version_numbers(evidence: Evidence):
 def check_round_numbers(evidence: Evidence):
     """A site has one receipt in a round, and an upload has one receipt.
 
-    Only the rounds that a rollback reopens, or opens before its detection, can have a second.
+    The exception is a round that a rollback reopens and that has a receipt at the detection.
     """
-    reopened_rounds = set()
+    reopened_rounds = {r.round for r in filter(evidence.precedes_detection, evidence.receipts)}
     for recovery in evidence.record.recoveries:
         if not recovery.is_restore:
-            earlier = (r for r in evidence.receipts if get_signing_time(r) <= recovery.copied_at)
-            last_round = max((receipt.round for receipt in earlier), default=0)
-            reopened_rounds |= {last_round, last_round + 1}
-    for receipt in filter(evidence.precedes_detection, evidence.receipts):
-        reopened_rounds |= {receipt.round, receipt.round + 1}
+            earlier = [
+                r for r in evidence.receipts if get_signing_time(r) <= recovery.copy_ended_at
+            ]
+            reopened_rounds.add(max(earlier, key=get_signing_time).round)
     for (site, number), count in Counter((r.site, r.round) for r in evidence.receipts).items():
         if count > 1 and number not in reopened_rounds:
             yield Violation("P2", "two_receipts_in_round", f"{site} in round {number}")

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
 
+from petrel.client.errors import HistoryForkError
 from petrel.protocol.node_messages import EndpointList
 from petrel.server.config import read_secrets
 from tests.admin.operator_support import run_command, run_json_command, wait_until
@@ -20,13 +21,14 @@ SETTINGS = {"storage.kept_state_count": 1000}
 POISONING_INDICES = (0, 1)
 
 
-@dataclass(frozen=True)
+@dataclass
 class Copy:
     """A backup, or the data directories of `node_indices`. It was begun at `time`."""
 
     time: float
     path: Path
     node_indices: tuple[int, ...]
+    end_time: float = float("inf")
 
 
 @contextmanager
@@ -127,6 +129,7 @@ class Operations:
     def create_backup(self) -> Copy:
         backup = self._begin_copy()
         self.run_command("backup", "create", backup.path)
+        backup.end_time = time.time()
         self.wait_for_rounds()
         return backup
 
@@ -135,6 +138,7 @@ class Operations:
         print(time.strftime("%X"), "copy of the disks", self.node_indices)
         copy = self._begin_copy()
         self._stop_nodes()
+        copy.end_time = time.time()
         for index in self.node_indices:
             source = self.cluster.get_data_directory(index)
             shutil.copytree(source, copy.path / str(index), copy_function=copy_sparse_file)
@@ -163,8 +167,15 @@ class Operations:
             shutil.rmtree(destination, ignore_errors=True)
             shutil.copytree(copy.path / str(index), destination, copy_function=copy_sparse_file)
         self._start_nodes()
-        fork = wait_until(lambda: self.operator.get_status().fork)
-        recovery.detected_at = fork.detected_at.timestamp()
+        wait_until(lambda: self.operator.get_status().fork)
+        # The first answer that proves the commit of the evidence may be a site's.
+        answer_times = [
+            failure.end_time
+            for failure in self.record.failures
+            if failure.end_time > recovery.stopped_at
+            and isinstance(failure.error, HistoryForkError)
+        ]
+        recovery.detected_at = min([time.time(), *answer_times])
         self.run_command("teacher", "acknowledge-fork")
         recovery.resolved_at = time.time()
         self._wait_until_settled(recovery)
@@ -200,7 +211,7 @@ class Operations:
     def _erase_disks(self, copy: Copy, is_restore: bool) -> Recovery:
         self.record.restarts.append((time.time(), time.time() + 1))
         self._stop_nodes()
-        self.record.recoveries.append(Recovery(is_restore, copy.time, time.time()))
+        self.record.recoveries.append(Recovery(is_restore, copy.time, copy.end_time, time.time()))
         for index in self.node_indices:
             shutil.rmtree(self.cluster.get_data_directory(index))
         return self.record.recoveries[-1]

@@ -43,6 +43,7 @@ def recompute_labels(record, uploads, secrets):
         retractions = teacher.manifest.retractions
         if retractions and retractions[-1].last_version == teacher.manifest.parent_version:
             aggregator = copy.deepcopy(snapshots.get(retractions[-1].restored_version, initial))
+            aggregator.round_number = teacher.round  # Even an empty state is then a parent.
         else:
             if teacher.proxy_set.id != proxy_set.id:
                 aggregator.change_proxy_set(

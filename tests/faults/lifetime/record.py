@@ -50,7 +50,7 @@ class Rotation:
 
 @dataclass
 class Recovery:
-    """All disks returned to a copy or a backup that was begun at `copied_at`.
+    """All disks returned to a copy or a backup taken between `copied_at` and `copy_ended_at`.
 
     The lost history ran until `stopped_at`. Only a rollback can publish before `detected_at`.
     The cluster served again at `resolved_at`, and every site had a new version at `settled_at`.
@@ -58,6 +58,7 @@ class Recovery:
 
     is_restore: bool
     copied_at: float
+    copy_ended_at: float
     stopped_at: float
     detected_at: float = float("inf")
     resolved_at: float = float("inf")

@@ -75,7 +75,7 @@ def _create_handlers(services: Services) -> list[object]:
             keyring,
         ),
         SiteReportHandlers(store, services.receipts, services.upload_checker),
-        SeenVersionHandlers(store, archive, services.keys, get_time),
+        SeenVersionHandlers(store, archive, services.keys, rule, get_time),
         TeacherHandlers(store, archive, TeacherReader(services.blobs, services.codes), get_time),
         StatusHandlers(
             config,

@@ -10,9 +10,13 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata.forks import record_endorsed_key, record_evidence, record_unconfirmed_evidence
+from petrel.metadata.forks import (
+    record_endorsed_key,
+    record_lost_version,
+    record_unconfirmed_evidence,
+)
 from petrel.metadata.high_water_marks import find_lost_history
-from petrel.metadata.rounds import get_newest_round
+from petrel.metadata.rounds import RoundRule, get_newest_round
 from petrel.protocol.admin_messages import Fork
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
 from petrel.protocol.messages import Manifest, SeenVersion
@@ -34,6 +38,7 @@ class SeenVersionHandlers:
     store: MetadataStore
     archive: Archive
     keys: ClusterKeys
+    rule: RoundRule
     get_time: Callable[[], datetime]
 
     @route(
@@ -77,7 +82,7 @@ class SeenVersionHandlers:
             )
         if states[signer] == "unused":
             fork = replace(fork, lost_key=signer)
-        if await self.store.run_transaction(record_evidence, fork):
+        if await self.store.run_transaction(record_lost_version, fork, self.rule):
             return SeenVersion(manifest.version, is_lost=True)
         logger.error("history forked", version=manifest.version, reporter=caller.name)
         raise ApiError(
