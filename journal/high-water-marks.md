@@ -84,7 +84,8 @@ starting node of a restored cluster called itself stale until it had read its re
 
 Further seeds found that a round which opened before the detection kept its reused number, although
 it had no receipt yet, so that all eight sites got a second receipt under it. The transaction that
-records the fork now abandons such a round. They also found an error in the checker's oracle, which
+records the fork now abandons such a round. `acknowledge-fork` failed if a site presented a version while
+it ran; it now assesses the fork again. The seeds also found an error in the checker's oracle, which
 took the empty state after a retraction of every version for the absence of a parent.
 
 On commit 2249c7a, seed 0 stalls after a rollback past two rotations, and in seed 1 the second restore

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from petrel import Client, PetrelError
 from petrel.client.backup_directory import BackupDirectory
 from petrel.client.errors import HistoryForkError, ProblemError
+from petrel.client.operator import OperatorClient
 from petrel.metadata import records, restoration
 from petrel.protocol.messages import Manifest, Receipt
 from petrel.protocol.signatures import decode_signed, sign_document
@@ -210,6 +211,26 @@ def test_rotation_after_a_rollback_leaves_an_alert_that_can_be_acknowledged(netw
     manifest = assert_next_round_has_newest_key(network)
     assert manifest.privacy.cumulative_rho > lost.privacy.cumulative_rho
     assert manifest.round > lost.round + 1 and "unconfirmed_fork" not in list_problem_keys(network)
+
+
+def test_acknowledgement_includes_evidence_that_arrives_during_the_command(network, monkeypatch):
+    network.publish_round()
+    copy_disks(network.cluster)
+    rotate_keys(network)
+    network.publish_round()
+    lost = fetch_latest_manifest(network)
+    roll_back_disks(network.cluster)
+    acknowledge_fork = OperatorClient.acknowledge_fork
+
+    def present_and_acknowledge(client, request):
+        with pytest.raises(ProblemError, match="history_forked"):
+            client.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+        return acknowledge_fork(client, request)
+
+    monkeypatch.setattr(OperatorClient, "acknowledge_fork", present_and_acknowledge)
+
+    assert "saw a version 2" in run_operator_command(network, "teacher", "acknowledge-fork")
+    assert_next_round_has_newest_key(network)
 
 
 def test_operator_can_declare_a_rollback_that_no_site_witnesses(network):

@@ -12,6 +12,7 @@ from petrel.cli.operator_support import (
     pass_operator_client,
     yes_option,
 )
+from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ForkAssumptions, ForkReport
 from petrel.protocol.cluster_key import KEY_FILE
@@ -65,13 +66,22 @@ def acknowledge_fork(
             "No site has presented a version that the cluster lacks. If the data directories were "
             "restored from copies, add --declare."
         )
-    description = _describe_report(report)
     if is_dry_run:
-        return report, description
-    if needs_confirmation():
-        click.confirm(f"{description}\nResume publication?", abort=True)
-        description = ""
-    lost = recoveries.acknowledge_fork(cluster_path, client, report, assumptions)
+        return report, _describe_report(report)
+    while True:
+        description = _describe_report(report)
+        if needs_confirmation():
+            click.confirm(f"{description}\nResume publication?", abort=True)
+            description = ""
+        try:
+            lost = recoveries.acknowledge_fork(cluster_path, client, report, assumptions)
+            break
+        except ProblemError:
+            # A site can present a later version meanwhile.
+            newer_report = client.assess_fork(assumptions)
+            if newer_report is None or newer_report.fork == report.fork:
+                raise
+            report = newer_report
     result = f"Acknowledged. Publication resumes after version {lost.last_version}."
     return lost, f"{description}\n{result}".strip()
 
