@@ -97,6 +97,10 @@ A prototype lowered a cell's quorum to twice the *likely* number of faulty sites
 
 On the sparse populations without abstentions it fell only from 20.9 / 56 to 20.2 / 54, and the goal was 17. A prototype attributed half of that gap to the estimator, since a minority that recognizes a positive looks like colluders. A base gain of 0.5 or 1 changed nothing beyond the noise. A window with 25% below the label gained 1.3, and strengthens attacks.
 
+## Privacy
+
+The passes and their sensitivities are unchanged, and so is epsilon. The readers of a missed upload reach an R² of 0.05, 0.03 and 0.08 at 40, 200 and 600 sites, against 0.07, 0.03 and 0.00 under version 3; the last standard error is 0.06. The worst single site at 600 rose from 0.25 to 0.7, and the cause was not isolated. On synthetic converged sites, where the gain is highest, a regression on the features reaches 0.07, 0.05 and 0.02, over 16 seeds each.
+
 ## What failed
 
 | Idea | Result |
