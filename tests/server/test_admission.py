@@ -9,15 +9,17 @@ from unittest.mock import Mock
 
 import pytest
 
+from petrel.server.listener.connection import CONNECTION_SECONDS, PublicConnection
 from petrel.server.listener.cpu_accounts import (
     ALLOWANCE_SECONDS,
+    FREE_HANDSHAKE_COUNT,
     MIN_WAIT_SECONDS,
     QUANTUM_SECONDS,
     REQUEST_SECONDS,
     CpuScheduler,
 )
 from petrel.server.listener.pools import FairPool
-from petrel.server.listener.registry import ConnectionRegistry
+from petrel.server.listener.registry import ANONYMOUS, ConnectionRegistry
 
 
 @dataclass(eq=False)
@@ -111,3 +113,16 @@ def test_every_site_may_have_two_handshakes_in_progress(site_count, expected_lim
     assert not any(connection.abort.called for connection in connections)
     registry.add_connection(connections[-1])
     assert [c for c in connections if c.abort.called] == connections[:1]
+
+
+def test_token_releases_the_charges_of_a_bounded_number_of_handshakes(monkeypatch):
+    monkeypatch.setattr("petrel.server.listener.connection.spawn_task", lambda call: call.close())
+    monkeypatch.setattr("petrel.server.listener.token_bucket.time", Mock(monotonic=lambda: 0))
+    registry = ConnectionRegistry(CpuScheduler(lambda: False), lambda: 0)
+    initial_seconds = registry.handshake_time.get_level()
+    for client in [ANONYMOUS, *["repeating"] * (FREE_HANDSHAKE_COUNT + 2), *map(str, range(2000))]:
+        connection = PublicConnection(registry, Mock(), 0, Mock(), Mock(), b"")
+        connection.start_handshake()
+        connection.assign_client(client)
+    charged_seconds = initial_seconds - registry.handshake_time.get_level()
+    assert charged_seconds == pytest.approx(3 * CONNECTION_SECONDS)

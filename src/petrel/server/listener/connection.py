@@ -88,6 +88,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         self._remaining_body_bytes: float = 0
         """Infinite for a chunked body, whose end only the parser knows."""
         self._byte_credit_seconds = 0.0
+        self._handshake_seconds = 0.0
         self._chunked_read_size = SMALL_READ_BYTES
         self._replenishment: asyncio.Task[None] | None = None
         self._is_parser_paused = False
@@ -103,7 +104,7 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def start_handshake(self) -> None:
         self._registry.add_connection(self)
-        self._registry.handshake_time.charge(CONNECTION_SECONDS)
+        self._charge_handshake(CONNECTION_SECONDS)
         spawn_task(self._create_transport())
 
     def abort(self) -> None:
@@ -124,6 +125,10 @@ class PublicConnection(asyncio.BufferedProtocol):
     def assign_client(self, client: str) -> None:
         self.client = client
         self._registry.assign_client(self, client)
+        # Thousands of honest sites would otherwise exhaust the budget, and delay each other.
+        is_charged = client != ANONYMOUS and self._handshake_seconds > 0
+        if is_charged and self.get_account().consume_free_handshake():
+            self._charge_handshake(-self._handshake_seconds)
 
     def accept_body(self, is_stored: bool) -> None:
         """The bytes of a body that `is_stored` are bounded by the attempt budget, not as CPU."""
@@ -186,7 +191,7 @@ class PublicConnection(asyncio.BufferedProtocol):
         if self._tls is not None and state is not State.DISCARD:
             self._process_input(self._tls.decrypt_input(_read_buffer[:byte_count]))
         if self.request_count == 0 and state is not State.DISCARD:
-            self._registry.handshake_time.charge(time.thread_time() - started_at)
+            self._charge_handshake(time.thread_time() - started_at)
         elif self._state is not State.HOLD or state is State.BODY:
             # Otherwise the client may not be known yet. `_resume_input` charges the held bytes.
             is_head = state is State.HEAD
@@ -200,6 +205,10 @@ class PublicConnection(asyncio.BufferedProtocol):
     @property
     def _is_reading_chunks(self) -> bool:
         return self._state is State.BODY and self._remaining_body_bytes == math.inf
+
+    def _charge_handshake(self, cpu_seconds: float) -> None:
+        self._registry.handshake_time.charge(cpu_seconds)
+        self._handshake_seconds += cpu_seconds
 
     def _charge_read(self, byte_count: int, started_at: float, fixed_seconds: float) -> CpuAccount:
         # The cap keeps a garbage collection during this read from overdrawing the account.

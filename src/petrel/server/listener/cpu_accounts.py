@@ -18,6 +18,8 @@ SENT_BYTE_SECONDS = 1e-9
 
 ALLOWANCE_SECONDS = 50 * REQUEST_SECONDS
 ALLOWANCE_REFILL_PER_SECOND = REQUEST_SECONDS
+FREE_HANDSHAKE_COUNT = 16
+FREE_HANDSHAKES_PER_SECOND = 0.05
 SHARED_CPU_FRACTION = 0.1
 # This fraction applies while many clients have a deficit and the event loop is busy.
 CONTENDED_CPU_FRACTION = 0.01
@@ -35,6 +37,7 @@ class CpuAccount:
         self._scheduler = scheduler
         self._free_response_bytes = free_response_bytes
         self._balance = TokenBucket(ALLOWANCE_SECONDS, ALLOWANCE_REFILL_PER_SECOND)
+        self._free_handshakes = TokenBucket(FREE_HANDSHAKE_COUNT, FREE_HANDSHAKES_PER_SECOND)
         self._lock = asyncio.Lock()
 
     @property
@@ -43,6 +46,12 @@ class CpuAccount:
 
     def charge(self, cpu_seconds: float) -> None:
         self._balance.charge(cpu_seconds)
+
+    def consume_free_handshake(self) -> bool:
+        """Return whether one was left. A token must not buy an unlimited rate of handshakes."""
+        if is_left := self._free_handshakes.get_level() >= 1:
+            self._free_handshakes.charge(1)
+        return is_left
 
     async def acquire(self, cpu_seconds: float) -> None:
         """Wait until the deficit is replenished, then charge `cpu_seconds`."""

@@ -10,7 +10,7 @@ from petrel.server.listener.token_bucket import TokenBucket
 
 ANONYMOUS = ""
 
-# Handshakes get this much of a busy event loop.
+# Handshakes that lead to no valid token get this much of a busy event loop.
 HANDSHAKE_CPU_FRACTION = 0.15
 # Sites wait behind a flood of new connections, so a short one is served, not queued.
 HANDSHAKE_BURST_SECONDS = 1.5
