@@ -72,8 +72,6 @@ class EtcdOptions:
             "strict-reconfig-check": "false",
             "snapshot-count": 10_000,
             "max-wals": 2,
-            # The log makes a write durable. Each database commit costs every member two more syncs.
-            "backend-batch-interval": "1s",
             # A nested transaction gets this less the size of its batch, and needs 128.
             "max-txn-ops": 256,
             "quota-backend-bytes": quota.BACKEND_QUOTA_BYTES,
