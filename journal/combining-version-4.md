@@ -87,7 +87,7 @@ Keeping each site's scale shows no gain here. It stays for its gain on calibrate
 
 Distilling sites differ from the teacher by only e times what they know, so the teacher learns at e times the gain. That signal is below one round's sampling noise: a prototype's autocorrelation test found nothing, and its step that was triggered by drift was triggered by attackers too. Its longer step after enrolments needed state, and ignored sites that merely gain data.
 
-So the gain is as high as its noise allows, whatever the votes do. The price is the patch. Converged sites with a training noise of 0.3 logits change 45% of the cells in each round, and the teacher's AUROC is 0.001 below the median's. The load generator's distilling sites deviate by 1 logit, and their patch fell from 3.15 to 2.8 MB. Faulty sites cannot cause a move of the finding or a cell's outlier step. By scattering their votes they can lengthen the longest move of a round by up to 55%.
+So the gain is as high as its noise allows, whatever the votes do. The price is the patch. Converged sites with a training noise of 0.3 logits change 45% of the cells in each round, and the teacher's AUROC is 0.001 below the median's. The load generator's distilling sites deviate by 1 logit, and their patch fell from 3.15 to 2.7 MB. Faulty sites cannot cause a move of the finding or a cell's outlier step. By scattering their votes they can lengthen the longest move of a round by up to 55%.
 
 Porting the guarantee's tests to 4-bit votes and to the new steps found two violations. A step above 2.3 carried a noiseless label past two widths. With deceived weights, a step of 2.4 left up to 7.6% of the cells at their quorum beyond four widths, because a small total weight magnifies the noise. Each cell now limits its own step, which leaves under 0.1%.
 
@@ -119,4 +119,4 @@ The passes and their sensitivities are unchanged, and so is epsilon. The readers
 - **Different backbones at e = 0.01** take the level to 0.4 to 0.7.
 - **Sites that memorize the labels** accumulate the noise of a high gain, which costs 0.004 in AUROC.
 - **A patient attack on 8 images** escapes the scan, and moves them 1.7 times as far as it moves a median, because 4-bit rounding widens the window.
-- **The code grew** by about 350 lines. Nearly every older step still showed a gain.
+- **The code grew** by about 350 lines, and its CPU time by about a tenth, or 0.4 core-seconds per round of 600 sites. Nearly every older step still showed a gain.
