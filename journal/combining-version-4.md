@@ -116,6 +116,7 @@ The passes and their sensitivities are unchanged, and so is epsilon. The readers
 ## What is left
 
 - **AUROC with partial features** is 0.003 below the better baseline at e = 0.5, and 0.009 below at e = 0.05; it falls further at e = 0.01. The baselines keep their ranking by letting the logits' deviation fall to 0.2, which noise and 8-bit codes cannot resolve, and their log loss is worse. Without any sharpening the gap is still 0.005, and the log loss is worse than the median's.
+- **A quiet level attack** stays inside the biweight's range. A model that did not write the rule took the level to 0.68 and 1.56 with offsets of about 0.15 logits; the median's worst is 0.42 and 6. It found no error in the privacy bounds, and at most 0.3% of the attacked cells beyond four widths.
 - **Different backbones at e = 0.01** take the level to 0.4 to 0.7.
 - **Sites that memorize the labels** accumulate the noise of a high gain, which costs 0.004 in AUROC.
 - **A patient attack on 8 images** escapes the scan, and moves them 1.7 times as far as it moves a median, because 4-bit rounding widens the window.
