@@ -9,7 +9,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from petrel.client.errors import HistoryForkError
+from petrel.client.errors import HistoryForkError, ProblemError
+from petrel.protocol.backups import BackupIndex
 from petrel.server.config import read_secrets
 from petrel.simulation.local_cluster import ClusterStartError
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
@@ -114,6 +115,25 @@ def test_backup_is_incremental_and_holds_no_secret_or_receipt_in_plaintext(netwo
         private = [secrets.cluster_secret, secrets.signing_key, client.get_receipt(1).sha256]
     for text in private:
         assert text.encode() not in content and bytes.fromhex(text) not in content
+
+
+def test_file_that_a_later_round_supersedes_is_skipped_without_retries(tmp_path):
+    """Retries would let further rounds supersede the files of the next index too, without end."""
+    with start_small_network(tmp_path, 1) as network:
+        for _ in range(2):
+            network.publish_round()
+        wait_until(lambda: network.operator.get_round(1).enrolled_count is None)
+        transport = network.operator.transport
+        index = transport.send_request("POST", "/v1/backup").decode(BackupIndex)
+        [page_name] = [name for name in index.files if name.startswith("index-")]
+        network.publish_round()
+        page_path = network.cluster.get_data_directory(0) / "blobs" / page_name
+        wait_until(lambda: not page_path.exists())
+
+        with pytest.raises(ProblemError) as caught:
+            transport.send_request("GET", f"/v1/backup/files/{page_name}", retry_seconds=0)
+
+        assert caught.value.status == 404 and not caught.value.is_retryable
 
 
 def flip_bit(path):

@@ -11,7 +11,7 @@ from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.restoration import BACKUP_PURPOSE, export_metadata
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.backups import BackupCompletion, BackupIndex, FileName
-from petrel.protocol.errors import NotFoundError
+from petrel.protocol.errors import NotFoundError, UnavailableError
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
@@ -70,6 +70,14 @@ class BackupHandlers:
         """One of those files. Its name has its SHA-256, so only a committed file can be named."""
         if (blob := parse_blob_name(name)) is None:
             raise NotFoundError(f"no file is named {name}")
-        size, read_block = await self.blobs.ensure_blob(blob), partial(self.blobs.read_block, blob)
+        try:
+            size = await self.blobs.ensure_blob(blob)
+        except UnavailableError:
+            # A client that retried would fall further behind the rounds with each index.
+            snapshot = await self.store.read_snapshot()
+            if blob in await self.reconciler.list_referenced_blobs(snapshot):
+                raise
+            raise NotFoundError(f"{name} is not in the current backup index") from None
+        read_block = partial(self.blobs.read_block, blob)
         timeout_seconds = get_limits(self.store.snapshot).idle_timeout_seconds
         return await send_file(request, size, blob.sha256, read_block, timeout_seconds)
