@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import subprocess
 from contextlib import ExitStack, suppress
 
 import msgspec
@@ -12,7 +13,7 @@ from petrel import Client
 from petrel.client.errors import HistoryForkError
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
-from petrel.protocol.credentials import read_credentials
+from petrel.protocol.credentials import read_credentials, write_credentials
 from petrel.protocol.errors import PetrelError
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
@@ -23,6 +24,7 @@ from tests.faults.local_run import run_scenario
 from tests.faults.node_changes import register_node, run_command, start_command
 from tests.faults.testbed.network import drop_packets
 from tests.faults.testbed.node import kill_nodes
+from tests.shell_blocks import list_shell_blocks
 
 pytestmark = pytest.mark.isolated
 
@@ -161,10 +163,19 @@ def test_client_that_knows_the_new_nodes_gets_nothing_from_the_branch(tmp_path):
             with Transport(get_site_credentials(run), retry_seconds=1, state=state) as transport:
                 return json.loads(transport.send_request("GET", "/v1/teachers/latest").body)
 
+        def read_with_curl():
+            script = list_shell_blocks("http-api.md")[0] + 'api "$URL/v1/teachers/latest"'
+            command = ["sh", "-eu", "-c", script]
+            result = subprocess.run(command, cwd=tmp_path, capture_output=True, check=False)
+            return json.loads(result.stdout)
+
         [old_node], new_nodes = await grow_cluster(run)
+        write_credentials(tmp_path / "site.toml", get_site_credentials(run))
         version = (await asyncio.to_thread(read_latest_teacher))["version"]
+        assert (await asyncio.to_thread(read_with_curl))["version"] >= version
         kill_nodes(new_nodes)
         await start_branch(run, [old_node])
+        assert (await asyncio.to_thread(read_with_curl)).get("code") == "stale_node"
         with pytest.raises(PetrelError, match="stale_node"):
             await asyncio.to_thread(read_latest_teacher)
         for method, path in (("PUT", "/v1/rounds/2/upload"), ("GET", "/v1/teachers/1/codes")):
