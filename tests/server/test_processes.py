@@ -1,12 +1,16 @@
 """Channels, and real worker processes that are killed, stopped or orphaned."""
 
 import asyncio
+import gc
 import os
 import signal
 import socket
 import subprocess
 import sys
 import time
+from contextlib import suppress
+from itertools import chain
+from pathlib import Path
 
 import psutil
 import pytest
@@ -26,16 +30,13 @@ class Service:
         self.events = []
         self.cancelled = asyncio.Event()
 
-    def record_event(self, event):
+    async def record_event(self, event):
         self.events.append(event)
-
-    async def list_events(self):
-        return self.events
 
     async def echo_value(self, value):
         return value
 
-    async def raise_error(self, name):
+    async def raise_error(self, name, *_):
         raise {"conflict": ConflictError, "defect": KeyError}[name]("detail")
 
     async def wait_forever(self):
@@ -55,9 +56,8 @@ async def channels():
 
 async def test_large_and_small_messages_keep_their_order(channels):
     events = [os.urandom(size) for size in (3, 5_000_000, 0, 300_000, 1)]
-    for event in events:
-        channels[0].notify(Service.record_event, memoryview(event))
-    assert await channels[0].call(Service.list_events) == events
+    await asyncio.gather(*(channels[0].call(Service.record_event, memoryview(e)) for e in events))
+    assert channels[1].service.events == events
 
 
 async def test_descriptors_reach_their_own_messages(channels):
@@ -92,6 +92,35 @@ async def test_close_fails_calls_and_cancels_handlers(channels):
     with pytest.raises(WorkerLostError):
         await call
     assert channels[1].service.cancelled.is_set()
+
+
+async def test_call_fails_if_its_own_message_is_the_first_to_find_the_other_side_closed(channels):
+    channels[1].close()
+    with pytest.raises(WorkerLostError):
+        async with asyncio.timeout(5):
+            await channels[0].call(Service.echo_value, 1)
+
+
+@pytest.fixture
+def disabled_collector():
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_failed_call_closes_its_descriptors_without_a_garbage_collection(
+    channels, disabled_collector, is_lost
+):
+    client, accepted = socket.socketpair()
+    client.setblocking(False)
+    loop = asyncio.get_running_loop()
+    if is_lost:
+        loop.call_soon(channels[1].close)
+    with suppress(ApiError):
+        await channels[0].call(Service.raise_error, "conflict", Descriptor(accepted.detach()))
+    with client:
+        assert await asyncio.wait_for(loop.sock_recv(client, 1), 5) == b""
 
 
 @pytest.fixture
@@ -154,6 +183,20 @@ async def test_worker_that_dies_stops_or_hangs_costs_a_retry(pool, tmp_path, sig
     process_id = await asyncio.wait_for(pool.run_task(fail_once, marker_path, signal_number), 20)
     assert process_id not in (int(marker_path.read_text()), os.getpid())
     wait_for_exit(int(marker_path.read_text()))
+
+
+async def test_failed_task_leaves_no_shared_memory_in_its_worker(
+    disabled_collector, pool, launcher
+):
+    def list_links():
+        paths = (Path(f"/proc/{worker.pid}/fd").iterdir() for worker in launcher.process.children())
+        return [os.path.realpath(path) for path in chain.from_iterable(paths)]
+
+    with pytest.raises(ApiError, match="short read"):
+        await pool.run_task(SharedMemory.read_parts, SharedMemory(), [(0, bytearray(1))])
+    async with asyncio.timeout(3):
+        while any("memfd:petrel" in link for link in list_links()):
+            await asyncio.sleep(0.01)
 
 
 async def test_task_that_is_slower_than_the_first_timeout_finishes(pool):

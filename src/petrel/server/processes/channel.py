@@ -15,7 +15,7 @@ import struct
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import Any, TypeVar, TypeVarTuple
+from typing import Any, TypeVar, TypeVarTuple, cast
 
 import structlog
 
@@ -83,20 +83,17 @@ class Channel:
 
         Raises WorkerLostError or the method's ApiError. Any other error becomes `internal_error`.
         """
-        if self.is_closed:
-            raise WorkerLostError("a worker process of the node has ended")
         call_id = next(self._call_ids)
         self._send_message(Channel._start_handler, call_id, method, args)
-        reply: asyncio.Future[Result] = self._replies.setdefault(call_id, asyncio.Future())
+        if self.is_closed:  # A failed send also closes the channel.
+            raise WorkerLostError("a worker process of the node has ended")
+        # A local name for the future would form a cycle with its error, and keep `args` alive.
+        self._replies[call_id] = asyncio.Future()
         try:
-            return await reply
+            return cast(Result, await self._replies[call_id])
         finally:
             if self._replies.pop(call_id).cancelled():
                 self._send_message(Channel._cancel_handler, call_id)
-
-    def notify(self, method: Callable[[Any, *Arguments], None], *args: *Arguments) -> None:
-        """Run `method(service, *args)` on the other side, unless that process has ended."""
-        self._send_message(Channel._run_notification, method, args)
 
     async def wait_until_closed(self) -> None:
         await self._closed.wait()
@@ -116,25 +113,24 @@ class Channel:
             if not reply.done():
                 reply.set_exception(WorkerLostError("a worker process of the node has ended"))
 
-    def _run_notification(self, method: Callable[..., None], args: tuple[Any, ...]) -> None:
-        method(self.service, *args)
-
     def _start_handler(
         self, call_id: int, method: Callable[..., Awaitable[Any]], args: tuple[Any, ...]
     ) -> None:
         async def answer_call() -> None:
+            """It keeps no error, whose traceback would keep the descriptors of `args` open."""
             try:
                 result = await method(self.service, *args)
                 self._send_message(Channel._set_reply, call_id, result, None)
                 return
             except ApiError as error:
-                failure = error
+                failure = ErrorRecord.from_error(error)
             except (asyncio.CancelledError, MemoryError) as error:
-                failure = UnavailableError(f"a call to a process ended with {type(error).__name__}")
+                detail = f"a call to a process ended with {type(error).__name__}"
+                failure = ErrorRecord.from_error(UnavailableError(detail))
             except Exception:
                 logger.exception("process call failed")
-                failure = ApiError(ErrorCode.INTERNAL_ERROR, "a process of the node failed")
-            self._send_message(Channel._set_reply, call_id, None, ErrorRecord.from_error(failure))
+                failure = ErrorRecord(ErrorCode.INTERNAL_ERROR, "a process of the node failed")
+            self._send_message(Channel._set_reply, call_id, None, failure)
 
         self._handlers[call_id] = spawn_task(answer_call())
         self._handlers[call_id].add_done_callback(lambda _: self._handlers.pop(call_id))

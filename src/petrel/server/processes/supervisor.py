@@ -26,7 +26,7 @@ class WorkerProcess:
     """`create_service` is pickled, and called in each new process with its channel to the node.
 
     `node_service` answers the worker's calls. `on_start` runs before any caller gets the channel of
-    a new process, and `on_exit` once that process can no longer act. `name` has at most 8 bytes.
+    a new process. `name` has at most 8 bytes.
     """
 
     def __init__(
@@ -36,7 +36,6 @@ class WorkerProcess:
         create_service: Callable[[Channel], object],
         node_service: object = None,
         on_start: Callable[[Channel], Awaitable[None]] | None = None,
-        on_exit: Callable[[Channel], None] | None = None,
     ) -> None:
         self.channel: Channel | None = None
         """That of the running process, if there is one."""
@@ -45,7 +44,6 @@ class WorkerProcess:
         self._create_service = create_service
         self._node_service = node_service
         self._on_start = on_start
-        self._on_exit = on_exit
         self._process_id: int | None = None
         self._has_started = asyncio.Event()
 
@@ -92,11 +90,9 @@ class WorkerProcess:
         except ApiError as error:
             return error.detail
         finally:
+            channel.close()  # The kill opens a file in /proc, and may need this descriptor.
             self.kill_process()
             self._process_id = None
-            channel.close()
-            if self._on_exit:
-                self._on_exit(channel)
 
     async def _start_service(self, channel: Channel) -> None:
         self._process_id = await channel.call(_create_service, self._create_service)
