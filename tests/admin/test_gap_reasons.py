@@ -1,8 +1,10 @@
 from collections import Counter
 from types import SimpleNamespace
 
+from petrel.protocol.proxy_set import join_image_ids
 from petrel.protocol.settings import Settings
 from petrel.server.http.operator.reports import _describe_finding
+from tests.admin.small_network import NAMES, SHAPE, start_small_network
 
 
 def test_weak_votes_do_not_hide_that_too_few_sites_passed_screening():
@@ -13,3 +15,31 @@ def test_weak_votes_do_not_hide_that_too_few_sites_passed_screening():
     assert (report.roster_size, report.gap_reason) == (30, "screening")
     assert report.gap_detail.startswith("The quorum is 30; eligible sites: 17.")
     assert "`petrel site categories`" in report.gap_remedy
+
+
+def test_suspensions_earlier_proxy_sets_and_retractions_are_named_as_causes(tmp_path):
+    with start_small_network(tmp_path, 1, {"round.min_uploads": 3}) as network:
+        operator = network.operator
+
+        def list_gap_keys():
+            problems = operator.get_status().problems
+            return {p.key for p in problems if p.key.startswith(("withheld", "partial"))}
+
+        operator.suspend_sites(NAMES[:5])
+        network.upload_round(range(7))
+        report = operator.get_round(1)
+        assert (report.suspended_upload_count, report.awaits_screening) == (5, False)
+        image_ids = [f"image-{index:07d}" for index in range(SHAPE[0] + 50)]
+        findings = ["finding-00", "finding-01", "added"]
+        operator.update_proxy_set(
+            operator.prepare_proxy_set_update(join_image_ids(image_ids), findings)
+        )
+        network.publish_round([7])
+        assert list_gap_keys() == {"withheld:suspensions"}
+
+        operator.resume_sites(NAMES[:5])
+        network.publish_round()
+        assert list_gap_keys() == {"withheld:proxy_set", "partial:proxy_set"}
+
+        operator.retract_teachers(2, "test")
+        assert list_gap_keys() == {"withheld:retraction"}

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from petrel.protocol.admin_messages import Fork, LimitedGroupReport, SiteDetails
-from petrel.protocol.history_messages import TeacherAlert
+from petrel.protocol.history_messages import CategorySpan, TeacherAlert
+from petrel.storage.disk_forecast import DiskForecast
 from tests.admin.operator_support import wait_until
 from tests.dashboard.mock_cluster import FINDINGS, HOUR, NOW, MockCluster
 from tests.dashboard.pages import (
@@ -210,3 +211,74 @@ def test_1000_sites_are_listed_in_parts_and_all_are_searchable(page):
     expect(page.locator("#sites tbody tr")).to_have_count(108)
     page.get_by_label("Find any site").fill("999")
     expect(page.locator("#sites tbody tr")).to_have_text([re.compile("site-999.*Missing")])
+
+
+def test_table_and_round_use_the_figures_that_the_problems_use(page, cluster):
+    cluster.withhold_finding(4, "uploads", "The quorum is 6.", "")
+    cluster.status.findings[4] = replace(cluster.status.findings[4], quorum=6)
+    cluster.update_round(suspended_upload_count=2)
+    cluster.open_dashboard(page)
+    expect(get_row(page, "findings", "Hernia")).to_contain_text("12 (needs 6)")
+    expect(page.locator("#round")).to_contain_text("It needs 1 more upload to close")
+
+
+@pytest.mark.parametrize("has_missed", [False, True])
+def test_ignored_site_reads_as_in_its_history(page, cluster, has_missed):
+    spans = [
+        CategorySpan(finding, "constant", "ignored", since_round, NOW)
+        for finding, since_round in zip(FINDINGS, [3, 20], strict=False)
+    ]
+    cluster.site_histories["site-011"].spans.extend(spans)
+    row = ["no_upload"] * 6 if has_missed else ["constant"] * 2 + ["eligible"] * 4
+    cluster.categories["site-011"] = row
+    cluster.open_dashboard(page)
+    expect(page.locator("#site-filter")).to_contain_text("Ignored or suspended (1)")
+    expect(get_row(page, "sites", "site-011").locator(".remark")).to_have_text(
+        [re.compile("since round 3Atelectasis"), re.compile("since round 20Cardiomegaly")]
+    )
+
+
+def test_round_before_its_window_shows_the_deadline_and_the_last_rounds_absentees(page, cluster):
+    cluster.update_round(upload_count=0, missing_sites=cluster.names, deadline=NOW + HOUR / 2)
+    cluster.update_status(next_round_opens_at=NOW + HOUR / 3)
+    history = cluster.site_histories["site-002"]
+    cluster.site_histories["site-002"] = replace(history, last_upload_round=23)
+    cluster.open_dashboard(page)
+    expect(page.locator("#summary .card").first).to_contain_text(re.compile("Deadline in 30"))
+    expect(page.locator("#round")).to_contain_text("Missing in round 24: 1 site")
+    expect(page.get_by_label("Missing sites")).to_have_text("site-002")
+    expect(page.locator("#sites")).not_to_contain_text("Missing")
+
+
+def test_steady_rise_is_a_trend_and_a_tap_selects_a_version(page, cluster):
+    for index, version in enumerate(cluster.versions):
+        cluster.versions[index] = replace(version, round_seconds=300 * (1 + 0.6 * index / 23))
+    cluster.open_dashboard(page)
+    chart = page.locator('[data-key="round_seconds"]')
+    expect(chart).to_contain_text("worse")
+    touch = {"pointerType": "touch", "clientX": chart.locator(".plot").bounding_box()["x"] + 1}
+    chart.locator(".plot").dispatch_event("pointerdown", touch)
+    page.locator("#trends").dispatch_event("pointerleave", touch)
+    expect(page.locator("#version-label")).to_contain_text("Version 1,")
+
+
+def test_search_ignores_strokes_and_a_command_names_every_site(page, cluster):
+    cluster.sites[:7] = [replace(site, state="suspended") for site in cluster.sites[:7]]
+    cluster.sites.append(SiteDetails("Łódź", 12, "active", None, 1, None))
+    cluster.open_dashboard(page)
+    expect(get_problem(page, "suspended_sites")).to_contain_text(" ".join(cluster.names[:7]))
+    expect(page.locator("#summary")).to_contain_text("9 of 12 uploads")
+    page.get_by_label("Find any site").fill("lodz")
+    expect(get_row(page, "sites", "Łódź")).to_be_visible()
+
+
+def test_disks_that_fill_up_or_are_slow_are_named(page, cluster):
+    forecast = DiskForecast()
+    for hour in range(10):
+        for upload_bytes in (0, 13 * 10**9):
+            forecast.record_space(3600 * hour, (128 - hour) * 10**9 - upload_bytes)
+    cluster.update_node(1, disk_days_left=forecast.estimate_days_left())
+    cluster.update_node(2, has_slow_disk=True)
+    cluster.open_dashboard(page)
+    expect(get_problem(page, "low_disk")).to_contain_text("full in 5.0 days")
+    expect(get_problem(page, "slow_disk")).to_contain_text("Slow disk on node 2")

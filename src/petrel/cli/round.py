@@ -94,6 +94,8 @@ def format_round(report: RoundReport, max_listed_sites: int | None = MAX_LISTED_
     uploads = str(report.upload_count)
     if report.enrolled_count is not None:
         uploads += f" of {report.enrolled_count} sites; at least {report.min_uploads} needed"
+    if report.suspended_upload_count:
+        uploads += f", without the {report.suspended_upload_count} of suspended sites"
     if report.awaits_screening:
         uploads += ", and fewer have passed screening"
     lines = [f"Round {report.round}: {report.state}", f"  Uploads    {uploads}"]

@@ -31,7 +31,7 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
     try:
         status = _wait_for_nodes(client, wait_seconds or 0) or client.get_status()
     except ProblemError as error:
-        if error.code is not ErrorCode.UNAVAILABLE:
+        if error.code not in (ErrorCode.UNAVAILABLE, ErrorCode.INSUFFICIENT_STORAGE):
             raise
         raise click.ClickException(f"{error}\n{_describe_readiness(client)}") from error
     if wait_seconds is not None and not _is_healthy(status):
@@ -39,14 +39,14 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
             f"some nodes are not ready or still have repairs after {wait_seconds} s\n"
             f"{_format_nodes(status.nodes)}"
         )
-    if diverged_nodes := [
-        node.index for node in status.nodes if node.is_diverged or node.branch_directory
-    ]:
+    diverged = [node.index for node in status.nodes if node.is_diverged or node.branch_directory]
+    full = [node.index for node in status.nodes if node.is_disk_full]
+    if diverged or full:
         if click.get_current_context().params["as_json"]:
             print_json(status)
+        cause = "hold commits that the cluster lacks" if diverged else "have a full disk"
         raise click.ClickException(
-            f"nodes {diverged_nodes} hold commits that the cluster lacks\n"
-            f"{_format_nodes_and_problems(status)}"
+            f"nodes {diverged or full} {cause}\n{_format_nodes_and_problems(status)}"
         )
     if status.fork and not click.get_current_context().params["as_json"]:
         raise click.ClickException(f"publication has stopped\n{_format_nodes_and_problems(status)}")

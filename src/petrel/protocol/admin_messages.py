@@ -32,7 +32,9 @@ Reason = Annotated[str, Meta(max_length=200, pattern=r"^[^\x00-\x1f\x7f-\x9f]*$"
 """One line of text, which terminals and logs show."""
 OperatorRole = Literal["operator", "read-only"]
 SiteState = Literal["active", "suspended", "scheduled", "departed", "revoked"]
-GapReason = Literal["roster", "uploads", "screening", "abstentions"]
+GapReason = Literal[
+    "roster", "uploads", "suspensions", "proxy_set", "screening", "abstentions", "retraction"
+]
 
 
 def check_name(name: str) -> None:
@@ -224,6 +226,7 @@ class RoundReport(Struct, frozen=True):
 
     `awaits_screening`: the open round has `min_uploads` receipts, but fewer have passed screening.
     `remedy` is null unless the round is stuck.
+    `suspended_upload_count` is the part of an open round's uploads that counts toward no minimum.
     """
 
     round: int
@@ -240,6 +243,7 @@ class RoundReport(Struct, frozen=True):
     inputs: RoundInputsReport | None = None
     awaits_screening: bool | None = None
     remedy: str | None = None
+    suspended_upload_count: int | None = None
 
 
 class LimitedGroupReport(Struct, frozen=True):
@@ -277,6 +281,7 @@ class NodeReport(Struct, frozen=True):
 
     `is_diverged`: the node holds commits that the cluster lacks, and waits for an operator.
     `branch_directory` has what the node wrote on a disk from before a change of the nodes.
+    `is_disk_full`: only the reserve is free, so the node stores no upload.
     """
 
     index: int
@@ -291,6 +296,10 @@ class NodeReport(Struct, frozen=True):
     release: str | None = None
     is_diverged: bool | None = None
     branch_directory: str | None = None
+    data_directory: str | None = None
+    is_disk_full: bool | None = None
+    disk_days_left: float | None = None
+    has_slow_disk: bool | None = None
 
 
 class Fork(Struct, frozen=True):

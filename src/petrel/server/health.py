@@ -1,5 +1,6 @@
 """Whether a node reaches the quorum and may serve sites, and the status that its peers see."""
 
+import time
 from collections.abc import Awaitable, Callable
 from datetime import datetime
 from pathlib import Path
@@ -27,10 +28,12 @@ from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.restore_loader import load_restore_plan
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.disk import get_usable_bytes
+from petrel.storage.disk_forecast import DiskForecast
 
 PUBLISHING_STATUS_INTERVAL_SECONDS = 0.2
 UPLOADING_STATUS_INTERVAL_SECONDS = 0.5
 IDLE_STATUS_INTERVAL_SECONDS = 2.0
+FULL_DISK_REASON = "The node's disk is full; free space on it, or enlarge it."
 
 
 class NodeHealth:
@@ -62,6 +65,8 @@ class NodeHealth:
         self._quorum_error: str | None = "The node is starting."
         self._has_caught_up = False
         self._usable_bytes = 0
+        self.is_disk_full = False
+        self.disk_forecast = DiskForecast()
 
     @property
     def stored_version(self) -> int:
@@ -78,7 +83,7 @@ class NodeHealth:
     def get_unready_reason(self) -> str | None:
         """Return why sites should use another node, or None if this one is ready."""
         if reason := self._quota.alarm_reason or self._get_outage_reason():
-            return reason
+            return f"{FULL_DISK_REASON} {reason}" if self.is_disk_full else reason
         if not migrations.is_current(self._store.snapshot):
             return "The cluster is migrating its stored data after an upgrade."
         if self._blob_reconciler.stored_version >= get_latest_version(self._store.snapshot):
@@ -108,6 +113,8 @@ class NodeHealth:
     async def measure_disk(self) -> None:
         try:
             self._usable_bytes = await run_on_disk(get_usable_bytes, self._data_path)
+            self.is_disk_full = self._usable_bytes == 0
+            self.disk_forecast.record_space(time.monotonic(), self._usable_bytes)
         except OSError:
             self._usable_bytes = 0
 

@@ -54,6 +54,10 @@ class NodeReporter:
             release=self._release,
             is_diverged=health.is_diverged,
             branch_directory=str(find_branch_directory(self._data_path) or "") or None,
+            data_directory=str(self._data_path),
+            is_disk_full=health.is_disk_full,
+            disk_days_left=health.disk_forecast.estimate_days_left(),
+            has_slow_disk=health.get_status().has_slow_disk,
         )
 
     async def _fetch_report(self, index: int) -> NodeReport:

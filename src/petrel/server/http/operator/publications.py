@@ -94,8 +94,14 @@ class PublicationReader:
         if not categories:
             return Publication(manifest, [], {})
         findings = self._proxy_sets.get_set(round_.proxy_set_number).findings
+        outdated_findings = {
+            name: accepted.findings
+            for name in categories
+            if (accepted := self._proxy_sets.get_accepted_set(name)).number
+            < round_.proxy_set_number
+        }
         described = reports.describe_published_findings(
-            round_, findings, manifest, closure, categories
+            round_, findings, manifest, closure, categories, outdated_findings
         )
         statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
         counts = statistics.is_in_limited_family.sum(axis=0)

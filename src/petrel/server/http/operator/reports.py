@@ -5,7 +5,7 @@ is a category per finding.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -17,6 +17,7 @@ from petrel.metadata.proxy_sets import get_accepted_proxy_set, list_proxy_sets
 from petrel.metadata.records import Closure, Round
 from petrel.metadata.rounds import (
     RoundRule,
+    count_voting_uploads,
     get_enrolled_sites,
     get_min_uploads,
     get_newest_round,
@@ -42,6 +43,10 @@ GAP_REMEDIES: dict[GapReason, str] = {
     "roster": "Enrol more sites with `petrel site add`, or approve more with "
     "`petrel site approve`. A small network can lower `aggregation.min_contributors`.",
     "uploads": "Ask the missing sites to upload; `petrel round show {round}` lists them.",
+    "suspensions": "Resume the suspended sites with `petrel site resume` once their uploads are "
+    "correct.",
+    "proxy_set": "Ask the sites to score the new proxy set, and to run `petrel proxy-set accept`.",
+    "retraction": "Publish the next round; `petrel status` then explains any gap that remains.",
     "abstentions": ROSTER_REMEDY,
     "screening": "`petrel site categories` names the sites that failed; ask them to run "
     f"`petrel report`. {ROSTER_REMEDY}",
@@ -86,11 +91,13 @@ def describe_round(snapshot: Snapshot, round_: Round, rule: RoundRule) -> RoundR
     missing = [name for name, site in sites.items() if name not in uploads and not site.is_revoked]
     min_uploads = get_min_uploads(snapshot, round_, rule)
     is_screened = not round_.is_open or has_screened_uploads(snapshot, round_, min_uploads)
+    voting_count = count_voting_uploads(snapshot, round_.number) if round_.is_open else len(uploads)
     return replace(
         describe_archived_round(round_, len(uploads)),
         enrolled_count=len(sites),
         min_uploads=min_uploads,
-        awaits_screening=len(uploads) >= min_uploads and not is_screened,
+        awaits_screening=voting_count >= min_uploads and not is_screened,
+        suspended_upload_count=len(uploads) - voting_count,
         missing_sites=sorted(missing),
     )
 
@@ -115,18 +122,42 @@ def describe_published_findings(
     manifest: Manifest,
     closure: Closure,
     categories: dict[str, list[str]],
+    outdated_findings: Mapping[str, Collection[str]],
 ) -> list[FindingReport]:
-    """`findings` are the round's. After a retraction, `manifest` may have a later proxy set."""
-    return [
-        _describe_finding(
-            finding,
-            manifest.coverage[manifest.findings.index(finding)],
-            Counter(row[index] for row in categories.values()),
-            closure.fault_budgets[index],
-            round_,
+    """`findings` are the round's. After a retraction, `manifest` may have a later proxy set.
+
+    `outdated_findings` has, for each site on an earlier proxy set, the findings of that set.
+    """
+    reports = []
+    for index, finding in enumerate(findings):
+        counts = Counter(row[index] for row in categories.values())
+        outdated_count = sum(
+            categories[name][index] in (COUNTED_CATEGORIES if finding in known else [ABSTAINED])
+            for name, known in outdated_findings.items()
         )
-        for index, finding in enumerate(findings)
-    ]
+        coverage = manifest.coverage[manifest.findings.index(finding)]
+        budget = closure.fault_budgets[index]
+        is_added = any(finding not in known for known in outdated_findings.values())
+        report = _describe_finding(finding, coverage, counts, budget, round_)
+        if report.gap_reason and manifest.find_retraction(manifest.version - 1):
+            # This round's votes do not explain the coverage of a restored version.
+            detail = "The retraction restored a version that lacks these labels."
+            report = _replace_gap(report, "retraction", detail)
+        elif report.gap_reason == "abstentions" and outdated_count:
+            eligible_count = sum(counts[category] for category in COUNTED_CATEGORIES)
+            current_count = eligible_count - (0 if is_added else outdated_count)
+            if current_count < report.quorum <= current_count + outdated_count:
+                detail = (
+                    f"The quorum is {report.quorum}; {outdated_count} sites are on an earlier "
+                    "proxy set, and abstain on what it lacks."
+                )
+                report = _replace_gap(report, "proxy_set", detail)
+        reports.append(report)
+    return reports
+
+
+def _replace_gap(report: FindingReport, reason: GapReason, detail: str) -> FindingReport:
+    return replace(report, gap_reason=reason, gap_detail=detail, gap_remedy=GAP_REMEDIES[reason])
 
 
 def _describe_finding(
@@ -152,6 +183,9 @@ def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[G
     eligible_count = sum(counts[category] for category in COUNTED_CATEGORIES)
     if roster_size < quorum:
         return "roster", f"The quorum is {quorum}; approved sites: {roster_size}."
+    if eligible_count < quorum <= eligible_count + counts[SUSPENDED]:
+        detail = f"eligible sites: {eligible_count}; suspended sites: {counts[SUSPENDED]}."
+        return "suspensions", f"The quorum is {quorum}; {detail}"
     if upload_count < quorum:
         return "uploads", f"The quorum is {quorum}; approved sites that uploaded: {upload_count}."
     if eligible_count >= quorum:

@@ -10,6 +10,7 @@ from petrel.server.http.operator.problems.wording import format_count, format_du
 LOW_DISK_FRACTION = 0.1
 LOW_DISK_BYTES = 200 * 10**9
 """A disk is low only below both limits, so that a very large one raises no early warning."""
+LOW_DISK_DAYS = 14
 CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
 
 
@@ -17,7 +18,9 @@ def find_node_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
     yield from _find_divergence(status.nodes)
     yield from _find_branches(status.nodes)
     yield from _find_failures(status.nodes, status.fault_tolerance)
+    yield from _find_full_disks(status.nodes)
     yield from _find_low_disks(status.nodes)
+    yield from _find_slow_disks(status.nodes)
     yield from _find_expiring_certificates(status.nodes, status.server_time)
     yield from _find_repairs(status.nodes)
     if status.pending_node_steps:
@@ -98,9 +101,33 @@ def _find_failures(nodes: Sequence[NodeReport], fault_tolerance: int) -> Iterato
 
 
 def _is_disk_low(node: NodeReport) -> bool:
-    if node.disk_free_bytes is None or node.disk_total_bytes is None:
+    if node.disk_free_bytes is None or node.disk_total_bytes is None or node.is_disk_full:
         return False
+    if node.disk_days_left is not None and node.disk_days_left < LOW_DISK_DAYS:
+        return True
     return node.disk_free_bytes < min(LOW_DISK_FRACTION * node.disk_total_bytes, LOW_DISK_BYTES)
+
+
+def _describe_disk(node: NodeReport) -> str:
+    space = (
+        f"Node {node.index} has {(node.disk_free_bytes or 0) / 1e9:,.1f} of "
+        f"{(node.disk_total_bytes or 0) / 1e9:,.0f} GB free on the disk of {node.data_directory}."
+    )
+    if node.disk_days_left is None or node.is_disk_full:
+        return space
+    return f"{space} At its recent rate, it is full in {node.disk_days_left:,.1f} days."
+
+
+def _find_full_disks(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if full := [node for node in nodes if node.is_disk_full]:
+        yield ClusterProblem(
+            "full_disk",
+            "critical",
+            f"The disk is full on {_format_nodes(full)}",
+            [*map(_describe_disk, full), "Uploads are refused once too few nodes can store them."],
+            "Delete other files on that disk, enlarge it, or delete old versions' labels for ever.",
+            ["petrel teacher prune --keep 720"],
+        )
 
 
 def _find_low_disks(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
@@ -109,13 +136,20 @@ def _find_low_disks(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
             "low_disk",
             "warning",
             f"Low disk space on {_format_nodes(low)}",
-            [
-                f"Node {node.index} has {(node.disk_free_bytes or 0) / 1e9:,.1f} of "
-                f"{(node.disk_total_bytes or 0) / 1e9:,.0f} GB free."
-                for node in low
-            ],
+            list(map(_describe_disk, low)),
             "Enlarge the disk, or delete the labels of old versions for ever.",
             ["petrel teacher prune --keep 720"],
+        )
+
+
+def _find_slow_disks(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if slow := [node for node in nodes if node.has_slow_disk]:
+        yield ClusterProblem(
+            "slow_disk",
+            "warning",
+            f"Slow disk on {_format_nodes(slow)}",
+            ["The other nodes sync several times faster. Uploads may take much longer."],
+            "Find what else uses that disk, or replace it.",
         )
 
 

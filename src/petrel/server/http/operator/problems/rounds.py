@@ -93,6 +93,8 @@ def _describe_stalled_round(report: RoundReport, remedy: str, now: datetime) -> 
     state = f"is {format_duration(now - report.deadline)} overdue" if is_overdue else "cannot close"
     screening = ", and fewer have passed screening" if report.awaits_screening else ""
     uploads = format_count(report.upload_count, "upload")
+    if report.suspended_upload_count:
+        uploads += f", of which {report.suspended_upload_count} from suspended sites do not count"
     return ClusterProblem(
         "stalled_round",
         "warning",

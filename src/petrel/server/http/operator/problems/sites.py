@@ -6,7 +6,6 @@ from collections.abc import Iterator, Mapping, Sequence
 from petrel.protocol.cluster_problems import ClusterProblem
 from petrel.server.http.operator.enrolments import Enrolment
 from petrel.server.http.operator.problems.wording import (
-    MAX_LISTED_NAMES,
     format_count,
     format_names,
 )
@@ -48,4 +47,4 @@ def find_site_problems(
 
 
 def _format_command(command: str, names: Sequence[str]) -> str:
-    return f"{command} {shlex.join(names) if len(names) <= MAX_LISTED_NAMES else 'NAME...'}"
+    return f"{command} {shlex.join(names)}"

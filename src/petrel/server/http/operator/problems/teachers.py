@@ -30,8 +30,6 @@ def find_teacher_problems(
     yield from _describe_limited_groups(status.findings)
     if retraction := teacher.find_retraction(teacher.version - 1):
         yield _describe_retraction(retraction, teacher.version)
-        # Its coverage is that of the restored version, which this round's votes do not explain.
-        return
     blocked_names = {finding.finding for finding in blocked}
     gaps = [f for f in status.findings if f.gap_reason and f.finding not in blocked_names]
     withheld = [f for f in gaps if f.gap_reason != "roster" and not f.coverage]

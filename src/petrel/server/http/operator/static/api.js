@@ -1,18 +1,19 @@
 // The operator API. A poll is one request, unless the status shows that another document changed.
 
 const REQUEST_TIMEOUT_MS = 15000;
+const REACHABILITY_TIMEOUT_MS = 3000;
 
 export class AuthorizationError extends Error {}
 
-async function fetchDocument(path, headers = {}) {
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+async function fetchDocument(path, headers, timeoutMs = REQUEST_TIMEOUT_MS) {
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs) });
   const body = await response.json();
   if (response.ok) return body;
   throw [401, 403].includes(response.status) ? new AuthorizationError(body.detail) : new Error(body.detail);
 }
 
 // Returns null if the node does not answer.
-export const fetchReachability = () => fetchDocument("/dashboard/reachability").catch(() => null);
+export const fetchReachability = () => fetchDocument("/dashboard/reachability", {}, REACHABILITY_TIMEOUT_MS).catch(() => null);
 
 export class Session {
   #headers;

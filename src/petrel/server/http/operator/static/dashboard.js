@@ -72,7 +72,7 @@ function showPage(outage) {
   updateContent("#cluster", `Cluster ${status.cluster_id}`);
   updateContent("#updated", `Updated ${formatTime(status.server_time)}`);
   updateContent("#summary", renderSummary(documents, outage));
-  updateContent("#round", renderRound(status));
+  updateContent("#round", renderRound(documents));
   updateContent("#nodes", renderNodes(status, outage));
   updateContent("#findings", renderFindings(documents));
   updateContent("#privacy", renderPrivacy(documents.privacy));
@@ -148,8 +148,9 @@ listen("#trend-finding", "change", showTrends);
 listen("#version-count", "change", pollCluster);
 listen("#version", "input", ({ target }) => selectVersion(target.valueAsNumber));
 listen("#trends", "pointermove", selectVersionAtPointer);
-// A sign-out hides the charts, which also makes the pointer leave them.
-listen("#trends", "pointerleave", () => documents && selectVersion(Infinity));
+listen("#trends", "pointerdown", selectVersionAtPointer);
+// A sign-out hides the charts, which also makes the pointer leave them. A finger leaves after each tap.
+listen("#trends", "pointerleave", ({ pointerType }) => documents && pointerType !== "touch" && selectVersion(Infinity));
 listen("#site-search", "input", () => limitSites(FIRST_SITE_COUNT));
 listen("#site-filter", "change", () => limitSites(FIRST_SITE_COUNT));
 listen("#sites", "click", ({ target }) => target.id === "more-sites" && limitSites(siteLimit + MORE_SITE_COUNT));

@@ -44,7 +44,8 @@ export function renderFindings({ status, nextFindings, versions }) {
       finding,
       renderPublication(report, status.latest_teacher),
       shares.length ? createBlock("shares", createShareChart(shares)) : null,
-      renderRoster(next),
+      // The quorum depends on who uploaded, so an unchanged roster shows the one that the problems name.
+      renderRoster(report?.roster_size === next.roster_size && !next.gap_reason ? report : next),
     ];
     return [finding, hasScores ? [...cells, renderScore(versions, finding)] : cells];
   });

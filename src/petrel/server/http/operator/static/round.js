@@ -3,8 +3,10 @@
 import { createBlock, createElement, createNote, createState } from "./dom.js";
 import { formatCount, formatList, formatNumber, formatOffset, getSecondsBetween } from "./format.js";
 
+const countVotingUploads = (round) => round.upload_count - (round.suspended_upload_count ?? 0);
+
 function describeOpenRound({ round, pause, next_round_opens_at: opensAt, server_time: now }) {
-  const shortfall = round.min_uploads - round.upload_count;
+  const shortfall = round.min_uploads - countVotingUploads(round);
   const deadline = `Deadline ${formatOffset(round.deadline, now)}`;
   const isOverdue = getSecondsBetween(round.deadline, now) > 0;
   if (pause) return ["Paused", "warning", "Uploads are saved", "It does not close during the pause."];
@@ -16,7 +18,7 @@ function describeOpenRound({ round, pause, next_round_opens_at: opensAt, server_
     outlook = isOverdue ? `It stays open until it has ${uploads}.` : `It needs ${uploads} to close.`;
   }
   if (isOverdue) return ["Overdue", "warning", deadline, outlook];
-  if (opensAt) return ["Scheduled", null, `Opens ${formatOffset(opensAt, now)}`, outlook];
+  if (opensAt) return ["Scheduled", null, `Opens ${formatOffset(opensAt, now)}. ${deadline}`, outlook];
   return ["Open", null, deadline, outlook];
 }
 
@@ -44,21 +46,31 @@ function renderProgress(round) {
   return createElement(
     "div",
     { class: "progress", "aria-hidden": true },
-    createElement("div", { class: "filled", style: { width: getOffset(round.upload_count) } }),
+    createElement("div", { class: "filled", style: { width: getOffset(countVotingUploads(round)) } }),
     round.state === "open" && createElement("div", { class: "marker", style: { left: minimum } }, label),
   );
 }
 
-export function renderRound(status) {
+function listLastAbsentees({ sites, last_round: lastRound }) {
+  const isAbsent = (history) => history.last_round === lastRound && history.last_upload_round !== lastRound;
+  return sites.filter(isAbsent).map((history) => history.name);
+}
+
+// Before its window, a round lacks no site yet, so the card names those that missed the last one.
+export function renderRound({ status, siteHistories }) {
   const { round, unpublished_rounds: unpublishedRounds } = status;
   if (!round.enrolled_count) return createNote("No site is enrolled in this round.");
   const [, , , outlook] = describeRound(status);
-  const missing = round.missing_sites;
+  const isScheduled = Boolean(status.next_round_opens_at);
+  const missing = isScheduled ? listLastAbsentees(siteHistories) : round.missing_sites;
+  const scope = isScheduled ? ` in round ${siteHistories.last_round}` : "";
+  const suspended = round.suspended_upload_count ? ` Of those, ${round.suspended_upload_count} are suspended and do not count.` : "";
   const counts = `${formatNumber(round.upload_count)} of ${formatCount(round.enrolled_count, "site")}`;
   return [
-    createElement("p", {}, createElement("strong", {}, counts), ` uploaded to round ${round.round}. ${outlook}`),
+    createElement("p", {}, createElement("strong", {}, counts), ` uploaded to round ${round.round}.${suspended} ${outlook}`),
     renderProgress(round),
-    createNote(missing.length ? `Missing: ${formatCount(missing.length, "site")}` : "No site is missing."),
+    !(isScheduled && !siteHistories.last_round) &&
+      createNote(missing.length ? `Missing${scope}: ${formatCount(missing.length, "site")}` : `No site is missing${scope}.`),
     missing.length > 0 &&
       createElement(
         "ul",

@@ -18,12 +18,33 @@ const OUTCOMES = { c: "counted", d: "shared weight", p: "partly ignored", i: "ig
 export const SITE_FILTERS = {
   all: ["All sites", () => true],
   attention: ["Ignored or suspended", (row) => row.needsAttention],
-  grouped: ["Sharing their weight", (row) => row.categories.includes("correlated_group")],
-  missing: ["Missing in this round", (row) => row.isMissing],
+  grouped: ["Sharing their weight", (row) => row.remarks.some(({ category }) => category === "correlated_group")],
+  missing: ["No upload in this round", (row) => row.isMissing],
 };
 
-// Ignores case and accents, so that "hopital" finds "Hôpital".
-const normalizeName = (name) => name.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+// Unicode does not decompose these letters.
+const PLAIN_LETTERS = { ł: "l", ø: "o", đ: "d", ð: "d", ħ: "h", ı: "i", ß: "ss", æ: "ae", œ: "oe", þ: "th" };
+
+// Ignores case and accents, so that "lodz" finds "Łódź".
+const normalizeName = (name) =>
+  name.normalize("NFKD").toLowerCase().replace(/\p{M}/gu, "").replace(/./gu, (letter) => PLAIN_LETTERS[letter] ?? letter);
+
+// Groups the findings by category and first round, as `petrel site history` does. The history outlasts
+// a missed round, and the latest categories cover the seconds before it has recorded their round.
+function listRemarks(categories, findings, history) {
+  const spans = history?.spans ?? [];
+  const hasVoted = categories.length > 0 && !categories.includes("no_upload");
+  const findSpan = (finding, category) => spans.find((span) => span.finding === finding && span.category === category);
+  const entries = hasVoted
+    ? categories.map((category, index) => findSpan(findings[index], category) ?? { finding: findings[index], category })
+    : spans;
+  const remarkable = entries.filter(({ category }) => category in CATEGORIES);
+  return [...Map.groupBy(remarkable, (entry) => `${entry.category} ${entry.since_round}`).values()].map((group) => ({
+    category: group[0].category,
+    sinceRound: group[0].since_round,
+    members: group.map((entry) => entry.finding),
+  }));
+}
 
 // Sites that need attention come first, and those that have left last.
 export function joinSites({ status, sites, categories, siteHistories }) {
@@ -33,9 +54,11 @@ export function joinSites({ status, sites, categories, siteHistories }) {
   const rows = sites.map((site) => {
     const isEnrolled = ["active", "suspended"].includes(site.state);
     const row = (isEnrolled && categoryRows.get(site.name)) || [];
-    const needsAttention = site.state === "suspended" || row.some((name) => CATEGORIES[name]?.[0] === "warning");
+    const history = histories.get(site.name);
+    const remarks = isEnrolled ? listRemarks(row, categories.findings, history) : [];
+    const needsAttention = site.state === "suspended" || remarks.some(({ category }) => CATEGORIES[category][0] === "warning");
     const isMissing = missingNames.has(site.name);
-    return { site, isEnrolled, needsAttention, isMissing, categories: row, history: histories.get(site.name) };
+    return { site, isEnrolled, needsAttention, isMissing, categories: row, remarks, history };
   });
   return rows.sort((a, b) => b.needsAttention - a.needsAttention || b.isEnrolled - a.isEnrolled);
 }
@@ -47,9 +70,9 @@ function renderState({ state, first_round: firstRound, last_round: lastRound }) 
   return state === "revoked" ? "Revoked" : "Active";
 }
 
-function renderUpload({ site, isEnrolled, isMissing }, round) {
+function renderUpload({ site, isEnrolled, isMissing }, { round, next_round_opens_at: opensAt }) {
   if (!isEnrolled || site.first_round > round.round) return null;
-  return isMissing ? createState("neutral", "Missing") : createState("good", "Uploaded");
+  return isMissing ? createState("neutral", opensAt ? "Not yet" : "Missing") : createState("good", "Uploaded");
 }
 
 const createOutcome = (outcome) => createElement("i", { "data-outcome": outcome, title: OUTCOMES[outcome] });
@@ -63,18 +86,15 @@ function renderParticipation(history) {
   ];
 }
 
-function renderRemark(category, { categories, history }, findings) {
+function renderRemark({ category, sinceRound, members }, findings = []) {
   const [tone, label, explanation] = CATEGORIES[category];
-  const members = findings.filter((_, index) => categories[index] === category);
-  const spans = history?.spans.filter((span) => span.category === category) ?? [];
-  const since = spans.length ? ` since round ${Math.min(...spans.map((span) => span.since_round))}` : "";
+  const since = sinceRound ? ` since round ${sinceRound}` : "";
   const scope = members.length === findings.length ? "All findings" : members.join(", ");
   return createBlock("remark", createState(tone, label + since), createBlock("muted", `${scope}. ${explanation}.`));
 }
 
 function renderVotes(row, findings) {
-  const remarks = Object.keys(CATEGORIES).filter((category) => row.categories.includes(category));
-  if (remarks.length) return remarks.map((category) => renderRemark(category, row, findings));
+  if (row.remarks.length) return row.remarks.map((remark) => renderRemark(remark, findings));
   if (row.categories.includes("eligible")) return "Counted";
   if (row.categories.includes("no_upload")) return "No upload";
   return row.categories.length ? "No votes" : null;
@@ -91,7 +111,7 @@ export function renderSites(rows, { status, categories }, { query, filter, limit
     [
       row.site.name,
       renderState(row.site),
-      renderUpload(row, status.round),
+      renderUpload(row, status),
       renderParticipation(row.history),
       renderVotes(row, categories.findings),
     ],

@@ -19,8 +19,9 @@ function describeTeacher({ latest_teacher: teacher, server_time: now }) {
 
 export function renderSummary({ status, privacy }, outage) {
   const epsilon = privacy ? `ε = ${formatEpsilon(privacy.tiers[0].cumulative_epsilon)}` : "None yet";
+  const { round, upload_count: uploadCount, enrolled_count: siteCount } = status.round;
   const tiles = [
-    [`Round ${status.round.round}`, ...describeRound(status)],
+    [`Round ${round}: ${uploadCount} of ${siteCount} uploads`, ...describeRound(status)],
     ["Teacher", ...describeTeacher(status)],
     ["Nodes", ...describeNodes(status, outage)],
     ["Privacy loss", epsilon, null, "Per value, worst case"],

@@ -46,10 +46,12 @@ export function getSeries(versions, name, finding) {
   });
 }
 
-// Compares the value at `index` with the median of the earlier ones.
+// Compares the value at `index` with the median of the first quarter of the earlier ones. The median
+// of all of them would show only half of a steady change.
 export function renderTrend(values, metric, index = values.length - 1) {
   const { format, direction, tolerance = 0, relativeTolerance = 0 } = metric;
-  const earlier = dropNulls(values.slice(0, index)).sort((a, b) => a - b);
+  const known = dropNulls(values.slice(0, index));
+  const earlier = known.slice(0, Math.ceil(known.length / 4)).sort((a, b) => a - b);
   if (!earlier.length || values[index] === null) return createSpan("trend muted");
   const median = earlier[earlier.length >> 1];
   const difference = values[index] - median;
@@ -96,7 +98,7 @@ export function renderTrends(versions, finding, selectedIndex) {
   return [
     createBlock("charts", Object.keys(METRICS).map((name) => renderChart(name, versions, finding, selectedIndex))),
     createNote(
-      "Each figure is compared with the median of the earlier versions shown. ",
+      "Each figure is compared with the median of the first quarter of the versions shown. ",
       versions.some((version) => version.is_retracted) && "Shaded versions are retracted. ",
       hasScores
         ? "AUROC and average precision are measured on the reference labels."
