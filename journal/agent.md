@@ -37,3 +37,7 @@ With 500 steps, 3e-3, 1e-2 and 3e-2 gave 0.882, 0.884 and 0.878, so the example 
 | 0.95 | 22, +0.010, -0.034 | 37, +0.025, -0.015 |
 
 A penalty that suits 400 labels is too strong for 10,000 teacher labels, so it belongs to the private term. The private labels matter most for the worst site: at a teacher's weight of 0.95, its loss more than doubles. A penalty of 3e-3 gave a better final model (0.919 against 0.910), but a weaker starting one; the example keeps the setting under which the gain is hardest to show.
+
+## Result
+
+[The site guide](../docs/site-guide.md#what-a-site-gains) has the figures, from seeds that the choice of settings never saw. The guess was that choosing the best checkpoint would protect the worst site. It did not: the worst loss was the same as with the latest checkpoint, and 7 of 120 sites kept their initial model although the latest was better on the test set for most of them. A validation set of about 125 images is too small to rank models that differ by 0.02. The choice protects against a large fall, such as a poisoned teacher, which these runs do not have.
