@@ -95,7 +95,7 @@ Porting the guarantee's tests to 4-bit votes and to the new steps found two viol
 
 A prototype lowered a cell's quorum to twice the *likely* number of faulty sites. That halved the gap where honest sites abstain, but gave up the guarantee, and colluders flipped 5% of such cells. The cell's quorum is now 2b + b/6, which the guard needs against the noise. Where up to 60% of the sites abstain by cohort, the gap fell from 92 / 213 to 84 / 194.
 
-On the sparse populations without abstentions it fell only from 20.9 / 56 to 20.2 / 54, and the goal was 17. A prototype attributed half of that gap to the estimator, since a minority that recognizes a positive looks like colluders. A base gain of 0.5 or 1 changed nothing beyond the noise. A window with 25% below the label gained 1.3, and strengthens attacks.
+On the sparse populations without abstentions it fell only from 20.9 / 56 to 20.2 / 54, and the goal was 17; on held-out seeds it rose from 22 to 24. A prototype attributed half of that gap to the estimator, since a minority that recognizes a positive looks like colluders. A base gain of 0.5 or 1 changed nothing beyond the noise. A window with 25% below the label gained 1.3, and strengthens attacks.
 
 ## Privacy
 
@@ -115,7 +115,7 @@ The passes and their sensitivities are unchanged, and so is epsilon. The readers
 
 ## What is left
 
-- **AUROC with partial features** is 0.003 below the better baseline at e = 0.5, and 0.009 below at e = 0.05; it falls further at e = 0.01. The baselines keep their ranking by letting the logits' deviation fall to 0.2, which noise and 8-bit codes cannot resolve, and their log loss is worse. Without any sharpening the gap is still 0.005, and the log loss is worse than the median's.
+- **AUROC with partial features** is 0.003 below the better baseline at e = 0.5, and 0.009 below at e = 0.05; it falls further at e = 0.01. The baselines keep their ranking by letting the logits' deviation fall to 0.2, which noise and 8-bit codes cannot resolve, and their log loss is worse. On held-out seeds the gap at e = 0.05 was 0.027, so the development seeds understated it. Without any sharpening it is still 0.005 on those, and the log loss is worse than the median's.
 - **A quiet level attack** stays inside the biweight's range. A model that did not write the rule took the level to 0.68 and 1.56 with offsets of about 0.15 logits; the median's worst is 0.42 and 6. It found no error in the privacy bounds, and at most 0.3% of the attacked cells beyond four widths.
 - **Different backbones at e = 0.01** take the level to 0.4 to 0.7.
 - **Sites that memorize the labels** accumulate the noise of a high gain, which costs 0.004 in AUROC.
