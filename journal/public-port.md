@@ -165,3 +165,35 @@ core was not reserved, so the bursts' lengths are not comparable.
 
 The moved uploads went to the two starved peers, whose queues were empty, and took the last 50 s. So a
 short queue does not prove that a node is faster, and the refusal of a `PUT` was removed (`burst.md`).
+
+## Ablating the heuristics
+
+The listener had five heuristics whose gains had never been separated. Each was switched off on ebf0a37
+with `benchmarks/overload.py --images 100000 --lead-seconds 5 --pairs 2`, on a machine with a load of 5
+to 75, so single ratios vary by about 0.5.
+
+| Switched off | Ratio | Overloaded bursts, s |
+|---|---|---|
+| Nothing | 2.1 | 22.8, 15.2 |
+| Suspect addresses | 2.4 | 21.6, 21.5 |
+| Parked sockets | 1.5 | 15.9, 13.7 |
+| Newest-first handshakes | 1.9 | 13.2, 16.6 |
+| Releasing a valid token's handshake charge | 2.2 | 15.5, 22.3 |
+| The contended mode | 2.4 | 24.8, 22.6 |
+| All five | 3.2 | 28.5, 27.4 |
+
+The contended mode stayed, and the other four were removed. With [byte workers](byte-workers.md), three
+processes share a two-core node, and none reaches the CPU fraction that marks a loop as busy. So a loop
+now also counts as busy while uploads wait. That alone gave 2.2 against 2.7, in one noisy pair each. On a
+quiet machine, alternately:
+
+| Commit | Ratio | Peak MiB of the node and its workers |
+|---|---|---|
+| 873b83f, with workers and all five | 2.03, 2.26, 1.75 | 561 |
+| d9341bc, with the contended mode only | 2.13, 1.86, 1.90 | 553 |
+
+**Wrong guess: that benchmark shows what the release of handshake charges is for.** It has 170 honest
+sites per node. With 1,333, their own handshakes exhausted the budget: a handshake took up to 4.3 s, and
+the sites logged 950 warnings about retries. With the release restored these were 0.8 s and 44, in one run
+each and on a quieter machine. Suspect addresses cannot show a gain in the benchmark either, because all
+of its clients have one address; they were removed without a measurement from several.
