@@ -52,6 +52,18 @@ runs each. Each node has its own cores. The bursts are the first after a start.
 The node's own process uses 12 to 18 ms of those on three nodes, so it would limit a node at about 16
 workers. An upload costs half as much again on 24 busy cores as on 6; the cause was not isolated.
 
+On dee4514, in three more runs on that machine:
+
+| Burst | 2249c7a, s | dee4514, s | Median receipt as a fraction of it: before | After |
+|---|---|---|---|---|
+| 3 x 2, 600 uploads | | 21.0, 13.9, 14.8 | | 0.44, 0.54, 0.54 |
+| 3 x 8, 600 uploads | | 5.6, 5.6, 5.4 | | 0.60, 0.60, 0.62 |
+| 9 x 2, 200 float16 uploads | 7.3, 6.2, 6.8 | 5.3, 4.3, 4.2 | 0.59, 0.58, 0.54 | 0.61, 0.66, 0.64 |
+
+So 24 cores were 3.8, 2.5 and 2.7 times as fast as 6; the first ratio rests on a slow run with 6. The
+median receipt comes sooner in seconds, but later within a short burst. The likely cause is that each
+worker orders only its own uploads.
+
 ## Fewer passes: little left to gain
 
 The guess was that copies dominate. They do not: joining and encrypting 2 MB takes 0.17 ms, parity for
