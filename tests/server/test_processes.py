@@ -210,7 +210,19 @@ async def test_task_that_kills_every_worker_fails_and_the_pool_recovers(pool):
     assert await pool.run_task(abs, -2) == 2
 
 
-async def test_pause_of_the_node_kills_no_worker(pool, launcher):
+async def test_unused_worker_gets_no_ping_until_its_next_task(pool, launcher):
+    await asyncio.gather(pool.run_task(time.sleep, 0.1), pool.run_task(time.sleep, 0.1))
+    await asyncio.sleep(1)
+    workers = launcher.process.children()
+    for worker in workers:
+        worker.suspend()
+    await asyncio.sleep(2)
+    assert launcher.process.children() == workers
+    assert await asyncio.wait_for(pool.run_task(abs, -2), 20) == 2
+
+
+async def test_pause_of_the_node_kills_no_worker(pool, launcher, monkeypatch):
+    monkeypatch.setattr(supervisor, "MAX_UNUSED_SECONDS", 0)
     await asyncio.gather(pool.run_task(time.sleep, 0.1), pool.run_task(time.sleep, 0.1))
     workers = launcher.process.children()
     for worker in workers:

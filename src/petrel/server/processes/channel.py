@@ -63,6 +63,7 @@ class Channel:
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._closed = asyncio.Event()
+        self._is_used = asyncio.Event()
         self._call_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[Any]] = {}
         self._handlers: dict[int, asyncio.Task[None]] = {}
@@ -83,6 +84,7 @@ class Channel:
 
         Raises WorkerLostError or the method's ApiError. Any other error becomes `internal_error`.
         """
+        self._is_used.set()
         call_id = next(self._call_ids)
         self._send_message(Channel._start_handler, call_id, method, args)
         if self.is_closed:  # A failed send also closes the channel.
@@ -95,6 +97,12 @@ class Channel:
             if self._replies.pop(call_id).cancelled():
                 self._send_message(Channel._cancel_handler, call_id)
 
+    async def wait_until_used(self) -> None:
+        """Return once a call of either side is in progress, or the channel is closed."""
+        if not (self._replies or self._handlers or self.is_closed):
+            self._is_used.clear()
+            await self._is_used.wait()
+
     async def wait_until_closed(self) -> None:
         await self._closed.wait()
 
@@ -103,6 +111,7 @@ class Channel:
         if self.is_closed:
             return
         self._closed.set()
+        self._is_used.set()
         self._loop.remove_reader(self._socket.fileno())
         self._loop.remove_writer(self._socket.fileno())
         self._socket.close()
@@ -132,6 +141,7 @@ class Channel:
                 failure = ErrorRecord(ErrorCode.INTERNAL_ERROR, "a process of the node failed")
             self._send_message(Channel._set_reply, call_id, None, failure)
 
+        self._is_used.set()
         self._handlers[call_id] = spawn_task(answer_call())
         self._handlers[call_id].add_done_callback(lambda _: self._handlers.pop(call_id))
 

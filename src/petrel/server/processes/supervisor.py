@@ -13,6 +13,8 @@ from petrel.server.processes.channel import Channel
 from petrel.server.processes.launcher import Launcher
 
 PING_INTERVAL_SECONDS = 2.0
+# An unused worker is pinged this rarely, or pings would be most of a large node's idle CPU time.
+MAX_UNUSED_SECONDS = 30.0
 ANSWER_INTERVAL_SECONDS = 1.0
 # Intervals are counted instead of seconds, so that a pause of the whole node kills no worker.
 MAX_UNANSWERED_INTERVAL_COUNT = 5
@@ -82,6 +84,8 @@ class WorkerProcess:
                 self._launcher.start_worker(self._name, worker_connection)
             is_answered = await _wait_for_answer(self._start_service(channel))
             while is_answered:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(channel.wait_until_used(), MAX_UNUSED_SECONDS)
                 await _wait_for_close(channel, PING_INTERVAL_SECONDS)
                 is_answered = await _wait_for_answer(channel.call(_answer_ping))
             self.kill_process()
