@@ -88,6 +88,16 @@ upload before and 16.6 ms after on nine nodes, and 18.9 and 22.8 ms on three: wi
 A wire format without transposition was not built, because 4 ms do not justify a third media type. The
 SDK still sends a body in three requests, since a buffering proxy loses a whole one at a cut.
 
+## Idle CPU time
+
+A ping every 2 s to each worker was not free. `benchmarks/idle.py --nodes 3`, side by side, one run each,
+in core-seconds per hour of the three nodes' own processes; etcd adds 130 to 265:
+
+| | 2249c7a | 2 cores per node | 11 cores per node |
+|---|---|---|---|
+| Every worker is pinged every 2 s | 88 | 110 | 233 |
+| An unused worker only every 30 s | 77 | 83 | 95 |
+
 ## The reference cluster
 
 600 SDK uploads took about 30 s on 9 x 2 cores, against 33 s before and a goal of 18 s. The slower
