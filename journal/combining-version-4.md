@@ -117,15 +117,17 @@ The passes and their sensitivities are unchanged, and so is epsilon. The readers
 
 - **AUROC with partial features** is 0.003 below the better baseline at e = 0.5, and 0.009 below at e = 0.05; it falls further at e = 0.01. The baselines keep their ranking by letting the logits' deviation fall to 0.2, which noise and 8-bit codes cannot resolve, and their log loss is worse. On held-out seeds the gap at e = 0.05 was 0.027, so the development seeds understated it. Without any sharpening it is still 0.005 on those, and the log loss is worse than the median's.
 - **A quiet level attack** stays inside the biweight's range. A model that did not write the rule took the level to 0.68 and 1.56 with offsets of about 0.15 logits; the median's worst is 0.42 and 6. It found no error in the privacy bounds, and at most 0.3% of the attacked cells beyond four widths.
-- **Very noisy honest sites** raise the level, because a part of their gap counts; the median stays at 1.0. Counting less of it (a factor of 2 for the spread, and no minimum from a correlation of 0.85) moves the error to real backbones, which are the likelier case, so the rule is unchanged. A fix needs to know whether a site's deviation persists between rounds, which is stored state.
+- **Very noisy honest sites** raise the level, because a part of their gap counts; a noise of 1 logit gives 3.4 after 200 rounds, and the median 1.1. Counting less of it (a factor of 2 for the spread, and no minimum from a correlation of 0.85) moves the error to real backbones, which are the likelier case, so the rule is unchanged. A fix needs to know whether a site's deviation persists between rounds, which is stored state.
 
-  | Level, e = 0.05 unless stated | The rule | Counting less |
-  |---|---|---|
-  | Training noise of 0.8; 1.2 logits | 1.37; 3.2 | 0.94; 1.41 |
-  | Real backbones; the same at e = 0.01 | 0.81; 0.75 | 0.55; 0.42 |
+  | Level after 100 rounds, e = 0.05 unless stated | The rule | Counting less | At most 0.02 logits |
+  |---|---|---|---|
+  | Training noise of 0.8; 1.2 logits | 1.37; 3.2 | 0.94; 1.41 | 1.08; 1.13 |
+  | Real backbones; the same at e = 0.01 | 0.81; 0.75 | 0.55; 0.42 | 0.66; 0.50 |
+  | Real backbones at e = 0.5; their log loss | 0.67; 0.114 | 0.62; 0.115 | 0.48; 0.121 |
 
 - **Calibration causes the gap with partial features.** On a held-out seed the AUROC is 0.817, and 0.864 without calibration, against the median's 0.867. Calibration holds the logits' deviation at 0.5 where it would fall to 0.23, and the log loss is 0.006 to 0.008 worse without it.
 - **Different backbones at e = 0.01** take the level to 0.4 to 0.7.
 - **Sites that memorize the labels** accumulate the noise of a high gain, which costs 0.004 in AUROC.
 - **A patient attack on 8 images** escapes the scan, and moves them 1.7 times as far as it moves a median, because 4-bit rounding widens the window. Among sites that deviate by 0.05 logits, the ratio is 4: a shift of 0.06 logits against 0.015.
+- **One honest provisional finding was disputed** on a held-out seed. Its range of levels was 50 codes, and the limit is 49.
 - **The code grew** by about 350 lines, and its CPU time by about a tenth, or 0.4 core-seconds per round of 600 sites. Nearly every older step still showed a gain.
