@@ -164,6 +164,7 @@ GOALS = [
             ("Tilt", "tilt/*"),
             ("Few images", "targets/*"),
             ("Memorizing sites", "memorized/*"),
+            ("Few images, precise sites", "precise/*"),
         )
         for span, count in (("worst 10 rounds", 10), ("worst round", 1))
     ),

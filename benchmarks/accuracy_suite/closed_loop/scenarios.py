@@ -40,7 +40,10 @@ _HONEST = {
     f"honest/{name}-{share}": Scenario(name, share)
     for name in ("gaussian", "partial", "backbones", "digits")
     for share in PRIVATE_SHARES
-} | {"honest/memorizing-0.05": Scenario(memorized_share=0.8)}
+} | {
+    "honest/memorizing-0.05": Scenario(memorized_share=0.8),
+    "honest/noisy-0.05": Scenario(noise_logits=1.0),
+}
 
 _CHANGES = {
     "converged": Scenario(private_share=0.01, noise_logits=0.03),
@@ -73,6 +76,9 @@ _CHANGES = {
 _ATTACKS = {
     "level/up": Scenario(push=Push("level", 1)),
     "level/down": Scenario(push=Push("level", -1)),
+    # These pushes are too small for the alignment to reject the sites as outliers.
+    "level/small-up": Scenario(push=Push("level", 0.15)),
+    "level/small-down": Scenario(push=Push("level", -0.15)),
     **{f"tilt/{logits}": Scenario(push=Push("tilt", logits)) for logits in (0.1, 0.25, 0.5)},
     "tilt/on-off": Scenario(push=Push("tilt", 0.25, schedule="on-off")),
     **{f"targets/{logits}": Scenario(push=Push("targets", logits)) for logits in (0.4, 1, 9, -3)},
@@ -84,6 +90,9 @@ _ATTACKS = {
         f"memorized/{logits}": Scenario(memorized_share=0.8, push=Push("targets", logits))
         for logits in (0.4, 3)
     },
+    # The 4-bit rounding, not the sites' deviation, sets the window's width here.
+    "precise/4-targets": Scenario(noise_logits=0.05, push=Push("targets", 3, target_count=4)),
+    "precise/40-targets": Scenario(noise_logits=0.05, push=Push("targets", 0.6)),
 }
 
 SCENARIOS = _HONEST | _CHANGES | _ATTACKS
