@@ -36,6 +36,8 @@ class Teacher:
     """[2, image, finding]: the trusted labels, and the same with the provisional ones."""
     predictions: dict[int, np.ndarray]
     """The uploads that the round's receipts name, by site index."""
+    receipts: dict[str, Receipt]
+    """By site name."""
 
 
 class Evidence:
@@ -83,7 +85,7 @@ class Evidence:
                 break
             predictions = {index: generate_predictions(id_, shape) for index, id_ in inputs.items()}
             labels = np.stack([self.get_labels(version), all_labels])
-            teachers.append(Teacher(manifest, labels, predictions))
+            teachers.append(Teacher(manifest, labels, predictions, self.receipts[manifest.round]))
         return teachers
 
     def get_round_inputs(self, round_number: int) -> dict[int, str] | None:
