@@ -19,12 +19,23 @@ from petrel.aggregation import (
 from petrel.aggregation.groups import _invert_positive_definite
 from petrel.aggregation.reference_labels import compute_max_prevalence
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE
-from tests.aggregation.synthetic_votes import SECRET, create_inputs, encode_logits, generate_logits
+from tests.aggregation.synthetic_votes import (
+    SECRET,
+    create_inputs,
+    encode_logits,
+    generate_logits,
+    store_votes,
+)
 
 
-def analyze(inputs, codes, **fields):
+def analyze_codes(inputs, codes, **fields):
     sample = FindingSample(codes, np.zeros(codes.shape[1], np.uint16), **fields)
     return merge_analyses(inputs, [analyze_finding(SECRET, inputs, 1, 0, sample)])
+
+
+def analyze_votes(inputs, codes, **fields):
+    """Analyze `codes` [site, image] after their rounding to 4-bit votes."""
+    return analyze_codes(inputs, store_votes(codes[:, None]).codes[:, 0], **fields)
 
 
 def compute_weight_share(statistics, rows):
@@ -33,7 +44,7 @@ def compute_weight_share(statistics, rows):
 
 
 def get_categories(inputs, logits):
-    return [name for [name] in analyze(inputs, encode_logits(logits)).get_categories()]
+    return [name for [name] in analyze_votes(inputs, encode_logits(logits)).get_categories()]
 
 
 def test_screening_names_each_broken_pipeline_and_keeps_the_honest_sites():
@@ -98,7 +109,7 @@ def test_colluders_lose_most_of_their_weight_and_still_count(
     logits[:colluder_count] += np.random.default_rng(1).choice([-1, 1], 2000)
     inputs = replace(create_inputs(site_count), fault_budgets=[fault_budget])
 
-    statistics = analyze(inputs, encode_logits(logits))
+    statistics = analyze_votes(inputs, encode_logits(logits))
 
     categories = [name for [name] in statistics.get_categories()]
     assert categories[:colluder_count].count("correlated_group") >= 0.9 * colluder_count
@@ -115,7 +126,7 @@ def test_colluders_that_split_into_subgroups_lose_weight(subgroup_count, max_sha
     noises += rng.choice([-0.2, 0.2], 2000) - noises.mean(axis=0)
     logits[:90] = signal + noises[np.arange(90) % subgroup_count] + rng.normal(0, 0.3, (90, 2000))
 
-    statistics = analyze(create_inputs(600), encode_logits(logits))
+    statistics = analyze_votes(create_inputs(600), encode_logits(logits))
 
     assert compute_weight_share(statistics, slice(90)) < max_share
 
@@ -127,7 +138,7 @@ def test_colluders_lose_weight_for_pushing_only_the_images_that_matter_least():
     logits[:90] = signal + rng.normal(0, 0.5, (90, 2000))
     logits[:90, decoys] += rng.choice([-1.6, 1.6], 80)
 
-    statistics = analyze(create_inputs(600), encode_logits(logits))
+    statistics = analyze_votes(create_inputs(600), encode_logits(logits))
 
     assert compute_weight_share(statistics, slice(90)) < 0.5
 
@@ -136,7 +147,7 @@ def test_family_that_is_larger_than_the_fault_budget_keeps_its_weight():
     _, logits = generate_logits(600, 2000)
     logits[:200] += np.random.default_rng(1).normal(0, 0.5, 2000)
 
-    statistics = analyze(create_inputs(600), encode_logits(logits))
+    statistics = analyze_votes(create_inputs(600), encode_logits(logits))
 
     assert compute_weight_share(statistics, slice(200)) > 0.8
 
@@ -147,7 +158,9 @@ def test_no_weight_rewards_agreement_with_the_consensus():
     logits[:100] += rng.normal(0, 2, (100, 2000))
     logits[100:110] = signal + rng.normal(0, 0.1, (10, 2000))
 
-    statistics = analyze(create_inputs(600, enable_collusion_filter=False), encode_logits(logits))
+    statistics = analyze_votes(
+        create_inputs(600, enable_collusion_filter=False), encode_logits(logits)
+    )
 
     assert set(statistics.weights[:, 0]) == {1, 32}
     assert compute_weight_share(statistics, slice(100)) > 0.9
@@ -160,8 +173,8 @@ def test_reference_labels_take_the_weight_from_a_colluding_majority():
     codes, labels = encode_logits(logits), rng.random(4000) < expit(signal)
     inputs = replace(create_inputs(140), fault_budgets=[90])
 
-    without_labels = analyze(inputs, codes[:, :2000])
-    with_labels = analyze(
+    without_labels = analyze_votes(inputs, codes[:, :2000])
+    with_labels = analyze_votes(
         inputs,
         codes[:, :2000],
         reference_votes=codes[:, 3500:],
@@ -179,8 +192,8 @@ def test_colluders_who_know_the_truth_cannot_recalibrate_a_trusted_finding_with_
     logits[:30] = 3 + 0.3 * (truth + 2)
     codes, labels = encode_logits(logits), rng.random(4000) < expit(truth)
 
-    without_labels = analyze(create_inputs(200), codes[:, :2000])
-    with_labels = analyze(
+    without_labels = analyze_votes(create_inputs(200), codes[:, :2000])
+    with_labels = analyze_votes(
         create_inputs(200),
         codes[:, :2000],
         reference_votes=codes[:, 2000:],
@@ -201,7 +214,7 @@ def test_reference_labels_never_give_a_finding_its_quorum():
     inputs = replace(create_inputs(180, min_contributors=100), fault_budgets=[30])
     codes, labels = encode_logits(logits), rng.random(4000) < expit(signal)
 
-    statistics = analyze(
+    statistics = analyze_votes(
         inputs, codes[:, :2000], reference_votes=codes[:, 2000:], reference_labels=labels[2000:]
     )
 
@@ -327,7 +340,7 @@ def test_flat_sites_that_fail_screening_change_no_provisional_label(flat_count, 
     inputs = replace(create_inputs(100 + flat_count), fault_budgets=[90])
 
     beside_flat, alone = (
-        analyze(inputs, encode_logits(np.vstack([informed, others])))
+        analyze_votes(inputs, encode_logits(np.vstack([informed, others])))
         for others in (flat, flat * np.nan)
     )
 
@@ -385,7 +398,7 @@ def test_calibration_gives_the_sites_one_level_and_limits_their_scales():
     logits[0], logits[1] = logits[0] / 8, 3 * logits[1] + 4
     codes = encode_logits(logits)
 
-    tables = analyze(create_inputs(100), codes).tables[:, 0]
+    tables = analyze_votes(create_inputs(100), codes).tables[:, 0]
 
     calibrated = np.take_along_axis(tables, codes, axis=1) / CODES_PER_LOGIT
     assert calibrated[2:].mean(axis=1).std() < logits[2:].mean(axis=1).std() / 4
@@ -401,7 +414,7 @@ def test_window_widens_if_the_sites_disagree_more_on_the_positives():
     scattered[:, positives] += np.random.default_rng(1).normal(4, 3, (100, 20))
 
     narrow, wide = (
-        analyze(create_inputs(100), encode_logits(values)).findings[0].window.width
+        analyze_codes(create_inputs(100), encode_logits(values)).findings[0].window.width
         for values in (logits, scattered)
     )
 
@@ -414,7 +427,7 @@ def test_disabled_steps_keep_every_vote_unchanged():
     steps = ("screening", "collusion_filter", "calibration")
     inputs = create_inputs(100, **{f"enable_{step}": False for step in steps})
 
-    statistics = analyze(inputs, encode_logits(logits))
+    statistics = analyze_votes(inputs, encode_logits(logits))
 
     assert statistics.is_eligible.all()
     assert (statistics.tables == np.arange(256)).all()
@@ -435,7 +448,7 @@ def test_any_sample_gives_monotonic_tables_that_keep_abstentions(codes, is_scree
     inputs = create_inputs(len(codes), enable_screening=is_screened, min_contributors=2)
     inputs.may_vote[0] = may_vote
 
-    tables = analyze(inputs, codes).tables[:, 0].astype(int)
+    tables = analyze_votes(inputs, codes).tables[:, 0].astype(int)
 
     assert (np.diff(tables) >= 0).all()
     assert ((tables == NAN_CODE) == (np.arange(256) == NAN_CODE)).all()
@@ -446,7 +459,9 @@ def test_result_does_not_depend_on_the_order_of_summation():
     logits[:30] += np.random.default_rng(1).choice([-0.5, 0.5], 2000)
     codes, inputs = encode_logits(logits), create_inputs(200)
 
-    assert analyze(inputs, codes).to_bytes() == analyze(inputs, codes[:, ::-1]).to_bytes()
+    assert (
+        analyze_codes(inputs, codes).to_bytes() == analyze_codes(inputs, codes[:, ::-1]).to_bytes()
+    )
 
 
 @pytest.mark.parametrize("size", [1, 81, 333])
@@ -469,7 +484,7 @@ def test_statistics_of_format_1_still_give_their_categories():
 
 
 def test_statistics_of_another_format_version_are_refused():
-    data = analyze(create_inputs(3), np.zeros((3, 4), np.uint8)).to_bytes()
+    data = analyze_votes(create_inputs(3), np.zeros((3, 4), np.uint8)).to_bytes()
 
     with pytest.raises(ValueError, match="format_version 9"):
         SiteStatistics.from_bytes(data.replace(b"format_version\x02", b"format_version\x09"))

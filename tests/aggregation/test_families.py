@@ -32,7 +32,7 @@ def test_a_continuum_of_sites_has_no_family():
     assert combine_logits(generate_families(1, 0))[1] == set()
 
 
-@pytest.mark.parametrize(("team_count", "shared_error"), [(1, 0.15), (1, 1), (3, 0.4)])
+@pytest.mark.parametrize(("team_count", "shared_error"), [(1, 0.15), (1, 1), (3, 0.25)])
 def test_sites_that_share_an_error_are_families(team_count, shared_error):
     _, members = combine_logits(generate_families(team_count, shared_error))
 
