@@ -220,17 +220,17 @@ def test_update_that_no_round_has_used_can_be_undone(tmp_path):
     with start_small_network(tmp_path, 1) as network, network.create_client() as client:
         operator, admin_path = network.operator, network.cluster.admin_credentials_path
 
-        def update(*table):
+        def update_proxy_set(*table):
             return run_command(admin_path, "proxy-set", "update", write_table(tmp_path, *table))
 
         labels = np.full(SHAPE, np.nan)
         labels[[0, 1, 50, 51], 0] = 1, 0, 1, 0
         operator.set_reference_labels(labels)
         network.publish_round()
-        update(NEW_IDS, [*OLD_FINDINGS, "mistake"])
+        update_proxy_set(NEW_IDS, [*OLD_FINDINGS, "mistake"])
         operator.approve_findings(["site-0"], ["finding-00", "mistake"])
 
-        assert "removed again: mistake" in update(OLD_IDS, OLD_FINDINGS)
+        assert "removed again: mistake" in update_proxy_set(OLD_IDS, OLD_FINDINGS)
 
         assert operator.count_reference_labels().image_count == 4
         network.publish_round()
@@ -238,7 +238,7 @@ def test_update_that_no_round_has_used_can_be_undone(tmp_path):
         teacher = client.get_latest_teacher()
         assert (teacher.image_ids, teacher.findings) == (OLD_IDS, OLD_FINDINGS)
         # The images can still be added, and another finding does not inherit the approval.
-        assert "70 added" in update(NEW_IDS, NEW_FINDINGS)
+        assert "70 added" in update_proxy_set(NEW_IDS, NEW_FINDINGS)
         network.publish_round()
         network.publish_round()
         assert client.transport.send_request("GET", "/v1/site").decode(dict)["findings"] == [

@@ -23,7 +23,7 @@ def train_on(versions, max_count=8, score=lambda version: 0.0):
     return lineage
 
 
-def retract(first_version, last_version):
+def create_retraction(first_version, last_version):
     return Retraction(first_version, last_version, None, "test")
 
 
@@ -34,7 +34,9 @@ def test_kept_checkpoints_are_bounded_clean_and_include_the_initial_and_the_best
     lineage, retractions, ancestors = train_on([], max_count), [], {0: set()}
     for version in range(1, 300):
         if generator.random() < 0.05:
-            retractions.append(retract(max(1, version - generator.randint(0, 30)), version))
+            retractions.append(
+                create_retraction(max(1, version - generator.randint(0, 30)), version)
+            )
             retracted = set(range(retractions[-1].first_version, version + 1))
             clean = [each for each in lineage.checkpoints if not ancestors[each.number] & retracted]
             lineage = apply_retractions(lineage, retractions)
@@ -53,13 +55,15 @@ def test_kept_checkpoints_are_bounded_clean_and_include_the_initial_and_the_best
 
 @pytest.mark.parametrize("retracted_count", [1, 3, 10, 30, 100])
 def test_rollback_after_a_year_loses_in_proportion_to_the_retraction(retracted_count):
-    lineage = apply_retractions(train_on(range(1, 8761)), [retract(8761 - retracted_count, 8760)])
+    lineage = apply_retractions(
+        train_on(range(1, 8761)), [create_retraction(8761 - retracted_count, 8760)]
+    )
     assert 8760 - len(lineage.versions) <= 15 * retracted_count
 
 
 def test_retractions_that_the_manifest_no_longer_lists_are_assumed():
     assert lineage_module.MAX_LISTED_RETRACTION_COUNT == MAX_LISTED_RETRACTION_COUNT
-    retractions = [retract(2 * index, 2 * index) for index in range(5, 106)]
+    retractions = [create_retraction(2 * index, 2 * index) for index in range(5, 106)]
     assert apply_retractions(train_on([1, 2]), retractions[1:]).versions == []
     informed = apply_retractions(train_on([1, 2]), retractions[:50])
     assert apply_retractions(informed, retractions[1:]).versions == [1, 2]
@@ -72,10 +76,10 @@ class CrashError(BaseException):
 def commit_checkpoint(directory, lineage, version):
     lineage = add_checkpoint(lineage, version, version or 0, 3)
 
-    def save(path):
+    def write_model(path):
         (path / "model.json").write_text(json.dumps(lineage.versions))
 
-    directory.write_checkpoint(lineage.latest.number, save)
+    directory.write_checkpoint(lineage.latest.number, write_model)
     commit_lineage(directory, lineage)
     return lineage
 
@@ -102,7 +106,7 @@ def run_until_crash(directory, lineage, operation_count):
             patch.setattr(os, name, crash_before(getattr(os, name)))
         try:
             lineage = commit_checkpoint(directory, lineage, 3)
-            commit_lineage(directory, apply_retractions(lineage, [retract(3, 3)]))
+            commit_lineage(directory, apply_retractions(lineage, [create_retraction(3, 3)]))
         except CrashError:
             return True
     return False

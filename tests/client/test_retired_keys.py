@@ -38,14 +38,14 @@ def create_document(document_type, **values):
 def verify_document(tmp_path):
     """Each call is a new process of one site."""
 
-    def verify(keys, document_type, **values):
+    def verify_document(keys, document_type, **values):
         credentials = Credentials(["https://node.test"], "t", CA_CERTIFICATE, [OLD_KEYS.public_key])
         verifier = DocumentVerifier(credentials, lambda _: [], StateDirectory(tmp_path))
         verifier.add_successors([SUCCESSOR])
         document = sign_document(create_document(document_type, **values), keys.private_key)
         assert verifier.verify_document(msgspec.json.encode(document), document_type) == document
 
-    return verify
+    return verify_document
 
 
 def test_only_the_authority_of_the_cluster_endorses_a_key():

@@ -95,7 +95,7 @@ def check_scenario(scenario, tmp_path, node_count):
 def test_current_history_wins_and_the_alert_lasts(tmp_path, node_count, silence, restart_count):
     """Of five nodes, three hold the branch, so the other two need one of their votes."""
 
-    async def scenario(run):
+    async def run_steps(run):
         original_nodes, new_nodes = await grow_cluster(run)
         with ExitStack() as stack:
             if silence == "stopped":
@@ -121,7 +121,7 @@ def test_current_history_wins_and_the_alert_lasts(tmp_path, node_count, silence,
             shutil.rmtree(branches_path)
         await check_alert(run, [])
 
-    check_scenario(scenario, tmp_path, node_count)
+    check_scenario(run_steps, tmp_path, node_count)
 
 
 async def wait_until_rejoined(run, nodes):
@@ -136,7 +136,7 @@ async def wait_until_rejoined(run, nodes):
 def test_branch_reaches_no_current_member_through_the_etcd_ports(tmp_path):
     """Only the port that would tell node 0 of the new nodes is cut."""
 
-    async def scenario(run):
+    async def run_steps(run):
         [old_node], new_nodes = await grow_cluster(run)
         links = [
             (source.index, target.index, range(port, port + 1))
@@ -153,11 +153,11 @@ def test_branch_reaches_no_current_member_through_the_etcd_ports(tmp_path):
         await wait_until_rejoined(run, [old_node])
         await run.require_publication(run.progress.open_round + 1)
 
-    check_scenario(scenario, tmp_path, 1)
+    check_scenario(run_steps, tmp_path, 1)
 
 
 def test_client_that_knows_the_new_nodes_gets_nothing_from_the_branch(tmp_path):
-    async def scenario(run):
+    async def run_steps(run):
         def read_latest_teacher():
             state = StateDirectory(tmp_path / "state")
             with Transport(get_site_credentials(run), retry_seconds=1, state=state) as transport:
@@ -188,13 +188,13 @@ def test_client_that_knows_the_new_nodes_gets_nothing_from_the_branch(tmp_path):
         await wait_until_rejoined(run, [old_node])
         assert (await asyncio.to_thread(read_latest_teacher))["version"] >= version
 
-    check_scenario(scenario, tmp_path, 1)
+    check_scenario(run_steps, tmp_path, 1)
 
 
 def test_acknowledged_return_to_the_old_disk_serves_clients_that_knew_the_new_nodes(tmp_path):
     """The operator gives up the later rounds, so this checks the site, not the history."""
 
-    async def scenario(run):
+    async def run_steps(run):
         def read_endpoints_version():
             with Client(get_site_credentials(run), state_directory=tmp_path / "state") as client:
                 client.transport.retry_seconds = 1
@@ -215,4 +215,4 @@ def test_acknowledged_return_to_the_old_disk_serves_clients_that_knew_the_new_no
         raise ScenarioFinishedError
 
     with pytest.raises(ScenarioFinishedError):
-        run_scenario(scenario, tmp_path, 1)
+        run_scenario(run_steps, tmp_path, 1)

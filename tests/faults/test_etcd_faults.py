@@ -82,7 +82,7 @@ def test_space_alarm_is_reported_and_cleared(cluster, tmp_path, should_restart):
 
 
 @pytest.mark.parametrize("cluster", [2], indirect=True)
-def test_status_names_the_way_out_after_one_of_two_disks_is_erased(cluster, tmp_path):
+def test_status_names_the_remedy_after_one_of_two_disks_is_erased(cluster, tmp_path):
     credentials, _ = cluster.add_sites(["uploader", "absent"])
     admin_path = cluster.admin_credentials_path
     declaration = ("node", "declare-lost", cluster.get_node_directory(0), 1)

@@ -21,7 +21,7 @@ RECOVERY_TIMEOUT_SECONDS = 20
 
 @pytest.mark.parametrize("isolated_count", [1, 3])
 def test_nodes_serve_before_the_next_retransmission(tmp_path, isolated_count):
-    async def scenario(run):
+    async def run_steps(run):
         Workload(run.sender).start_readers()
         await complete_round(run, 1)
         with ExitStack() as stack:
@@ -33,5 +33,5 @@ def test_nodes_serve_before_the_next_retransmission(tmp_path, isolated_count):
         print(f"all nodes are ready {time.monotonic() - healed_at:.1f} s after the partition")
         await complete_round(run, 2)
 
-    report = run_scenario(scenario, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
     assert not report.violations, str(report)

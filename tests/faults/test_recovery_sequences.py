@@ -9,7 +9,11 @@ from tests.faults.lifetime.checker import check_record, format_violations
 from tests.faults.lifetime.operations import Operations, run_operations
 
 SEEDS = range(*map(int, os.environ.get("PETREL_SEQUENCE_SEEDS", "0:8").split(":")))
-STEP_NAMES = 2 * ["roll_back", "restore", "rotate", "retract", "change_nodes"] + ["copy", "back_up"]
+STEP_NAMES = [
+    *2 * ["roll_back_disks", "restore_backup", "rotate_keys", "retract_versions", "change_nodes"],
+    "copy_disks",
+    "create_backup",
+]
 SETTINGS = {"round.period_seconds": 1, "round.window_seconds": 1}
 
 
@@ -20,25 +24,25 @@ class Sequence:
         self.operations, self.generator = operations, generator
         self.backups, self.copies = [operations.create_backup()], [operations.copy_disks()]
 
-    def copy(self):
+    def copy_disks(self):
         self.copies.append(self.operations.copy_disks())
 
-    def back_up(self):
+    def create_backup(self):
         self.backups.append(self.operations.create_backup())
 
-    def roll_back(self):
+    def roll_back_disks(self):
         self.operations.roll_back_disks(self.generator.choice(self.copies))
 
-    def restore(self):
+    def restore_backup(self):
         """A node refuses disks from before a restore, so those copies are replaced."""
         while_paused = self.generator.choice([self._retract_recent_versions, lambda: None])
         self.operations.restore_backup(self.generator.choice(self.backups), while_paused)
         self.copies = [self.operations.copy_disks()]
 
-    def rotate(self):
+    def rotate_keys(self):
         self.operations.rotate_keys()
 
-    def retract(self):
+    def retract_versions(self):
         self._retract_recent_versions()
         self.operations.wait_for_rounds()
 

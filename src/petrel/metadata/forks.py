@@ -196,7 +196,7 @@ def assess_fork(
         if last_version is not None:
             round_count = max(0, last_version + 1 - high_water_marks.get_next_version(snapshot))
         estimate = high_water_marks.estimate_unseen_history(snapshot, round_count)
-    lost = high_water_marks.cover_witnesses(snapshot, estimate, common, witnesses, now)
+    lost = high_water_marks.extend_estimate(snapshot, estimate, common, witnesses, now)
     return ForkReport(fork, lost, high_water_marks.get_marks_after(snapshot, latest, lost, now))
 
 

@@ -7,7 +7,7 @@ key generation     secrets.toml; a manifest or an endorsed key that a site holds
 node list          the current majority; after a recovery, the jump of the round numbers
 
 A restart compares secrets.toml with etcd through `is_key_unknown`. A restore and an acknowledged
-fork each estimate the lost history, pass it through `cover_witnesses`, and store the result in
+fork each estimate the lost history, pass it through `extend_estimate`, and store the result in
 LOST_HISTORIES. Every later number and privacy loss comes from the getters of this module.
 """
 
@@ -135,7 +135,7 @@ def get_spent_rho(manifest: Manifest | None) -> float:
     return manifest.privacy.cumulative_rho - accounting.get_prepaid_rho(manifest.privacy)
 
 
-def cover_witnesses(
+def extend_estimate(
     snapshot: Snapshot,
     estimate: LostHistory,
     common: Manifest | None,

@@ -81,7 +81,7 @@ def describe_lost_history(
     if (fork := snapshot.get(records.FORK)) and (seen := fork.manifest):
         rho = seen.privacy.cumulative_rho
         witnesses.append(HighWaterMarks(seen.published_at, seen.round, seen.version, rho))
-    return high_water_marks.cover_witnesses(
+    return high_water_marks.extend_estimate(
         snapshot,
         high_water_marks.estimate_unseen_history(snapshot, round_count),
         latest.manifest if latest else None,

@@ -47,7 +47,7 @@ class FindingScan:
     """Its methods are pure. They take this finding's stored votes [site, byte]."""
 
     rows: NDArray[np.intp]
-    """The uploads that count and have no limit yet. A loud group would hide a quiet one."""
+    """The uploads that count and have no limit yet. A large shift would mask a small one."""
     site_indices: NDArray[np.intp]
     statistics: SiteStatistics
     fault_budget: int

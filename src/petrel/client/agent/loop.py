@@ -74,7 +74,7 @@ class Agent:
         try:
             while self._finished_round_count < round_count:
                 try:
-                    self._take_step()
+                    self._run_step()
                     failure_count, refusal_count, self._error = 0, 0, None
                 except (PetrelError, OSError) as error:
                     failure_count += 1
@@ -91,7 +91,7 @@ class Agent:
         finally:
             self._write_health("stopped")
 
-    def _take_step(self) -> None:
+    def _run_step(self) -> None:
         if not self._is_prepared:
             self._prepare_state()
         self._roll_back(self._client.get_latest_manifest())

@@ -12,7 +12,7 @@ from petrel.rpc.tasks import spawn_task
 from petrel.server.allocator import trim_heap
 from petrel.server.processes.channel import Channel, WorkerLostError
 from petrel.server.processes.launcher import Launcher
-from petrel.server.processes.shared_memory import forget_loaded_values
+from petrel.server.processes.shared_memory import clear_value_cache
 from petrel.server.processes.supervisor import WorkerProcess
 from petrel.server.processes.task_buffer import free_task_buffer
 
@@ -57,7 +57,7 @@ class ComputePool:
         worker = max(reversed(self._idle_workers), key=lambda idle: idle.is_running)
         self._idle_workers.remove(worker)
 
-        async def occupy_worker() -> Result:
+        async def run_in_worker() -> Result:
             timeout_seconds = self._timeout_seconds
             try:
                 async with asyncio.timeout(timeout_seconds):
@@ -72,7 +72,7 @@ class ComputePool:
                 self._slots.release()
 
         # A running function cannot be cancelled, so its worker stays occupied.
-        return await asyncio.shield(spawn_task(occupy_worker()))
+        return await asyncio.shield(spawn_task(run_in_worker()))
 
 
 class TaskRunner:
@@ -93,6 +93,6 @@ class TaskRunner:
 
 
 def _release_memory() -> None:
-    forget_loaded_values()
+    clear_value_cache()
     free_task_buffer()
     trim_heap()

@@ -70,7 +70,7 @@ class SharedValue(Generic[Value]):
         return value
 
 
-def forget_loaded_values() -> None:
+def clear_value_cache() -> None:
     _loaded_values.clear()
 
 

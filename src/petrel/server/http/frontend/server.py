@@ -137,7 +137,7 @@ class Frontend:
         try:
             if connection.client != ANONYMOUS:
                 await connection.get_account().acquire(0)
-            answer = await self._ask_node(request_id, source)
+            answer = await self._call_node(request_id, source)
             if (response := source.streamed_response) is None:
                 assert answer is not None
                 response = web.Response(
@@ -157,7 +157,7 @@ class Frontend:
             del self._requests[request_id]
             connection.end_request(is_last)
 
-    async def _ask_node(self, request_id: int, source: OpenRequest) -> Response | None:
+    async def _call_node(self, request_id: int, source: OpenRequest) -> Response | None:
         request, connection = source.request, source.connection
         head = RequestHead(
             request_id,
