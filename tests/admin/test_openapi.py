@@ -17,11 +17,16 @@ CHECKS = [
     "content_type_conformance",
     "response_schema_conformance",
 ]
-# Generated requests revoke the caller's own token, so that route runs last and alone.
+# Generated requests revoke the caller's own token, so that route runs last. With it runs the one
+# route that always needs the cluster key, which the generator cannot prove.
+REFUSED_OPERATIONS = ["declare_fork", "revoke_operator"]
 SELECTIONS = {
     "site": ["--include-tag=site", "--include-tag=public"],
-    "operator": ["--include-tag=operator", "--exclude-operation-id=revoke_operator"],
-    "revoking_operator": ["--include-operation-id=revoke_operator"],
+    "operator": [
+        "--include-tag=operator",
+        *(f"--exclude-operation-id={name}" for name in REFUSED_OPERATIONS),
+    ],
+    "revoking_operator": [f"--include-operation-id={name}" for name in REFUSED_OPERATIONS],
 }
 CONFIGURATION = """
 [parameters]

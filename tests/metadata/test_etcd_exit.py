@@ -33,6 +33,7 @@ async def test_member_is_discarded_only_if_its_data_is_at_fault(tmp_path, line, 
     await process.wait()
     damages = []
     member = SimpleNamespace(record_damage=damages.append, get_timeline=lambda: (0, ""))
-    MemberMonitor(member, process, None, None).classify_exit()
+    peers = SimpleNamespace(node_index=0)
+    MemberMonitor(member, process, None, lambda node_index: None, peers).classify_exit()
     assert process.get_exit_cause() == cause
     assert bool(damages) == is_damage
