@@ -84,3 +84,26 @@ findings (66 MB of blobs) and an empty open round:
 | `node remove`, of a live node and of a dead one | 2.6 and 1.9 |
 
 Separate machines, a long history and the effect on teacher wait were not measured.
+
+## The rules for restarts
+
+These extend the restart rules during and after a change. Each node keeps the newest node list that it
+knows in `data/etcd/nodes.json`, and passes it to any peer with an older one.
+
+| Rule | Why |
+|---|---|
+| Voters change one at a time, and only after a quorum has synced a list that names the node as `promoting` or `demoting` | A recovery hears from every voter, so it finds that list |
+| A recovery goes ahead only if every voter confirms the same list, and not in a node's first second | An old disk has an old list, and newer nodes must be able to correct it |
+| During a change, a bare quorum of the other voters starts, and the changing node adds a vote if the larger quorum needs one | It is unknown whether etcd has applied the change |
+| The highest log then takes the changing node's commit index | A member that has applied its own removal no longer votes, and the others may have forgotten that commit |
+| A member whose log lacks a completed change is replaced, not restarted | A few such members could be a quorum of their old voters |
+
+| State | The node | Next state once |
+|---|---|---|
+| `joining` | Is registered | It runs, and has copied etcd's data as a learner |
+| `promoting` | May be an etcd voter | etcd has promoted it. If it dies first, it is `joining` again |
+| `active` | Votes, serves, and is in the next round's membership | An operator removes it |
+| `draining` | Votes and serves, but gets no later round's uploads | The change is complete |
+| `drained` | Is no longer needed | A quorum of the others serves |
+| `demoting` | May still be a voter | etcd has removed it |
+| `removed` | Serves nothing | |
