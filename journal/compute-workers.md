@@ -67,10 +67,19 @@ publication on 6 cores, and 0.74 to 1.04 s on 24: a ratio of 1.6. The logs showe
 | A read of etcd that was paced for the burst delayed the close or the statistics | The pause ends within 20 ms when a round closes | 0.2 to 0.3 s | Under 0.01 s |
 | One thread assembled the files, and finished after the last shard | One thread decodes while another hashes and writes | 0.09 to 0.23 s | 0.02 to 0.08 s |
 
-On f7246b4, the coordinator logged 1.17 to 1.41 s on 6 cores and 0.56 to 0.79 s on 24, in three runs
-each. The medians, 1.22 and 0.60 s, have a ratio of 2.05. Version 1 took 15.3 to 16.2 s and 5.8 to
-6.8 s, of which the scan is three quarters. The teacher check failed in five of these six runs for
-the reason above.
+The table has the seconds from close to publication on 874319f, in three alternating runs with every
+teacher checked. The goal for the ratio is 2.
+
+| | 6 cores | 24 cores | Ratio of the medians |
+|---|---|---|---|
+| 600 sites, version 2 | 2.17, 2.32, 2.57 | 0.98, 1.14, 1.21 | 2.04 |
+| 600 sites, version 1 | 22.8, 23.8, 24.7 | 9.3, 9.6, 10.5 | 2.5 |
+| 200 sites, versions 2 and 3 | 1.04 to 1.18 | 0.55 to 0.61 | 1.83 |
+| 200 sites, version 1 | 13.9, 15.1, 17.0 | 5.9, 6.3, 6.4 | 2.4 |
+
+With 200 sites the goal is missed. Every node assembles the whole teacher in about 0.2 core-seconds
+that only two threads share, and the two transactions do not shrink with the cores either. The scan
+is about three quarters of version 1.
 
 A C kernel that applies a patch took 34 to 36 ms for 20 million cells, against 40 to 42 ms in NumPy.
 It was not kept.
@@ -125,8 +134,9 @@ Pushing them from the gateway would save about 4 ms per upload (estimated), and 
 nothing over the existing read-ahead per tile: 0.70 and 0.73 s against 0.63 and 0.68 s for 640 MB
 on a cold virtual disk. It was not kept.
 
-**Memory.** Three nodes of two cores with 600 sites peaked at 755 and, later, 721 MiB beside the
-cache (PSS, with etcd), during version 1 after a burst. Of that, the compute workers had 257 MiB.
+**Memory.** Three nodes of two cores with 600 sites peaked at 681, 745 and 766 MiB beside the
+cache (PSS, with etcd), against a limit of 768. In another run the compute workers had 256 MiB of
+the peak. With 100 sites, the peak did not grow over 14 rounds.
 
 ## Not built: publishing ahead of the close
 
