@@ -20,7 +20,8 @@ version, a worker subtracts the next version's patch from that version's codes. 
 equals the manifest's does the archived record say `has_codes: false`, and the nodes then delete the
 file like any other that nothing refers to. Any failure keeps the version whole.
 
-Every 24th version stays whole, as does the last one before a new proxy set or a gap in the numbers.
+Every 24th version stays whole, as do version 1 and those on both sides of a new proxy set or a gap
+in the numbers.
 Versions that an earlier release archived also stay whole.
 
 ## Figures
@@ -39,7 +40,9 @@ Patches have as many copies as the whole files had, so the loss of a minority st
 backup has one copy, and there one damaged file could have lost 23 versions. Chains therefore run in
 both directions, and a single damaged patch between two whole versions loses no labels. Two damaged
 patches lose the versions between them. One loses the versions before it if no earlier whole version
-is connected: before version 24, after pruning, or after a new proxy set. The restore names each.
+is connected, which only pruning causes. A restore rebuilds a damaged whole version from the patches,
+and names each version that it cannot reach. An independent check found
+that the first design did neither, and kept no whole version at the start of a chain.
 
 The scrubber hashed 10 MB a second without end, which took about 8% of the node process's CPU time
 in a profile of one realistic round. With a sixth of the bytes to check, 2 MB a second completes a

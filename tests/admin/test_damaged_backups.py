@@ -87,14 +87,15 @@ def assert_cluster_continues(network, tmp_path):
 
 
 def test_old_version_and_receipts_are_named_and_the_rest_is_restored(network, tmp_path):
-    losses = restore_without(network, tmp_path, "files/patch-2-*", "files/receipts-3-*")
+    losses = restore_without(network, tmp_path, "files/patch-[23]-*", "files/receipts-3-*")
 
     assert losses == [
-        "the labels of version 1",
+        "the labels of version 2",
         "the patch of version 2",
+        "the patch of version 3",
         "the receipts of round 3",
     ]
-    assert list_readable_versions(network) == [2, 3, 4, 5]
+    assert list_readable_versions(network) == [1, 3, 4, 5]
     with network.create_client() as client:
         assert client.get_receipt(2).round == 2
         with pytest.raises(ProblemError, match="damaged in the backup"):
@@ -115,14 +116,23 @@ def test_files_with_a_copy_or_a_source_are_rebuilt(network, tmp_path):
     assert_cluster_continues(network, tmp_path)
 
 
+@pytest.mark.parametrize("pattern", ["files/codes-[14]-*", "files/codes-[45]-*"])
+def test_whole_versions_are_rebuilt_from_patches(network, tmp_path, pattern):
+    assert restore_without(network, tmp_path, pattern) == []
+
+    assert list_readable_versions(network) == [1, 2, 3, 4, 5]
+    assert_cluster_continues(network, tmp_path)
+
+
 @pytest.mark.parametrize(
     ("patterns", "readable_versions"),
     [
         (["files/residuals-*", "files/patch-5-*", "files/provisional-*"], [1, 2, 3, 4, 5]),
-        (["files/patch-*"], [4, 5]),
-        (["files/codes-4-*"], [1, 2, 3, 5]),
+        (["files/patch-2-*"], [1, 2, 3, 4, 5]),
+        (["files/patch-*"], [1, 4, 5]),
+        (["files/codes-4-*", "files/patch-[45]-*"], [1, 2, 3, 5]),
         (["files/statistics-*", "files/history-*"], [1, 2, 3, 4, 5]),
-        (["files/codes-5-*"], [1, 2, 3, 4]),
+        (["files/codes-5-*", "files/patch-5-*"], [1, 2, 3, 4]),
         (["files/codes-*"], []),
         (["*/index-*"], [4, 5]),
     ],

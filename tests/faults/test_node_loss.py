@@ -92,8 +92,9 @@ def test_versions_that_are_kept_as_patches_survive_the_loss_of_every_disk_in_tur
 
         async def get_problem():
             names = {path.name for node in run.nodes for path in node.disk.list_files("blobs")}
+            # The first and the latest version stay whole.
             whole_names = [name for name in names if name.startswith("codes-")]
-            return None if len(whole_names) == 1 else f"the nodes keep {whole_names}"
+            return None if len(whole_names) == 2 else f"the nodes keep {whole_names}"
 
         await wait_until_resolved(get_problem)
 

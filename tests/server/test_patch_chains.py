@@ -56,8 +56,8 @@ def list_unreachable_versions(history, first_number=1, lost_names=()):
     return unreachable
 
 
-def test_codes_are_kept_at_intervals_and_before_each_break(history):
-    assert [n for n in NUMBERS if history[1][n].has_codes] == [24, 30, 48, 52, 1003]
+def test_codes_are_kept_at_intervals_and_on_both_sides_of_each_break(history):
+    assert [n for n in NUMBERS if history[1][n].has_codes] == [1, 24, 30, 31, 48, 52, 1000, 1003]
 
 
 @pytest.mark.parametrize("first_number", [1, 24, 25, 47, 1001])
@@ -65,8 +65,8 @@ def test_pruning_breaks_no_chain(history, first_number):
     assert list_unreachable_versions(history, first_number) == []
 
 
-def test_lost_file_between_two_whole_versions_loses_no_other_version(history):
-    for name in (name for n in range(25, 31) for name in list_stored_blobs(history[1][n])):
+def test_one_lost_file_loses_no_other_version(history):
+    for name in (name for n in NUMBERS for name in list_stored_blobs(history[1][n])):
         assert list_unreachable_versions(history, lost_names={name}) == []
 
 

@@ -16,7 +16,7 @@ from petrel.protocol.admin_messages import LostHistory
 from petrel.protocol.messages import Receipt
 from petrel.server.blobs.archive import get_page_name, list_pointers
 from petrel.server.blobs.key_index import get_run_name
-from petrel.server.blobs.patch_chains import find_chain
+from petrel.server.blobs.patch_chains import apply_chain, find_chain
 from petrel.server.blobs.receipts import ENCRYPTION_PURPOSE, compute_key_digests
 from petrel.server.blobs.reconciler import list_version_blobs
 from petrel.server.blobs.teacher_blobs import get_teacher_blobs
@@ -67,15 +67,26 @@ def salvage_backup(
     intact_by_digest = {name.sha256: name for name in intact_names}
     versions = _read_versions(backup, snapshot) if damaged_names else {}
     version_numbers = {name: n for n, each in versions.items() for name in list_version_blobs(each)}
+
+    def is_lost(name: BlobName) -> bool:
+        return name.sha256 not in intact_by_digest
+
+    def read_file(name: BlobName) -> bytes:
+        return backup.read_file(str(intact_by_digest[name.sha256]))
+
     for name in damaged_names:
-        if equal_name := intact_by_digest.get(name.sha256):
-            salvage.rebuilt_files[str(name)] = backup.read_file(str(equal_name))
+        number = version_numbers.get(name)
+        if not is_lost(name):
+            salvage.rebuilt_files[str(name)] = read_file(name)
+        # The nodes follow no chain past a whole version, so other versions depend on this file.
+        elif name.kind == "codes" and number and (chain := find_chain(versions, number, is_lost)):
+            salvage.rebuilt_files[str(name)] = apply_chain(chain, name, read_file).tobytes()
         elif name.kind == "image-ids" and (content := _find_image_ids(cluster_path, name)):
             salvage.rebuilt_files[str(name)] = content
         elif name.kind != "keys":
             _require_dispensable(backup, snapshot, name)
             changes.put(records.LOST_FILES, str(name), True)
-            salvage.losses[str(name)] = _describe_loss(name, version_numbers.get(name))
+            salvage.losses[str(name)] = _describe_loss(name, number)
     runs, previous_round = [], 0
     for run in snapshot.get(records.KEY_INDEX) or []:
         if get_run_name(run) in damaged_names:

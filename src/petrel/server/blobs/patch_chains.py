@@ -1,10 +1,16 @@
 """Which old versions are stored as patches only, and how their codes follow from the others."""
 
+import hashlib
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+import numpy as np
+
 from petrel.metadata.records import Version
+from petrel.protocol.codes import Codes
+from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest
+from petrel.protocol.teacher_files import apply_patch
 from petrel.server.blobs.teacher_blobs import get_teacher_blobs
 from petrel.storage.blob_store import BlobName
 
@@ -29,9 +35,11 @@ def list_chain_versions(number: int) -> range:
 def find_child_chain(parent: Manifest, child: Manifest) -> PatchChain | None:
     """Return the chain that may replace the parent's codes.
 
-    It starts from the later version, so that the pruning of earlier ones never breaks it.
+    It starts from the later version, so that the pruning of earlier ones never breaks it. A
+    version without a patch stays whole, so that its successors have a chain from either side.
     """
-    if parent.version % WHOLE_VERSION_INTERVAL == 0 or not (patch := _find_patch(child)):
+    is_kept_whole = parent.version % WHOLE_VERSION_INTERVAL == 0 or not _find_patch(parent)
+    if is_kept_whole or not (patch := _find_patch(child)):
         return None
     return PatchChain(get_teacher_blobs(child)["codes"], [patch], is_reversed=True)
 
@@ -56,6 +64,20 @@ def find_chain(
                 chains.append(PatchChain(base, patches, is_reversed=step > 0))
                 break
     return min(chains, key=lambda chain: len(chain.patches), default=None)
+
+
+def apply_chain(chain: PatchChain, name: BlobName, read_file: Callable[[BlobName], bytes]) -> Codes:
+    """Return the codes `name`. Raises VerificationError if `chain` leads to others."""
+    base = np.frombuffer(read_file(chain.base), np.uint8)
+    differences = np.zeros_like(base)
+    for patch in chain.patches:
+        apply_patch(differences, read_file(patch))
+    codes: Codes = (np.subtract if chain.is_reversed else np.add)(
+        base, differences, out=differences
+    )
+    if hashlib.sha256(codes.data).hexdigest() != name.sha256:
+        raise VerificationError(f"the patches from {chain.base} do not lead to {name}")
+    return codes
 
 
 def _find_patch(manifest: Manifest) -> BlobName | None:

@@ -1,13 +1,11 @@
 """The codes of any kept version: from its blob, or computed from patches when they are needed."""
 
 import asyncio
-import hashlib
 import sys
 import time
 from contextlib import suppress
 from functools import partial
 
-import numpy as np
 import structlog
 from msgspec.structs import replace
 
@@ -16,10 +14,8 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.publication import get_first_kept_version
 from petrel.metadata.records import Version
-from petrel.protocol.codes import Codes
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError, VerificationError
 from petrel.protocol.messages import Manifest
-from petrel.protocol.teacher_files import apply_patch
 from petrel.server.blobs import patch_chains
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.patch_chains import PatchChain
@@ -144,16 +140,10 @@ def compute_codes(
 ) -> bool:
     """Return whether the intact files of `store` lead to the codes `name`. Runs in a worker."""
     try:
-        base = np.frombuffer(store.read_range(chain.base, 0, sys.maxsize), np.uint8)
-        differences = np.zeros_like(base)
-        for patch in chain.patches:
-            apply_patch(differences, store.read_range(patch, 0, sys.maxsize))
+        codes = patch_chains.apply_chain(
+            chain, name, lambda source: store.read_range(source, 0, sys.maxsize)
+        )
     except (BlobMissingError, VerificationError):
-        return False
-    codes: Codes = (np.subtract if chain.is_reversed else np.add)(
-        base, differences, out=differences
-    )
-    if hashlib.sha256(codes.data).hexdigest() != name.sha256:
         return False
     if target is not None:
         target.write_blob(name.kind, name.round_number, codes.data)
