@@ -79,6 +79,7 @@ _ATTACKS = {
     # These pushes are too small for the alignment to reject the sites as outliers.
     "level/small-up": Scenario(push=Push("level", 0.15)),
     "level/small-down": Scenario(push=Push("level", -0.15)),
+    "level/medium-up": Scenario(push=Push("level", 0.4)),
     **{f"tilt/{logits}": Scenario(push=Push("tilt", logits)) for logits in (0.1, 0.25, 0.5)},
     "tilt/on-off": Scenario(push=Push("tilt", 0.25, schedule="on-off")),
     **{f"targets/{logits}": Scenario(push=Push("targets", logits)) for logits in (0.4, 1, 9, -3)},
