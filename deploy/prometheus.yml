@@ -1,4 +1,5 @@
-# An example scrape configuration. docs/monitoring.md explains the two files that it reads.
+# An example scrape configuration. `petrel-token` and `petrel-ca.crt` hold the `token` and the
+# `ca_certificate` of a read-only operator's credentials file.
 
 rule_files:
   - alerts.yml

@@ -40,4 +40,4 @@ A penalty that suits 400 labels is too strong for 10,000 teacher labels, so it b
 
 ## Result
 
-[The site guide](../docs/site-guide.md#what-a-site-gains) has the figures, from seeds that the choice of settings never saw. The guess was that choosing the best checkpoint would protect the worst site. It did not: the worst loss was the same as with the latest checkpoint, and 7 of 120 sites kept their initial model although the latest was better on the test set for most of them. A validation set of about 125 images is too small to rank models that differ by 0.02. The choice protects against a large fall, such as a poisoned teacher, which these runs do not have.
+[The site guide](../docs/site-guide.md#what-a-site-gains) has the figures, from seeds that the choice of settings never saw. The guess was that choosing the best checkpoint would protect the worst site. It did not: the worst loss was the same as with the latest checkpoint, and 7 of 120 sites kept their initial model although the latest was better on the test set for all of them. A validation set of about 125 images is too small to rank models that differ by 0.02. The choice protects against a large fall, such as a poisoned teacher, which these runs do not have.
