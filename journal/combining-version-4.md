@@ -97,6 +97,18 @@ A prototype lowered a cell's quorum to twice the *likely* number of faulty sites
 
 On the sparse populations without abstentions it fell only from 20.9 / 56 to 20.2 / 54, and the goal was 17; on held-out seeds it rose from 22 to 24. A prototype attributed half of that gap to the estimator, since a minority that recognizes a positive looks like colluders. A base gain of 0.5 or 1 changed nothing beyond the noise. A window with 25% below the label gained 1.3, and strengthens attacks.
 
+## The limit on the level gap
+
+The tables above are from b35e108, where up to 0.25 logits of the gap counted in every round. A model that did not write the rule then found that honest sites with a fresh noise of 1 logit drift to a level of 3.4: equally noisy sites agree on their gap too. Every remedy moves some error to sites with different features.
+
+| Level after 100 rounds, e = 0.05 unless stated | Up to 0.25 | A smaller share | Up to 0.035 | Up to 0.02 |
+|---|---|---|---|---|
+| Training noise of 0.8; 1.2 logits | 1.37; 3.2 | 0.94; 1.41 | 1.28; 1.33 | 1.08; 1.13 |
+| Real backbones, rare findings; the same at e = 0.01 | 0.81; 0.75 | 0.55; 0.42 | 0.75; 0.59 | 0.66; 0.50 |
+| The same at e = 0.5, where the median has 0.48 | 0.67 | 0.62 | 0.49 | 0.48 |
+
+The limit is now 0.015 after a finding's first release, because only a limit bounds the drift for any noise. A noise of 1 logit gives 1.1 to 1.2, beside the median's 1.06 to 1.14. Partial features fall from 1.04 to 0.88. A larger limit while the labels' variance falls gained 0.04 there, and cost 0.09 with noise. Telling the two cases apart needs to know whether a site's deviation persists between rounds, which is stored state.
+
 ## Privacy
 
 The passes and their sensitivities are unchanged, and so is epsilon. The readers of a missed upload reach an R² of 0.05, 0.03 and 0.08 at 40, 200 and 600 sites, against 0.07, 0.03 and 0.00 under version 3; the last standard error is 0.06. The worst single site at 600 rose from 0.25 to 0.7, and the cause was not isolated. On synthetic converged sites, where the gain is highest, a regression on the features reaches 0.07, 0.05 and 0.02, over 16 seeds each.
@@ -117,17 +129,9 @@ The passes and their sensitivities are unchanged, and so is epsilon. The readers
 
 - **AUROC with partial features** is 0.003 below the better baseline at e = 0.5, and 0.009 below at e = 0.05; it falls further at e = 0.01. The baselines keep their ranking by letting the logits' deviation fall to 0.2, which noise and 8-bit codes cannot resolve, and their log loss is worse. On held-out seeds the gap at e = 0.05 was 0.027, so the development seeds understated it. Without any sharpening it is still 0.005 on those, and the log loss is worse than the median's.
 - **A quiet level attack** stays inside the biweight's range. A model that did not write the rule took the level to 0.68 and 1.56 with offsets of about 0.15 logits; the median's worst is 0.42 and 6. It found no error in the privacy bounds, and at most 0.3% of the attacked cells beyond four widths.
-- **Very noisy honest sites** raise the level, because a part of their gap counts; a noise of 1 logit gives 3.4 after 200 rounds, and the median 1.1. Counting less of it (a factor of 2 for the spread, and no minimum from a correlation of 0.85) moves the error to real backbones, which are the likelier case, so the rule is unchanged. A fix needs to know whether a site's deviation persists between rounds, which is stored state.
-
-  | Level after 100 rounds, e = 0.05 unless stated | The rule | Counting less | At most 0.02 logits |
-  |---|---|---|---|
-  | Training noise of 0.8; 1.2 logits | 1.37; 3.2 | 0.94; 1.41 | 1.08; 1.13 |
-  | Real backbones; the same at e = 0.01 | 0.81; 0.75 | 0.55; 0.42 | 0.66; 0.50 |
-  | Real backbones at e = 0.5; their log loss | 0.67; 0.114 | 0.62; 0.115 | 0.48; 0.121 |
-
 - **Calibration causes the gap with partial features.** On a held-out seed the AUROC is 0.817, and 0.864 without calibration, against the median's 0.867. Calibration holds the logits' deviation at 0.5 where it would fall to 0.23, and the log loss is 0.006 to 0.008 worse without it.
-- **Different backbones at e = 0.01** take the level to 0.4 to 0.7.
+- **Different backbones** take a rare finding's level to 0.4 to 0.7, about as a median does.
 - **Sites that memorize the labels** accumulate the noise of a high gain, which costs 0.004 in AUROC.
-- **A patient attack on 8 images** escapes the scan, and moves them 1.7 times as far as it moves a median, because 4-bit rounding widens the window. Among sites that deviate by 0.05 logits, the ratio is 4: a shift of 0.06 logits against 0.015.
+- **A patient attack on 8 images** escapes the scan, and moves them 1.7 times as far as it moves a median, because 4-bit rounding widens the window. Among sites that deviate by 0.05 logits, the ratio is 4: a shift of 0.06 logits against 0.015, and on one seed 0.15.
 - **One honest provisional finding was disputed** on a held-out seed. Its range of levels was 50 codes, and the limit is 49.
 - **The code grew** by about 350 lines, and its CPU time by about a tenth, or 0.4 core-seconds per round of 600 sites. Nearly every older step still showed a gain.

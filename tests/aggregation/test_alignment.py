@@ -39,6 +39,11 @@ def test_converged_sites_keep_their_level_and_scale(deviation, faulty_offset):
     assert measure_biases(deviation, faulty_offset) == pytest.approx((0, 0), abs=0.008)
 
 
+@pytest.mark.parametrize("deviation", [0.6, 1])
+def test_very_noisy_sites_raise_the_level_by_little(deviation):
+    assert abs(measure_biases(deviation)[0]) < 0.05
+
+
 def test_provisional_finding_whose_sites_agree_keeps_their_level_and_scale():
     assert measure_biases(0.3, enrolled_count=600) == pytest.approx((0, 0), abs=0.008)
 

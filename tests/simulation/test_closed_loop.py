@@ -18,6 +18,7 @@ REGRESSION_LIMITS = {
     "Teacher's log loss above it": 0.003,
 }
 """These replace the limits of the goals that the rule misses at this size."""
+SCENARIO_LIMITS = {"honest/partial-0.05": {"Level error above it": 0.2}}
 
 
 @pytest.fixture(autouse=True)
@@ -43,6 +44,7 @@ def test_heads_that_only_distill_reproduce_a_teacher_that_they_can_represent():
     [
         "honest/gaussian-0.01",
         "honest/partial-0.05",
+        "honest/noisy-0.05",
         "converged",
         "level/up",
         "local/down-0.15",
@@ -57,8 +59,9 @@ def test_default_rule_stays_within_the_limits_of_the_scenario(name):
         (rule, name): [run_closed_loop(scenario, 0, rule, {})] for rule in ("petrel", *BASELINES)
     }
 
+    limits = REGRESSION_LIMITS | SCENARIO_LIMITS.get(name, {})
     figures = {
-        goal._replace(limit=REGRESSION_LIMITS.get(goal.title, goal.limit)): figure
+        goal._replace(limit=limits.get(goal.title, goal.limit)): figure
         for goal in GOALS
         for figure in goal.compute_figures(histories, "petrel").values()
     }

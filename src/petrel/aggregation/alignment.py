@@ -27,8 +27,9 @@ LEVEL_SPREAD_FACTOR = 1.25
 """Half of a gap in the mean probability counts if it is this many deviations of the sites' gaps."""
 CORRELATIONS, MIN_GAP_SHARES = (0.8, 0.95), (0.5, 0)
 """At least this share of the gap counts, by the sites' correlation with their consensus."""
-MAX_LEVEL_LOSS = 0.25
-"""In logits. A larger gap comes from overconfident sites, which overstate a rare finding."""
+MAX_FIRST_LEVEL_LOSS, MAX_LEVEL_LOSS = 0.25, 0.015
+"""In logits. Overconfident sites overstate a first release by more. Very noisy sites also agree on
+their gap, and distillation multiplies whatever counts in every round."""
 ROUNDING_BIAS, ROUNDING_SLOPE = -0.027, 0.9987
 """The upper levels of 4-bit votes are further apart, so rounding lowers the level by this many
 deviations of its error, and multiplies the scale by this factor."""
@@ -117,7 +118,8 @@ class Aligner:
         gap -= self.rounding_logits**2 * np.average(1 / 2 - probabilities, weights=variances)
         agreement = gap**4 / (gap**4 + (LEVEL_SPREAD_FACTOR * spread) ** 4)
         min_share = np.interp(self.calibration.correlation, CORRELATIONS, MIN_GAP_SHARES)
-        return float(np.clip(gap * max(agreement, min_share), 0, MAX_LEVEL_LOSS))
+        max_loss = MAX_LEVEL_LOSS if self.parent_state.any() else MAX_FIRST_LEVEL_LOSS
+        return float(np.clip(gap * max(agreement, min_share), 0, max_loss))
 
     def _estimate_label_biases(self, logits: Doubles, importances: Doubles) -> Doubles:
         """Return how far above `logits` [image] a site ends up that fits their noisy labels."""
