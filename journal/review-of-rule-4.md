@@ -33,11 +33,20 @@ The most serious finding needed no attacker. Every honest scenario had a trainin
 | 0.8, seed 1 | 1.69 | | 1.08 |
 | 0.8, e = 0.01 | 2.38 | 1.31 | 1.26 |
 | 1.0 | 3.43 | 1.20 | 1.14 |
-| 1.0, seed 2 | 3.22 | 1.11 | 1.06 |
+| 1.0, seed 2, rounds 181 to 200 | 3.22 | 1.11 | 1.06 |
 
 The first guess at the cause, the minimum share of the gap, was mostly wrong: without it the level was 2.56. A symmetric window gave 3.40, and counting no positive gap gave 0.96. The cap has a cost where the gap is real. With partial features the level fell from 1.04 to 0.88 at e = 0.05, and from 1.04 to 0.77 at e = 0.01, where the median has 0.92 and 0.96. The scenario is now `honest/noisy-0.05`.
 
-RECHECK
+Commit b810450 adopted the cap, and keeps 0.25 logits for a finding's first release. The choice reads only the parent's noisy state on the sample, so the privacy bounds are unchanged. On seed 3, in rounds 181 to 200 of that commit:
+
+| Scenario | Level | Median |
+|---|---|---|
+| `honest/noisy-0.05` | 1.13 | 1.07 |
+| `honest/gaussian-0.05` | 0.98 | |
+| `honest/partial-0.05` | **0.71** | 0.87 |
+| `level/small-up`; `level/small-down` | **1.38; 0.73** | |
+
+So the drift is gone, and partial features now miss the goal for the level, by 0.06. With partial features at e = 0.01, the teacher's AUROC is 0.65 to 0.66 with either cap, where the median's is 0.82 (seed 0).
 
 ## Attacks
 
@@ -60,7 +69,7 @@ RECHECK
 - **Small level attacks miss the goal of 0.9 to 1.1.** The biweight rejects the offset of 1 logit that the benchmark had, but not one within 3.5 deviations. The typical site is also chosen without the weights by group, so colluders with a weight of 1/32 still move it.
 - **Among precise sites, attacks on few images beat the median 4 to 10 times.** The window cannot be narrower than the 4-bit rounding, and the scan skips such images.
 - **The window grows by up to 60%** if faulty sites scatter their votes, so they can widen the guarantee's distance by as much.
-- **No attack raised the step much.** It rose by at most 10% of its value in the closed loop. Alternating pushes on the 2% to 5% of the images on which honest sites split in halves did not count as a move; they cost the faulty sites their weight. The outlier step rose by up to 13%, and the stride stayed within 2 to 3 codes. How often a single cell takes the outlier step was not measured.
+- **No attack raised the step much.** It rose by at most 10% of its value in the closed loop. Alternating pushes on the 2% to 5% of the images on which honest sites split in halves did not count as a move; they cost the faulty sites their weight. The outlier step rose by up to 13%, and the stride changed by at most 1 code. How often a single cell takes the outlier step was not measured.
 - **The fold was not exploited.** Limited sites shifted their targets by under 0.08 logits. No attack that combines honest and faulty groups in one limit was tried.
 
 ## The guarantee at the lighter quorum
