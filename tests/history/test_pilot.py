@@ -94,8 +94,8 @@ def test_first_version_is_useful_and_a_slow_poisoning_raises_the_alert(pilot):
 
     # Two thirds of the sites raise a tenth of the first finding's labels a little in each round.
     shift = np.zeros(SHAPE)
-    for _ in range(20):
-        shift[::10, 0] += 0.5
+    for _ in range(30):
+        shift[::10, 0] += 0.2
         summary = pilot.publish_round(lambda index, logits: logits + shift * (index < 8))
         if pilot.list_alerts():
             break
