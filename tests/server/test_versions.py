@@ -152,8 +152,8 @@ def test_patch_without_both_versions_is_not_found(history, path):
 
 def test_archived_versions_keep_only_patches_and_survive_a_lost_node_and_a_corrupt_patch(history):
     cluster = history.cluster
-    wait_until(lambda: all(history.list_stored_rounds(i, "codes") == [4, 5] for i in range(3)))
-    [patch_path] = cluster.get_data_directory(0).glob("blobs/patch-3-*")
+    wait_until(lambda: all(history.list_stored_rounds(i, "codes") == [1, 4, 5] for i in range(3)))
+    [patch_path] = cluster.get_data_directory(0).glob("blobs/patch-4-*")
     patch_path.write_bytes(bytes(patch_path.stat().st_size))
     cluster.kill_node(0)  # This clears its caches.
     cluster.start_node(0)
