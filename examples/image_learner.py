@@ -35,7 +35,7 @@ BATCH_SIZE = 256
 STEP_COUNT = 1000
 LEARNING_RATE = 0.01
 WEIGHT_PENALTY = 0.01
-TEACHER_WEIGHT = 0.8
+TEACHER_WEIGHT = 0.5
 """The teacher's share of the loss. The private labels have the rest."""
 
 

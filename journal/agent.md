@@ -40,4 +40,13 @@ A penalty that suits 400 labels is too strong for 10,000 teacher labels, so it b
 
 ## Result
 
-[The site guide](../docs/site-guide.md#what-a-site-gains) has the figures, from seeds that the choice of settings never saw. The guess was that choosing the best checkpoint would protect the worst site. It did not: the worst loss was the same as with the latest checkpoint, and 7 of 120 sites kept their initial model although the latest was better on the test set for all of them. A validation set of about 125 images is too small to rank models that differ by 0.02. The choice protects against a large fall, such as a poisoned teacher, which these runs do not have.
+On seeds 1 to 3, with 120 sites and six rounds:
+
+| Teacher's weight | `best/`: sites that gain, mean, worst | The latest checkpoint |
+|---|---|---|
+| 0.8 | 111, +0.024, -0.006 | 118, +0.026, -0.006 |
+| 0.5 | 111, +0.017, -0.002 | 117, +0.018, -0.003 |
+
+The example uses 0.5, although it gains less here. In long simulations of sites with different backbones, a private share of 0.05 degraded the teacher and one of 0.5 did not; 0.2 was not tried, and six rounds cannot show it.
+
+The guess was that choosing the best checkpoint would protect the worst site. It barely did, and 6 or 7 sites kept their initial model although their latest was better on the test set. A validation set of about 125 images is too small to rank models that differ by 0.02. The choice protects against a large fall, such as a poisoned teacher, which these runs do not have.
