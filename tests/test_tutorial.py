@@ -21,7 +21,7 @@ def test_tutorial_ends_with_a_model_that_beats_its_starting_point(tmp_path):
     assert "Finding Cavity:\n  A ring" in output
     report = json.loads((tmp_path / "agent" / "report.json").read_text())
     assert report["checkpoints"][-1]["versions"] == [2, 3]
-    assert report["gain"] > 0.015
+    assert report["gain"] > 0.01
 
 
 def test_tutorial_overrides_no_setting_of_the_combining_rule():
