@@ -2,6 +2,7 @@
 
 import hashlib
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
@@ -230,6 +231,55 @@ def test_acknowledgement_includes_evidence_that_arrives_during_the_command(netwo
     monkeypatch.setattr(OperatorClient, "acknowledge_fork", present_and_acknowledge)
 
     assert "saw a version 2" in run_operator_command(network, "teacher", "acknowledge-fork")
+    assert_next_round_has_newest_key(network)
+
+
+DELAYED_EVIDENCE = """
+import asyncio, sys
+from pathlib import Path
+
+if "node" in sys.orig_argv:
+    from petrel.etcd.store import MetadataStore
+
+    run_transaction, gate_path = MetadataStore.run_transaction, Path(__file__).with_name("gate")
+
+    async def run_after_gate(store, decide, *arguments):
+        while getattr(decide, "__name__", "") == "record_lost_version" and gate_path.exists():
+            gate_path.with_suffix(".reached").touch()
+            await asyncio.sleep(0.01)
+        return await run_transaction(store, decide, *arguments)
+
+    MetadataStore.run_transaction = run_after_gate
+"""
+
+
+@pytest.mark.parametrize("later_rotation_count", [0, 1])
+def test_evidence_that_is_committed_after_the_acknowledgement_is_no_new_fork(
+    network, tmp_path, monkeypatch, later_rotation_count
+):
+    network.publish_round()
+    copy_disks(network.cluster)
+    rotate_keys(network)
+    network.publish_round()
+    network.publish_round()
+    lost = fetch_latest_manifest(network)
+    for _ in range(later_rotation_count):
+        rotate_keys(network)
+    (tmp_path / "sitecustomize.py").write_text(DELAYED_EVIDENCE)
+    (tmp_path / "gate").touch()
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    roll_back_disks(network.cluster)
+    wait_until(lambda: network.operator.get_status().fork)
+
+    with network.create_client() as client, ThreadPoolExecutor() as executor:
+        send_request = client.transport.send_request
+        report = executor.submit(send_request, "POST", "/v1/teachers/seen", json=lost)
+        wait_until((tmp_path / "gate.reached").exists)
+        run_operator_command(network, "teacher", "acknowledge-fork")
+        (tmp_path / "gate").unlink()
+        assert report.result().decode(dict)["is_lost"]
+
+    assert network.operator.get_status().fork is None
     assert_next_round_has_newest_key(network)
 
 

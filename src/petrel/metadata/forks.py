@@ -31,7 +31,7 @@ from petrel.protocol.admin_messages import (
     KeyGeneration,
     LostHistory,
 )
-from petrel.protocol.errors import ConflictError
+from petrel.protocol.errors import ConflictError, UnavailableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.signing_keys import SigningKey
 
@@ -68,11 +68,16 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
     return False
 
 
-def record_lost_version(transaction: Transaction, fork: Fork, rule: RoundRule) -> bool:
+def record_lost_version(
+    transaction: Transaction, fork: Fork, generations: list[KeyGeneration] | None, rule: RoundRule
+) -> bool:
     """Like `record_evidence`. An open round without receipts also gives up its number.
 
-    The lost history may have issued receipts under that number.
+    The lost history may have issued receipts under that number. `fork.lost_key` was derived from
+    `generations`. Raises UNAVAILABLE if those have changed, as in an acknowledgement of that key.
     """
+    if transaction.get(records.KEYS) != generations:
+        raise UnavailableError("the signing keys changed during this request; repeat it")
     is_acknowledged = record_evidence(transaction, fork)
     recorded, round_ = transaction.get(records.FORK), get_newest_round(transaction.snapshot)
     assert fork.manifest is not None

@@ -10,6 +10,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
+from petrel.metadata import records
 from petrel.metadata.forks import (
     record_endorsed_key,
     record_lost_version,
@@ -64,6 +65,7 @@ class SeenVersionHandlers:
         own = await self.archive.find_manifest(snapshot, manifest.version)
         if own is not None and bytes.fromhex(own.signature) == signature:
             return SeenVersion(manifest.version, is_lost=False)
+        generations = self.store.snapshot.get(records.KEYS)
         states = self.keys.classify_public_keys(get_newest_round(snapshot).number)
         signer = next((key for key in states if _is_signed_by(body, key)), None)
         fork = Fork(manifest, caller.name, self.get_time())
@@ -82,7 +84,7 @@ class SeenVersionHandlers:
             )
         if states[signer] == "unused":
             fork = replace(fork, lost_key=signer)
-        if await self.store.run_transaction(record_lost_version, fork, self.rule):
+        if await self.store.run_transaction(record_lost_version, fork, generations, self.rule):
             return SeenVersion(manifest.version, is_lost=True)
         logger.error("history forked", version=manifest.version, reporter=caller.name)
         raise ApiError(
