@@ -65,6 +65,20 @@ def sign_with_retired_key(record):
     add_late_receipt(record, generation=0, sha256="other", round=1)
 
 
+def sign_with_future_key(record):
+    receipt = sign_document(record.uploads[0].receipt, record.rotations[-1].pair.private_key)
+    record.uploads[0] = dataclasses.replace(record.uploads[0], receipt=receipt)
+
+
+def skip_round_before_backup(record):
+    """No version has round 1, and the record does not list it as abandoned."""
+    upload = record.uploads[0]
+    receipt = replace(upload.receipt, round=1, sha256="other")
+    receipt = sign_document(receipt, record.rotations[0].pair.private_key)
+    record.uploads.append(dataclasses.replace(upload, receipt=receipt))
+    record.final_receipts[upload.site_index, 1] = receipt
+
+
 def alter_receipt(record):
     upload = record.uploads[0]
     record.uploads[0] = dataclasses.replace(upload, receipt=replace(upload.receipt, sha256="other"))
@@ -110,6 +124,11 @@ def keep_withdrawn_image(record):
     record.withdrawn_ids = frozenset(record.final_teachers[-1].image_ids[:1])
 
 
+def withdraw_image_early(record):
+    record.withdrawn_ids = frozenset({"withdrawn"})
+    record.first_new_set_round = record.final_teachers[-1].round
+
+
 def serve_old_version(record):
     record.reads.append(Read(time.time(), time.time(), record.reads[0].document))
 
@@ -136,6 +155,8 @@ def count_other_upload(record):
 
 DEFECTS = {
     sign_with_retired_key: "retired_key",
+    sign_with_future_key: "early_key",
+    skip_round_before_backup: "unpublished_receipt",
     alter_receipt: "invalid_signature",
     reuse_lost_version: "reused_version",
     lower_privacy_loss: "lower_privacy_loss",
@@ -147,6 +168,7 @@ DEFECTS = {
     lose_retraction: "lost_retraction",
     publish_abandoned_round: "abandoned_round_published",
     keep_withdrawn_image: "withdrawn_image",
+    withdraw_image_early: "withdrawn_image",
     serve_old_version: "stale_latest",
     return_old_teacher: "older_teacher",
     return_wrong_labels: "wrong_download",

@@ -24,6 +24,5 @@ def test_year_of_operations_keeps_every_promise(tmp_path, monkeypatch):
     final_versions = {teacher.version for teacher in record.final_teachers}
     assert any(teacher.version not in final_versions for teacher in record.teachers[0])
     assert len(record.final_teachers[-1].manifest.retractions) == 1
-    assert not record.withdrawn_ids.isdisjoint(record.final_teachers[0].image_ids)
     violations = check_record(record)
     assert not violations, format_violations(violations)

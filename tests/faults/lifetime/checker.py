@@ -63,13 +63,19 @@ class Evidence:
 
 
 def check_keys(evidence: Evidence):
-    """A key signs no round from its successor's on, and nothing once that rotation is undone."""
+    """A key signs no round from its successor's on, and nothing once that rotation is undone.
+
+    Only after a recovery may a key sign a round from before its own first one.
+    """
     record = evidence.record
     for document in [*evidence.receipts, *evidence.manifests]:
         time, generation = get_signing_time(document), evidence.find_generation(document)
         if generation is None:
             yield Violation("P8", "invalid_signature", str(document))
             continue
+        follows_recovery = any(recovery.stopped_at < time for recovery in record.recoveries)
+        if document.round < record.rotations[generation].first_round and not follows_recovery:
+            yield Violation("P6", "early_key", f"generation {generation} signed {document}")
         for rotation in record.rotations[generation + 1 :]:
             was_undone = any(
                 recovery.may_lose(rotation.time) and recovery.stopped_at < time
@@ -123,10 +129,12 @@ def check_receipts(evidence: Evidence):
             if not evidence.may_be_lost(time):
                 yield Violation("P1", "lost_receipt", str(receipt))
         elif receipt.round < max(published) and receipt.round not in published:
-            times = (get_signing_time(m) for m in evidence.manifests if m.round == receipt.round)
-            published_at = min(times, default=float("inf"))
+            # Rounds are published in order, so a later round's version also ends this round.
+            ended_at = min(
+                get_signing_time(m) for m in evidence.manifests if m.round >= receipt.round
+            )
             was_pending = any(
-                time < recovery.resolved_at and recovery.copied_at < published_at
+                time < recovery.resolved_at and recovery.copied_at < ended_at
                 for recovery in record.recoveries
                 if recovery.is_restore or any(recovery.may_lose(r.time) for r in record.rotations)
             )
@@ -159,7 +167,7 @@ def check_final_versions(evidence: Evidence):
         if teacher.round in record.abandoned_rounds:
             yield Violation("P7", "abandoned_round_published", str(teacher.manifest))
         is_new = teacher.round >= record.first_new_set_round
-        if is_new and not record.withdrawn_ids.isdisjoint(teacher.image_ids):
+        if record.withdrawn_ids and record.withdrawn_ids.isdisjoint(teacher.image_ids) != is_new:
             yield Violation("P6", "withdrawn_image", str(teacher.manifest))
     for time, version in record.retractions:
         if not evidence.may_be_lost(time) and final[-1].find_retraction(version) is None:
