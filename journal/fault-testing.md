@@ -310,3 +310,76 @@ It ran nothing, and did not read changes that only add lines. These check less t
 
 The noise test is stricter: it compares bit for bit. The tests of site lists and of a peer handler's
 error moved, and `tests/dashboard` replaces the browser test. The other changes follow intended behaviour.
+
+## Review of the tests that changed since `2249c7a`
+
+This is a model's review, by one that wrote none of the changes. It read the diff of every existing file
+in `tests/faults`, `privacy`, `aggregation`, `server`, `metadata`, `storage`, `admin` and `upgrade`. Of the
+client's tests it read those of uploads, teachers and silent connections. No seed or round count of a
+fault test had changed. The fault matrix gained two faults.
+
+**Weakened without need, and restored.**
+
+| Test | What it had stopped checking | Now |
+|---|---|---|
+| `lifetime/checker.py` | Any later restore excused a round that had receipts and no version, even one from long before the backup | A round is pending only until a version of it or of a later round exists |
+| `lifetime/checker.py` | A new key could sign a round from before its first one | That is allowed only after a recovery |
+| `lifetime/checker.py` | Only the first version had to contain the images that were withdrawn later | Every version before the update must |
+| `test_bounded_resources.py` | The combining moved to compute workers, whose memory and descriptors had no bound | The bounds of the node apply to them |
+| `test_families.py` | Three teams with a shared error of 0.25; the case had moved to 0.3, and then to 0.4 | 0.25 again, which passes with the test's fixed secret. It is near the threshold: with other secrets, a team was missed in 4 of 12 runs |
+| `test_upload_balancing.py` | It was deleted with its feature, but one test covered the pause of optional work, which remains | `test_node_load.py` |
+
+Each of the checker's three cases is now a seeded defect in `test_lifetime_checker.py`.
+
+**The run with that checker found a stoppage.** Seeds 1 to 7 of the sequence test passed, and seed 0
+stalled. A site presented a lost version while the operator acknowledged a rollback past a rotation. The
+handler classified the signer as a lost key 10 ms before the acknowledgement, and committed after it. That
+recorded the fork again, and stopped uploads and publication. The transaction now requires the key
+generations that the handler saw, and the site repeats its request otherwise. `test_high_water_marks.py`
+forces that order, and failed before the fix.
+
+**Corrections of the lifetime checker after seeds had failed.** Both stand.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| db3b706 | Second receipts: the round after a reopened one is no longer exempt, and the copy counts until its end | Stricter overall. The server was fixed in the same commit |
+| db3b706 | After a retraction of every version, the oracle treats the empty state as a parent | Correct. The noise key includes the parent's digest, and the cluster has a parent there. The comparison is still bit for bit |
+
+**Weaker, and kept.**
+
+| Change | Reason |
+|---|---|
+| `test_default_noise_rarely_takes_a_label_at_its_quorum_away_from_the_honest_votes` allows 3 window widths instead of 2 for a roster of 60, and compares with calibrated votes | Rule 4 puts 4% of those labels beyond 2 widths, against the limit of 2%; rule 3 averaged 2.1% over 24 seeds. **That is a real loss** for the smallest rosters; the documented bound of 4 widths holds. The other four cases keep 2 |
+| The quorum in `test_release.py` and the noise audit is 195 votes, not 240 | A changed rule. Both still test one vote below it, and a new test covers a finding without a quorum |
+| A backup that loses every patch loses its archived versions | Those versions are now stored as patches. Before, a restore refused any damaged backup |
+| `test_rollback.py` expects numbers past 1,000, not exact ones, and a later lost version no longer stops publication | Numbers now continue from the clock, so that version is among the skipped ones. They must still be consecutive, and the privacy loss is still exact |
+| The checker accepts `stale_node` | Only a request that presents a version can get it, and the recorder presents none unless a test asks for that |
+| No test corrupts the slice cache | It no longer reaches a disk. Its successor requires that plaintext is only in anonymous memory |
+| The limit of anonymous connections is 1,024 for each worker, not 2,048 for the node | A changed design. The bound of 300 MiB for unread downloads now covers the node and its byte workers together |
+| No tests of `delta`, suspect addresses, moved uploads, delayed uploads as a backlog, or skill weights | Those features were removed |
+| An unchecked etcd on `PATH` is ignored, not refused | Intended. If the default release cannot read the data, etcd exits and the member is kept (`test_etcd_exit.py`) |
+
+The voter model, the final reads, the silent connections, the scan of shared sizes and the slow leader's
+test became stricter. `test_analysis.py` now rounds its samples to 4-bit votes, except in two tests. The
+rounding depends on the order of the images, which one of them reverses. The other requires that a window
+more than doubles, and with 4-bit votes it goes from 14 codes to 27.
+
+`test_upgrade_under_load.py` gained an upgrade from 0.2.0 after a power cut and a lost disk. Its open
+round can have votes that both releases rounded, and every version must equal an `Aggregator`'s bit for bit.
+
+## Review of the worker processes
+
+The same review read the channels, workers, shared memory, etcd's cluster IDs and the shared reads.
+
+| Defect | Effect | Fix |
+|---|---|---|
+| A call registered its future after its send, and a send to a dead worker closes the channel | That call never ended. A computation waited for its timeout of 120 s | The call checks the channel after the send |
+| A failed call's error was in a reference cycle with its arguments, on both sides | An idle compute worker kept a round's cache, outside the memory budget, and the node kept a client's socket open until its next garbage collection | Neither side keeps the error in a local variable |
+
+`test_processes.py` reproduces both. The review found no reuse of a nonce: an attempt's key goes to one
+worker once, and so do a peer connection's keys. etcd's source compares the cluster ID in its stream,
+pipeline and snapshot handlers. The launcher is forked from the main thread, as `PR_SET_PDEATHSIG` needs.
+
+Two risks remain. A task that holds the interpreter lock for 5 s is killed as hung on every attempt,
+because the ping's timeout does not grow; no such task is known. A worker that hangs before it reports
+its process ID is replaced, but ends only when it resumes or the node ends.

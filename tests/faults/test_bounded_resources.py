@@ -23,7 +23,8 @@ ROUND_COUNT = 500
 MAX_GROWTH = {
     "memory_bytes": 16 * 2**20,
     "file_descriptors": 40,
-    "worker_memory_bytes": 16 * 2**20,
+    "byte_worker_memory_bytes": 16 * 2**20,
+    "compute_worker_memory_bytes": 16 * 2**20,
     "worker_file_descriptors": 40,
     "etcd_database_bytes": 4 * 2**20,
 }
@@ -41,13 +42,15 @@ def measure_file_sizes(paths) -> int:
 
 
 def measure_resources(node) -> dict[str, int]:
-    process, workers = node.list_processes()[0], node.find_processes("petrel-bytes")
+    process = node.list_processes()[0]
+    byte_workers, compute_workers = map(node.find_processes, ("petrel-bytes", "petrel-compute"))
     databases = [path for path in node.disk.list_files("etcd") if path.name == "db"]
     return {
         "memory_bytes": process.memory_info().rss,
         "file_descriptors": process.num_fds(),
-        "worker_memory_bytes": max(worker.memory_info().rss for worker in workers),
-        "worker_file_descriptors": sum(worker.num_fds() for worker in workers),
+        "byte_worker_memory_bytes": max(worker.memory_info().rss for worker in byte_workers),
+        "compute_worker_memory_bytes": max(worker.memory_info().rss for worker in compute_workers),
+        "worker_file_descriptors": sum(each.num_fds() for each in byte_workers + compute_workers),
         "fragment_bytes": measure_file_sizes(node.disk.list_files("fragments")),
         "etcd_database_bytes": measure_file_sizes(databases),
     }
