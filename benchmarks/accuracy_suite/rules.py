@@ -55,9 +55,8 @@ def create_petrel(trial: Trial, settings: dict, reference_positive_count: int) -
 
 
 def list_limited_pairs(aggregator: aggregation.Aggregator) -> list[tuple[int, int]]:
-    """Return (site index, finding index) pairs. Release 0.2.0 has another name for them."""
-    name = "limited_until" if hasattr(aggregator, "limited_until") else "excluded_until"
-    return list(getattr(aggregator, name))
+    """Return (site index, finding index) pairs."""
+    return list(aggregator.excluded_until)
 
 
 def create_baselines(trial: Trial) -> dict[str, Rule]:

@@ -43,7 +43,7 @@ def combine_logits(aggregator, logits):
 def find_exclusions(logits):
     aggregator = create_aggregator(*logits.shape)
     combine_logits(aggregator, logits)
-    return set(aggregator.limited_until)
+    return set(aggregator.excluded_until)
 
 
 @pytest.mark.parametrize(
@@ -110,7 +110,7 @@ def test_scan_covers_every_finding_in_every_round_with_any_levels():
 
     aggregator.combine_round(dict(enumerate(expit(logits).swapaxes(1, 2))))
 
-    assert set(aggregator.limited_until) == {(i, f) for i in range(BAD_COUNT) for f in (1, 2)}
+    assert set(aggregator.excluded_until) == {(i, f) for i in range(BAD_COUNT) for f in (1, 2)}
 
 
 @pytest.mark.parametrize("site_count", [60, 200, 600])
@@ -182,7 +182,7 @@ def test_scan_finds_no_group_in_common_rounding_errors(scale, deviation, has_pha
 
     combine_logits(aggregator, generate_converged_logits(scale, deviation))
 
-    assert not aggregator.limited_until
+    assert not aggregator.excluded_until
 
 
 @pytest.mark.parametrize("period", [200, 1000])
@@ -227,8 +227,8 @@ def test_scan_leaves_three_times_the_fault_budget():
     for _ in range(2):
         combine_logits(aggregator, attack_images(TARGETS)[:110])
 
-    assert set(aggregator.limited_until) <= COLLUDERS
-    assert len(aggregator.limited_until) == 110 - 3 * BAD_COUNT
+    assert set(aggregator.excluded_until) <= COLLUDERS
+    assert len(aggregator.excluded_until) == 110 - 3 * BAD_COUNT
 
 
 def test_attack_shifts_labels_by_less_than_half_of_the_shift_of_the_median():

@@ -28,12 +28,12 @@ def test_pool_follows_its_images():
 def test_rosters_exclusions_and_labels_follow_a_change():
     labels = np.array([[0, 1], [1, np.nan], [np.nan, 0]])
     aggregator = Aggregator(2, 3, 2, [[1, 1], [1, 0]], reference_labels=labels)
-    aggregator.limited_until = {(1, 0): 7}
+    aggregator.excluded_until = {(1, 0): 7}
 
     aggregator.change_proxy_set([2, -1, 0], [-1, 1, 0])
 
     assert aggregator.rosters.tolist() == [[1, 1, 1], [0, 0, 1]]
-    assert aggregator.limited_until == {(1, 2): 7}
+    assert aggregator.excluded_until == {(1, 2): 7}
     expected = [[np.nan, 0, np.nan], [np.nan] * 3, [np.nan, 1, 0]]
     assert np.array_equal(aggregator.reference_labels, expected, equal_nan=True)
 

@@ -55,7 +55,7 @@ def test_cluster_of_distilling_sites_equals_aggregator_in_every_round(tmp_path):
                 network.finish_round(column)
             wait_for_scan(cluster, round_number)
 
-    assert {(index, 0) for index in range(6)} <= aggregator.limited_until.keys()
+    assert {(index, 0) for index in range(6)} <= aggregator.excluded_until.keys()
     assert not np.isnan(labels).any()
 
 

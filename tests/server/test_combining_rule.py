@@ -88,5 +88,5 @@ def test_cluster_and_aggregator_agree_on_many_groups_with_equal_votes(tmp_path):
     aggregator = Aggregator(site_count, *shape, settings=settings, secret=secret)
     labels = aggregator.combine_round(uploads)
     assert len(limited_pairs) > 50
-    assert limited_pairs == sorted(aggregator.limited_until)
+    assert limited_pairs == sorted(aggregator.excluded_until)
     assert teacher.labels.tobytes() == labels.tobytes()

@@ -72,7 +72,7 @@ class Aggregator:
         """The number of the last combined round."""
         self.statistics: SiteStatistics | None = None
         """The last round's statistics; rows are its sites by ascending index."""
-        self.limited_until: dict[tuple[int, int], int] = {}
+        self.excluded_until: dict[tuple[int, int], int] = {}
         """The last round of each of the scan's limits, by (site index, finding index)."""
         self._secret = secret or secrets.token_bytes(32)
         self._state = np.zeros((image_count, finding_count), dtype=np.uint16)
@@ -102,9 +102,9 @@ class Aggregator:
         has_all = self.rosters.all(axis=1, keepdims=True)
         self.rosters = np.where(mapping.columns < 0, has_all, self.rosters[:, mapping.columns])
         columns = {previous: index for index, previous in enumerate(mapping.columns.tolist())}
-        self.limited_until = {
+        self.excluded_until = {
             (site_index, columns[finding_index]): last_round
-            for (site_index, finding_index), last_round in self.limited_until.items()
+            for (site_index, finding_index), last_round in self.excluded_until.items()
             if finding_index in columns
         }
 
@@ -231,7 +231,7 @@ class Aggregator:
         if pairs is None:
             pairs = self._scan_slices(inputs, statistics, slices, sample)
         last_round = inputs.round_number + self.settings.exclusion_round_count
-        self.limited_until |= dict.fromkeys(pairs, last_round)
+        self.excluded_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
         self.version += 1
 
@@ -288,7 +288,7 @@ class Aggregator:
                 f"round_number is {round_number!r}; expected an integer above {self.round_number}"
             )
         if exclusions is None:
-            exclusions = [pair for pair, end in self.limited_until.items() if end >= round_number]
+            exclusions = [pair for pair, end in self.excluded_until.items() if end >= round_number]
         is_limited = np.zeros_like(self.rosters)
         for site_index, finding_index in exclusions:
             _check_index("site", site_index, is_limited.shape[0])
