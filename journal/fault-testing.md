@@ -386,3 +386,13 @@ pipeline and snapshot handlers. The launcher is forked from the main thread, as 
 Two risks remain. A task that holds the interpreter lock for 5 s is killed as hung on every attempt,
 because the ping's timeout does not grow; no such task is known. A worker that hangs before it reports
 its process ID is replaced, but ends only when it resumes or the node ends.
+
+## Four failures in the first whole run of release 0.3.0
+
+The suite ran on a machine with a load of 120 to 220 on 32 cores.
+
+| Test | Cause | Change |
+|---|---|---|
+| A running node that was declared lost | The product. `declare-lost` said "not enough" while other nodes were still starting, took effect once they answered, and then refused every repetition | A repetition succeeds, the error says that the declaration is recorded, and the test asserts the repetition |
+| The first sites after an outage | The test. It measured the window from the moment at which it saw all nodes ready, but the window starts once the cluster serves. It failed by 0.08 s | It measures from the first request that the restarted cluster answered. The window's length is unchanged |
+| An interrupted proxy-set update, twice | The test's table ended in the ID `in_flight`, which is now refused as a probable footer | That ID is in row 101 |

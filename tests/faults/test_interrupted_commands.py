@@ -177,7 +177,8 @@ def test_retraction(network, interrupter):
 
 def test_proxy_set_update(network, interrupter, tmp_path):
     previous_number = network.operator.get_proxy_set().number
-    image_ids = [*network.operator.download_proxy_set().image_ids[1:], interrupter.phase]
+    image_ids = list(network.operator.download_proxy_set().image_ids[1:])
+    image_ids.insert(100, interrupter.phase)  # In the last row, it would look like a footer.
     arguments = "proxy-set", "update", write_table(tmp_path, image_ids, OLD_FINDINGS)
     check_single_effect(interrupter, "proxy-set.update", "POST .*/proxy-set", *arguments)
     check_next_round(network)

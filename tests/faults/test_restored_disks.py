@@ -95,6 +95,7 @@ def test_running_node_that_was_declared_lost_keeps_its_round_and_alerts(tmp_path
             )
             await wait_until_resolved(declare_loss)
             await wait_until_ready(run.sender, [1, 2, 3, 4])
+            assert await declare_loss() is None, "the command can be repeated"
             # Longer than the leaderless time after which a member needs a confirmation.
             await asyncio.sleep(8)
             blob_paths = holder.disk.list_files("blobs")

@@ -56,12 +56,18 @@ def test_first_sites_after_an_outage_do_not_own_the_round(tmp_path):
         await upload_from_sites(run, 1, site_names[: quorum - 1])
         kill_nodes(run.nodes)
         await asyncio.sleep(WINDOW_SECONDS)
+        restarted_at = time.monotonic()
         for node in run.nodes:
             node.start()
         await wait_until_ready(run.sender)
-        started_at = time.monotonic()
         await upload_from_sites(run, 1, [site_names[quorum - 1]])
         await run.require_publication(1)
+        # The window starts once the cluster serves, which can be before every node is ready.
+        started_at = min(
+            operation.started_at
+            for operation in run.history.get_operations("read_round", "upload")
+            if operation.is_successful and operation.started_at > restarted_at
+        )
         for operation in run.history.get_operations("read_round"):
             if operation.is_successful and json.loads(operation.response)["round"] > 1:
                 assert operation.finished_at > started_at + WINDOW_SECONDS

@@ -88,6 +88,7 @@ class MemberSupervisor:
         self._admins: dict[int, EtcdAdmin] = {}
         self._client: EtcdClient
         self._member: LocalMember | None = None
+        self._last_declaration: frozenset[int] = frozenset()
         self._monitor: MemberMonitor | None = None
         self._starter: MemberStarter | None = None
         self._restart_delay_seconds = 0.0
@@ -148,6 +149,7 @@ class MemberSupervisor:
         """Let the pending recovery go ahead without these nodes. Raises ApiError.
 
         The declaration ends with the outage, and has no effect on a node that answers with a log.
+        It can be repeated, also after the recovery that it has allowed.
         """
         has_log = self._member is None or self._member.has_usable_log()
         candidates = self._peers.other_indices if has_log else sorted(self._peers.voters)
@@ -158,9 +160,13 @@ class MemberSupervisor:
         if self._member is None:
             raise UnavailableError(self._status.format_message())
         if self.has_leader:
+            # A declaration that was not enough at first takes effect once further nodes answer.
+            if self._last_declaration.issuperset(node_indices):
+                return
             raise ConflictError("etcd has a quorum, so no recovery is waiting")
         logger.warning("nodes declared lost", node_indices=node_indices)
         self._member.lost_nodes |= set(node_indices)
+        self._last_declaration = frozenset(self._member.lost_nodes)
 
     async def require_possible_recovery(self) -> None:
         """Raise ConflictError if too few nodes have data or are declared lost for a quorum."""
@@ -168,7 +174,9 @@ class MemberSupervisor:
         statuses = await self._peers.collect_replies(voters, messages.GET_STATUS, Empty())
         reason = get_blocking_reason(voters, statuses, collect_lost_nodes(statuses))
         if reason and reason.state is MemberState.WAITING_FOR_QUORUM:
-            raise ConflictError(f"the declaration is not enough. {reason.format_message()}")
+            raise ConflictError(
+                f"the declaration is recorded, but not enough. {reason.format_message()}"
+            )
 
     async def run(self) -> None:
         """Supervise the member until cancelled, and stop it then.
