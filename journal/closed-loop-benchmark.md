@@ -23,6 +23,8 @@ Feature extraction with six PyTorch threads on a busy machine took about three t
 
 ## What real backbones showed
 
+This section and the next are of commit 05b42e1.
+
 Sites with different backbones shrink the teacher under **every** rule, since each keeps only what its features can express. On `backbones`, the deviation of a median's logits is 1.75 in version 1. After 200 rounds it is 1.61, 0.85 and 0.32 at private shares of 0.5, 0.05 and 0.01. Sites at 0.05 reach 0.937 AUROC from Petrel's version 1, and 0.930 after 200 rounds. With fixed private data, later rounds add nothing; they serve new data and new sites.
 
 Release 0.2.0 hid the shrinkage behind its sharpening. At a share of 0.5 its students were better than version 4's, 0.927 against 0.922. At 0.05 its level was 2.5 on `backbones`, and 5.5 on `digits`.
@@ -39,12 +41,26 @@ Each row changes one setting, on seed 500. Cells are the teacher's AUROC, its lo
 | No calibration | 0.864, 0.181, 0.24 | 0.898, 0.200, 0.26 |
 | Median | 0.867, 0.181, 0.23 | 0.907, 0.200, 0.23 |
 
-Our first guess was the rule's noise, and it was wrong. Calibration keeps the teacher's scale at twice the sites' own, which improves the log loss and costs ranking. This was found after the rule was frozen, and the rule was left as measured. A change for it needs new held-out seeds. The two seeds differ widely on `partial` at 0.05: gaps of 0.050 and 0.004.
+Our first guess was the rule's noise, and it was wrong. Calibration keeps the teacher's scale at twice the sites' own, which improves the log loss and costs ranking. This was found after the rule was frozen, and calibration was left as it was. A change for it needs new held-out seeds. The two seeds differ widely on `partial` at 0.05: gaps of 0.050 and 0.004.
+
+## The cap on the level gap
+
+Commit b810450 changed the rule after the first held-out run, so the closed loop ran again on the same seeds. Cells are before and after.
+
+| Scenario | Level | Students' AUROC | Log loss |
+|---|---|---|---|
+| `noisy`, 0.05 | 3.29, 1.22 | 0.870, 0.871 | 0.222, 0.144 |
+| `backbones`, 0.5 | 0.79, 0.72 | 0.922, 0.920 | 0.145, 0.148 |
+| `digits`, 0.5 | 0.76, 0.61 | 0.898, 0.895 | 0.156, 0.161 |
+| `digits`, 0.01 | 1.30, 1.05 | 0.836, 0.844 | 0.241, 0.237 |
+| `partial`, 0.05 | 0.95, 0.85 | 0.811, 0.811 | 0.173, 0.173 |
+
+The slowest local change fell from 13 rounds to 10, and the largest overshoot from 0.09 to 0.02. The `gaussian` loops with 0.3 logits of noise gave the same figures, as their gap is below the cap. The open loop was not repeated.
 
 ## Mistakes
 
 - **A shift was first the largest of 180 rounds.** The rule's own error then read as an attack: 0.05 logits on 8 images with a push of zero, against 0.08 for a median's worst attack. The benchmark now reports the worst ten rounds beside the worst one, and has a `control` scenario.
-- **The first scenarios were too kind.** All level attacks had 1 logit, which marks a site as an outlier, and all training noise was small. The rule met its goals on those. A model that reviewed the frozen rule found offsets of 0.15 and noise of 1 logit, which it misses. Both are scenarios now.
+- **The first scenarios were too kind.** All level attacks had 1 logit, which marks a site as an outlier, and all training noise was small. The rule met its goals on those. A model that reviewed the frozen rule found offsets of 0.15 and noise of 1 logit, which it missed. Both are scenarios now.
 - **One comparison ran the same rule twice,** because a copy of the package beside the benchmark shadowed the other interpreter's. Equal columns showed it, and the comparison was repeated.
 - **One finding lies on a threshold.** On `cohorts` without rosters, the honest levels of the rarest finding span 50 codes under version 4 and 49 under version 3. The limit for a dispute is 49.4.
 
