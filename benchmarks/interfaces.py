@@ -1,6 +1,6 @@
-"""Time every command and SDK call on a local three-node cluster, at a small and at the full size.
+"""Time commands, SDK calls and curl requests on three local nodes, at a small and the full size.
 
-    python benchmarks/interfaces.py [--repeats 3] [--size small --size full] [--files-only]
+    python benchmarks/interfaces.py [--repeats 3] [--size small --size full] [--group NAME ...]
         [--site-python PATH]
 
 Prints a Markdown table of median and slowest seconds, and the CPU seconds of each command. All
@@ -16,8 +16,11 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
+import uuid
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -66,6 +69,18 @@ PREDICTION_FILES = {
     "csv.gz": "p.csv.gz",
 }
 SIZES = {"small": Size(10, 1000, 4), "full": Size(600, 1_000_000, 20)}
+GROUPS = ("files", "sdk", "curl", "agent", "operator", "lifecycle")
+
+CONSTANT_LEARNER_SOURCE = """
+import numpy as np
+
+class Learner:
+    def predict(self, proxy_set): return np.load("p.npy")
+    def distill(self, teacher): teacher.labels
+    def evaluate(self): return 0.5
+    def save(self, directory): (directory / "model").touch()
+    def load(self, directory): pass
+"""
 
 
 class Session:
@@ -190,7 +205,54 @@ class Session:
         self.time_call("`teacher.get_batch`, 256 images", teacher.get_batch, batch)
         self.time_call("`teacher.save`, npy", teacher.save, self._directory / "t.npy")
 
+    def time_curl_requests(self, site: str) -> None:
+        credentials = tomllib.loads((self._directory / "sites" / f"{site}.toml").read_text())
+        (self._directory / "ca.pem").write_text(credentials["ca_certificate"])
+        header = f"Authorization: Bearer {credentials['token']}"
+        (self._directory / "authorization").write_text(header)
+
+        def time_request(label: str, path: str, *arguments: str) -> None:
+            options = "--silent --show-error --fail --cacert ca.pem --header @authorization"
+            url = f"{self._cluster.addresses[0].endpoint}/v1/{path}"
+            command = ["curl", *options.split(), "--output", "response", *arguments, url]
+            with self.time_block(f"curl, {label}"):
+                subprocess.run(command, cwd=self._directory, check=True)
+
+        time_request("current round", "rounds/current")
+        time_request("image IDs", "proxy-set/image-ids")
+        client = self.create_client("site-1")
+        round_number = client.upload_predictions(self._predictions).round
+        time_request(
+            "upload, float16 npy",
+            f"rounds/{round_number}/upload",
+            *("--upload-file", "p.npy"),
+            *("--header", f"Idempotency-Key: {uuid.uuid4().hex}"),
+            *("--header", f"Petrel-Proxy-Set: {client.get_proxy_set().id}"),
+        )
+        self._cluster.operator.close_round(round_number)
+        version = client.wait_for_teacher(round_number, 600).version
+        time_request("latest manifest", "teachers/latest")
+        for label in ("first request", "second request"):
+            time_request(f"`labels.npy`, {label}", f"teachers/{version}/labels.npy")
+
+    def time_agent_round(self, site: str) -> None:
+        """The time includes the publication, which starts at the agent's receipt."""
+        (self._directory / "constant.py").write_text(CONSTANT_LEARNER_SOURCE)
+        client, operator = self.create_client("site-1"), self._cluster.operator
+        round_number = client.upload_predictions(self._predictions).round
+        with ThreadPoolExecutor(1) as executor, self.create_client(site) as site_client:
+            arguments = "constant:Learner --rounds 1"
+            agent = executor.submit(self.time_command, "agent, one round", arguments, site)
+            while not agent.done() and site_client.get_receipt(round_number) is None:
+                time.sleep(0.05)
+            operator.close_round(round_number)
+            agent.result()
+        client.wait_for_teacher(round_number, 600)
+
     def time_operator_commands(self) -> None:
+        self.time_command(
+            "proxy-set export, by an enrolled site", "--output template.csv", "site-0"
+        )
         name = f"extra-{next(self._counter)}"
         size = self._size
         dimensions = f"--images {size.image_count} --findings {size.finding_count}"
@@ -288,7 +350,9 @@ def wait_for_readiness(cluster: LocalCluster, node_index: int, expected_detail: 
         time.sleep(0.05)
 
 
-def measure_size(size: Size, repeat_count: int, files_only: bool, site_python: str) -> Session:
+def measure_size(
+    size: Size, repeat_count: int, groups: tuple[str, ...], site_python: str
+) -> Session:
     with tempfile.TemporaryDirectory(prefix="petrel-interfaces-") as name:
         directory = Path(name)
         cluster = LocalCluster(
@@ -298,11 +362,18 @@ def measure_size(size: Size, repeat_count: int, files_only: bool, site_python: s
             session = Session(directory, size, cluster, site_python)
             session.prepare_files()
             for repeat_index in range(repeat_count):
-                session.time_file_commands(f"site-{2 + repeat_index}")
-                if not files_only:
-                    session.time_site_calls(f"site-{2 + repeat_index}")
+                site = f"site-{2 + repeat_index}"
+                for group, time_group in {
+                    "files": session.time_file_commands,
+                    "sdk": session.time_site_calls,
+                    "curl": session.time_curl_requests,
+                    "agent": session.time_agent_round,
+                }.items():
+                    if group in groups:
+                        time_group(site)
+                if "operator" in groups:
                     session.time_operator_commands()
-        for _ in range(0 if files_only else repeat_count):
+        for _ in range(repeat_count if "lifecycle" in groups else 0):
             session.time_cluster_lifecycle()
         return session
 
@@ -310,7 +381,7 @@ def measure_size(size: Size, repeat_count: int, files_only: bool, site_python: s
 @click.command(help=__doc__)
 @click.option("--repeats", "repeat_count", type=click.IntRange(1, 8), default=3)
 @click.option("--size", "size_names", type=click.Choice(SIZES), multiple=True, default=list(SIZES))
-@click.option("--files-only", is_flag=True, help="Only validate, upload and download each type.")
+@click.option("--group", "groups", type=click.Choice(GROUPS), multiple=True, default=GROUPS)
 @click.option(
     "--site-python",
     type=click.Path(exists=True, dir_okay=False),
@@ -318,12 +389,10 @@ def measure_size(size: Size, repeat_count: int, files_only: bool, site_python: s
     help="Runs the site's commands, such as from an installation of client/.",
 )
 def main(
-    repeat_count: int, size_names: tuple[str, ...], files_only: bool, site_python: str
+    repeat_count: int, size_names: tuple[str, ...], groups: tuple[str, ...], site_python: str
 ) -> None:
     site_python = str(Path(site_python).absolute())
-    sessions = [
-        measure_size(SIZES[name], repeat_count, files_only, site_python) for name in size_names
-    ]
+    sessions = [measure_size(SIZES[name], repeat_count, groups, site_python) for name in size_names]
     click.echo(f"| Call | {' | '.join(f'{name}: median (slowest), s' for name in size_names)} |")
     click.echo("|---" * (len(size_names) + 1) + "|")
     for label in sessions[0].seconds:
