@@ -41,7 +41,7 @@ backup has one copy, and there one damaged file could have lost 23 versions. Cha
 both directions, and a single damaged patch between two whole versions loses no labels. Two damaged
 patches lose the versions between them. One loses the versions before it if no earlier whole version
 is connected, which only pruning causes. A restore rebuilds a damaged whole version from the patches,
-and names each version that it cannot reach. An independent check found
+and names each version that it cannot reach. An [independent check](independent-check-0.3.md) found
 that the first design did neither, and kept no whole version at the start of a chain.
 
 The scrubber hashed 10 MB a second without end, which took about 8% of the node process's CPU time

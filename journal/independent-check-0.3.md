@@ -1,0 +1,95 @@
+# An independent check of the promises of 0.3.0
+
+A model that wrote none of the release's code listed the promises, recorded what clients sent and got
+back under faults, and checked that record. It then fixed what failed, so those fixes have tests but no
+second reader. No person has reviewed any of it. The work took under an hour on 8 cores of a heavily
+loaded machine, so the runs are short, and none of their times is a measurement.
+
+## Method
+
+Each node ran in its own network namespace, with two byte workers and two compute workers. Three SDK
+sites and five plain HTTP sites uploaded in every round, with duplicate requests, old idempotency keys
+and resumable uploads across nodes. Three readers followed patches, six clients held long polls, and one
+read random old versions. A run ended by reading every receipt, and every version from every node.
+
+The recorder and the checker are throwaway scripts outside the repository, extended from those of an
+earlier check. They share no code with `tests/faults`, and the checker runs none of Petrel's. Each upload
+votes on its own random cells, so the published cells show which uploads counted. The checker named all
+seven alterations of a clean record, and the real losses of the runs below.
+
+## The promises
+
+*Held* means that no record contradicts the promise. *Not checked* means that only the project's own
+tests cover it.
+
+| Promise | Check | Result |
+|---|---|---|
+| P1: a saved upload survives any minority | Every receipt exists at the end, and its votes are in its round's teacher | Held, but see [finding 1](#findings) |
+| P2: one round for an upload, one upload for a site | One receipt for each key and for each site and round; exactly the cells with enough votes are published | Held |
+| A retry gets the original receipt, and a refusal saved nothing | Each HTTP upload with a receipt has a request that got 201 or an unknown outcome | Held |
+| P3: versions increase, and are immutable and whole | One signature for each number; the chain of parents; each download against its manifest | Held |
+| P4: no reader sees an older version | No read is older than one that ended before it began, over all clients and long polls | Held, but see finding 1 |
+| P5: labels with too few contributors are withheld | The cell counts of P2 | Held |
+| P6: no file has a site's votes in plaintext | A search of five nodes' files, logs, open descriptors and backup for 152 samples of votes, scores and tokens | Held. The samples were found only in the `memfd` cache |
+| P6: noise hides each value, and no route returns an upload | | Not checked |
+| P7: nothing partial or wrong in a partition | All of the above, in symmetric and one-way partitions | Held |
+| P8: a fault costs only time | All of the above; a new version and ready nodes after each fault | Held |
+| A revoked token stops at once, also on an isolated node | Rotations during long polls | Held |
+| No worker outlives its node | SIGKILL or SIGTERM of the main process, or SIGKILL of the launcher, while a worker is stopped | Held |
+| Old versions stay exact | Every version from every node after flipped bits, deleted blobs, the loss of each disk in turn, pruning, retractions and a restore | Held |
+| Changes of the nodes lose nothing, and a removed node serves nothing | Additions and removals during faults; `declare-lost` | Held |
+| A proxy-set update keeps cells, and sites keep their order | Each SDK teacher against the manifest's codes; undone updates | Held |
+| A retraction restores the last good version, and no poison remains | Both tiers cell by cell; six retractions during an aggregation | Held |
+| Nothing is published while paused | Publication times | Held |
+| Numbers, keys and the privacy loss never go backwards | Restores, a second restore, and rollbacks before and after a rotation; every signature | Held |
+| A backup is online and incremental | Backups under load | [Finding 3](#findings) |
+| A restore keeps all that is intact, and names the rest | A backup of 55 versions with seven damaged files | [Finding 2](#findings) |
+| The agent continues, and drops what a retraction covers | Four agents through ten kills, a retraction, a restore and two rollbacks | Held |
+| Only the cluster's authority endorses a key, and a retired key signs no endpoint list | The verifier, called directly | Held |
+| Ambiguous tables are refused with their cause | The four files that 2249c7a misread | Held |
+| etcd's client port is on loopback only | A node's listening sockets | Held |
+
+## Findings
+
+1. **The curl walkthrough lost receipts.** A node with a disk from before `node add` serves its old
+   history to clients that send no `Petrel-Endpoints-Version`. HTTP sites without it lost 6 and 14
+   receipts in two runs, and read older versions. The manual admitted that limit, but its own curl
+   commands sent no such header. They now store and send it (c8149d0), and with the header the same
+   scenarios lost nothing. The limit remains for a client that sends none, or has not connected since
+   the change.
+2. **A restore lost versions that it could have rebuilt, and did not name them.** With `codes` of
+   version 48 and the patch of version 33 damaged, versions 33 to 48 answered 410, although intact
+   patches led to them from version 54. The command named only version 48: it followed chains of any
+   length, and the nodes stop at a multiple of 24. One more damaged patch lost versions 1 to 6. A
+   restore now rebuilds whole versions from the patches, and a version without a patch stays whole
+   (9827ad2). The same damage then lost 3 versions instead of 25, and the command named all three.
+3. **A backup could fall behind short rounds.** A node answered 503 for a file that a later round had
+   superseded. The client retried for its whole period, while further rounds superseded the files of the
+   next index. One small backup took 86 s. A node now answers 404, and the client continues at once.
+4. **Two statements of the manual were wrong.** The scrubber reads 2 MiB a second and not 10, and a
+   fork can undo the addition of a node, whose ID is then free again.
+
+The fixes changed the expectations of four tests, because version 1 now stays whole and damaged whole
+versions are rebuilt: `admin/test_damaged_backups.py`, `server/test_patch_chains.py`,
+`server/test_versions.py` and `faults/test_node_loss.py`. Each case of lost labels still has a test,
+with one more damaged file.
+
+## Runs
+
+RUNS
+
+## Not checked
+
+- The privacy bounds, the accuracy and the resistance to attacks. The recorded runs have screening,
+  calibration and the collusion scan off; the full-size runs and the plaintext search have them on.
+- Power cuts, full or slow disks, damaged fragments and clock jumps. A killed process keeps its unsynced
+  writes, so these runs cannot show a missing sync.
+- More than seven nodes, `replicated` storage, separate machines, proxies and misbehaving sites.
+- Deadlines, resource bounds, the cluster key, suspensions, retention by age, diverged nodes, upgrades,
+  and a revocation during an upload.
+- An SDK upload that is converted to a new proxy set and lands in the next round. It may have occurred
+  by chance, but was not provoked.
+
+Two observations were left alone. A successful `node declare-lost` can print "The etcd member is running,
+but cannot reach a quorum", which is only the state before the recovery. And an agent keeps its
+checkpoints from the versions of a lost history, because no retraction covers them.
