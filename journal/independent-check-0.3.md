@@ -76,7 +76,43 @@ with one more damaged file.
 
 ## Runs
 
-RUNS
+| | First pass | Second pass | Third pass |
+|---|---|---|---|
+| Commits | 3311048 to 81e1320 | 76abde7, with the fixes above | b966aa3 |
+| Recorded runs | 17 | 11 | 3 |
+| Recorded requests; long polls among them | 107,015; 22,388 | 71,300; 14,465 | 18,274; 4,934 |
+| Versions; receipts | 667; 4,987 | 397; 2,995 | 95; 703 |
+| Verified downloads; SDK teachers | 13,325; 2,680 | 8,853; 1,757 | 1,856; 266 |
+| Nodes killed; paused; partitions | 53; 9; 20 | 17; 3; 11 | 17; 0; 5 |
+| Disks erased; rolled back | 35; 23 | 23; 14 | 8; 2 |
+| Workers killed or stopped | 833 | 468 | 106 |
+| Violations | 0 | 0 | 0 |
+
+The table leaves out the runs of findings 1 and 2, and those of the agents, the plaintext search and
+the retraction race, which have their own checks. Runs that a mistake in the scripts ended were repeated.
+The first two passes include every scenario of old disks, restores and rollbacks that failed on 2249c7a.
+The third repeats random faults, node changes and `declare-lost`, which had changed since.
+
+Three runs of `benchmarks/round.py local --sdk --distilling` had 1,000,000 images, 20 findings and the
+default rule. Node 0 was killed in every round, and a script killed or stopped busy workers. Every site
+got its receipt and its teacher, and the benchmark's own check of about 210,000 cells of each teacher
+passed. The recorder did not take part.
+
+| Pass | Nodes | Sites | Rounds | `--kill-at` | Worker faults |
+|---|---|---|---|---|---|
+| First | 5 | 100 | 3 | `burst` | 5 |
+| First | 3 | 120 | 3 | `close` | 65 |
+| Second | 5 | 100 | 2 | `close` | 36 |
+
+## The fault tests of 5112d96
+
+- `test_interrupted_commands.py` is as strict as before. It still adds one image and withdraws one.
+- `test_restored_disks.py` only gains an assertion.
+- `test_round_limits.py` now counts the window from the first answered request, and not from the moment
+  at which all nodes were ready. That bound is earlier, so the test accepts more, but the old one demanded
+  more than the manual promises. A close right after the last upload still fails it. Before and after,
+  that upload normally arrives within the window that the restart gives, so the test shows the restart's
+  rule and not the one in its docstring.
 
 ## Not checked
 
@@ -84,12 +120,13 @@ RUNS
   calibration and the collusion scan off; the full-size runs and the plaintext search have them on.
 - Power cuts, full or slow disks, damaged fragments and clock jumps. A killed process keeps its unsynced
   writes, so these runs cannot show a missing sync.
-- More than seven nodes, `replicated` storage, separate machines, proxies and misbehaving sites.
+- More than six nodes, `replicated` storage, separate machines, proxies and misbehaving sites.
 - Deadlines, resource bounds, the cluster key, suspensions, retention by age, diverged nodes, upgrades,
   and a revocation during an upload.
 - An SDK upload that is converted to a new proxy set and lands in the next round. It may have occurred
   by chance, but was not provoked.
 
-Two observations were left alone. A successful `node declare-lost` can print "The etcd member is running,
-but cannot reach a quorum", which is only the state before the recovery. And an agent keeps its
-checkpoints from the versions of a lost history, because no retraction covers them.
+Three observations were left alone. A successful `node declare-lost` can print "The etcd member is running,
+but cannot reach a quorum", which is only the state before the recovery. An agent keeps its
+checkpoints from the versions of a lost history, because no retraction covers them. And after a restore,
+an agent can wait up to a minute for the teacher of a lost round.
