@@ -69,3 +69,13 @@ in every round (seed 0, 20,000 images, root mean square in logits):
 
 The first two rounds of distillation move the consensus by 1.2 to 1.5 and by 0.26 to 0.28, so a new
 network's first deltas are larger than the generator's.
+
+## The method in detail
+
+This moved out of the manual.
+
+- **Bodies** are lists of views into a few shared arrays, so sending one costs only TLS. They differ between sites and rounds. Honest sites have one of four calibrations and independent noise; 15% send noise, inverted labels, or a shift on one image in 16.
+- **With `--sdk`**, each site is a thread that runs the SDK with its own state directory. It pauses after the last byte of the teacher until the sites of its process have theirs. They then verify and store it one at a time, and the median of those times is added to each wait. `--round-trip-ms` delays handshakes and answers, but does not model TCP's window.
+- **Otherwise, requests** come from asyncio processes, with separate connections per site. The SDK's own retry loop chooses the endpoints and timeouts, and a site polls two nodes as the SDK does. Unlike the SDK, a site sends its body in one `PUT`, and all of it again after a failure.
+- **Downloads** without the SDK. Every site downloads every byte, and compares it with what the other sites received. Each load machine then decodes and verifies one copy with the SDK's functions, and adds that time to the wait of each of its sites. The SDK's write to its disk cache is not included.
+- **The check** runs after the last round. It recomputes all findings of 500 evenly spaced images and of the secret pool, of every version, and the benchmark fails if one cell differs. The steps for each cell use a plain NumPy reference, `benchmarks/load_suite/reference.py`. Site statistics and noise come from `petrel.aggregation`, with the cluster secret and the regenerated bodies. The noise key covers a digest of every vote, so one wrongly received value fails the check too. With 1,000 sites on four cores, a version takes 9 s at 1,000,000 images and 20 s at 6,000,000.
