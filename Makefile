@@ -20,8 +20,11 @@ SLOW_TESTS := \
 	tests/history/test_pages.py \
 	tests/history/test_pilot.py \
 	tests/history/test_quality.py \
+	tests/metadata/test_member_supervisor.py \
+	tests/metadata/test_protocol_model.py \
 	tests/metadata/test_start_rules_model.py \
 	tests/server/test_combining_rule.py \
+	tests/server/test_node_process.py \
 	tests/server/test_public_port.py \
 	tests/server/test_scan_interruptions.py \
 	tests/simulation/test_accuracy_suite.py \
