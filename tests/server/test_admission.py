@@ -2,6 +2,8 @@
 
 import asyncio
 import random
+import socket
+import time
 from collections import Counter
 from dataclasses import dataclass
 from types import SimpleNamespace
@@ -9,6 +11,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from petrel.server.listener.acceptor import AcceptedSocket
 from petrel.server.listener.connection import CONNECTION_SECONDS, PublicConnection
 from petrel.server.listener.cpu_accounts import (
     ALLOWANCE_SECONDS,
@@ -18,8 +21,10 @@ from petrel.server.listener.cpu_accounts import (
     REQUEST_SECONDS,
     CpuScheduler,
 )
+from petrel.server.listener.handshake_queue import HandshakeQueue
 from petrel.server.listener.pools import FairPool
 from petrel.server.listener.registry import ANONYMOUS, ConnectionRegistry
+from petrel.server.processes.channel import Descriptor
 
 
 @dataclass(eq=False)
@@ -126,3 +131,18 @@ def test_token_releases_the_charges_of_a_bounded_number_of_handshakes(monkeypatc
         connection.assign_client(client)
     charged_seconds = initial_seconds - registry.handshake_time.get_level()
     assert charged_seconds == pytest.approx(3 * CONNECTION_SECONDS)
+
+
+async def test_abandoned_socket_is_closed_although_no_other_follows_it():
+    registry = ConnectionRegistry(CpuScheduler(lambda: False), lambda: 0)
+    queue = HandshakeQueue(registry, Mock(), Mock())
+    client, accepted = socket.socketpair()
+    with client:
+        client.setblocking(False)
+        client.shutdown(socket.SHUT_WR)
+        queue.add_sockets([AcceptedSocket(Descriptor(accepted.detach()), time.monotonic())])
+        task = asyncio.create_task(queue.run())
+        async with asyncio.timeout(10):
+            assert await asyncio.get_running_loop().sock_recv(client, 1) == b""
+        task.cancel()
+        await asyncio.wait([task])

@@ -75,10 +75,13 @@ def test_node_that_is_never_idle_collects_cycles_and_releases_free_memory(tmp_pa
 
 
 def send_and_close(connection, data):
-    with connection, suppress(OSError):
-        connection.sendall(data)
-        connection.shutdown(socket.SHUT_WR)
-        connection.recv(1)
+    """Raises TimeoutError if the node neither answers nor closes the connection."""
+    with connection:
+        with suppress(OSError):
+            connection.sendall(data)
+            connection.shutdown(socket.SHUT_WR)
+        with suppress(ConnectionError):
+            connection.recv(1)
 
 
 def test_failed_handshakes_and_malformed_requests_do_not_flood_the_log(tmp_path):
@@ -89,7 +92,9 @@ def test_failed_handshakes_and_malformed_requests_do_not_flood_the_log(tmp_path)
         initial_line_count = len(cluster.get_log_path(0).read_text().splitlines())
 
         def connect(port):
-            return socket.create_connection((address.host, port), timeout=60)
+            connection = socket.create_connection((address.host, port), timeout=60)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            return connection
 
         for _ in range(100):
             for port in (address.public_port, address.peer_port):

@@ -70,12 +70,16 @@ class HandshakeQueue:
                 if not self._registry.can_start_handshake():
                     await asyncio.sleep(HANDSHAKE_PAUSE_SECONDS)
                     break
-                descriptor, queued_at = self._queue.popleft()
-                if not is_abandoned(descriptor.fileno()):
-                    accepted = socket.socket(fileno=descriptor.detach())
-                    accepted.setblocking(False)
-                    self._start_connection(accepted, time.monotonic() - queued_at)
+                self._start_oldest_handshake()
             await asyncio.sleep(0)
+
+    def _start_oldest_handshake(self) -> None:
+        """An abandoned socket closes on return, when its descriptor loses its last reference."""
+        descriptor, queued_at = self._queue.popleft()
+        if not is_abandoned(descriptor.fileno()):
+            accepted = socket.socket(fileno=descriptor.detach())
+            accepted.setblocking(False)
+            self._start_connection(accepted, time.monotonic() - queued_at)
 
     def _report_oldest_wait(self) -> None:
         now, queued_at = time.monotonic(), self._queue[0].queued_at
