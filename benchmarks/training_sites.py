@@ -25,7 +25,7 @@ from petrel.protocol.admin_messages import RoundReport
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.provisioning.cluster_directory import get_node_path
 from petrel.server.config import NodeDirectory
-from petrel.simulation.populations import Population
+from petrel.simulation.populations import Population, compute_min_known_fraction
 from petrel.simulation.results import RoundResult, build_report
 from petrel.simulation.sites import SiteSimulation, enrol_population
 
@@ -59,7 +59,7 @@ class Run:
 def build_population(run: Run) -> Population:
     proxy_set = NodeDirectory(run.node_path).config.proxy_set
     shape = proxy_set.image_count, len(proxy_set.findings)
-    min_known_fraction = min(1, max(0.15, 80 / run.sites))
+    min_known_fraction = compute_min_known_fraction(run.sites)
     return Population("tabular", run.sites, *shape, min_known_fraction=min_known_fraction)
 
 

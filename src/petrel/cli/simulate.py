@@ -12,7 +12,7 @@ from petrel.cli.options import credentials_option, json_option, print_json
 from petrel.client.operator import OperatorClient
 from petrel.protocol.cluster_key import find_cluster_key
 from petrel.protocol.credentials import read_credentials
-from petrel.simulation.populations import DESIGNS, Population
+from petrel.simulation.populations import DESIGNS, Population, compute_min_known_fraction
 from petrel.simulation.results import build_report, format_summary, summarize_round
 from petrel.simulation.sites import SiteSimulation, enrol_population
 
@@ -73,7 +73,7 @@ def simulate(
     """
     site_indices = parse_range(range_text, site_count) if range_text else range(site_count)
     if min_known_fraction is None:
-        min_known_fraction = min(1, max(0.15, 80 / site_count))
+        min_known_fraction = compute_min_known_fraction(site_count)
     # Bad sites would log the SDK's warnings about their own predictions.
     logging.getLogger("petrel.client").setLevel(logging.ERROR)
     # All machines share one token, which by default prefers one node and has a rate limit on each.

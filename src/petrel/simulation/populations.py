@@ -121,6 +121,11 @@ DESIGNS = {
 }
 
 
+def compute_min_known_fraction(site_count: int) -> float:
+    """Return the default for simulations on a cluster: 80 sites, or 15% if that is more."""
+    return min(1, max(0.15, 80 / site_count))
+
+
 class Population:
     """Sites of one task, with prevalences from 30% to 0.2%. Equal arguments give equal sites.
 
