@@ -17,6 +17,7 @@ from petrel.aggregation import (
     merge_analyses,
 )
 from petrel.aggregation.groups import _invert_positive_definite
+from petrel.aggregation.levels import solve_level
 from petrel.aggregation.reference_labels import compute_max_prevalence
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE
 from tests.aggregation.synthetic_votes import (
@@ -251,15 +252,39 @@ def test_colluding_majority_cannot_make_a_provisional_finding_overconfident():
     assert spearmanr(labels, signal).statistic > 0.95
 
 
-@pytest.mark.parametrize(("honest_offset", "level_range"), [(0, (0.15, 0.3)), (3, (0.6, 0.75))])
-def test_provisional_level_exceeds_one_half_only_if_all_sides_do(honest_offset, level_range):
+def shift_to_levels(logits, levels):
+    """`levels` [site] are the logits of the mean probabilities."""
+    for row, level in zip(logits, levels, strict=True):
+        row += solve_level(row, expit(level))
+
+
+@pytest.mark.parametrize("prevalence", [0.002, 0.01, 0.05, 0.3])
+@pytest.mark.parametrize("site_count", [60, 120])
+def test_honest_sites_of_which_some_upweight_positives_dispute_nothing(site_count, prevalence):
+    """Weights of prevalence ** -0.5 halve a level's logit. 120 sites give the widest range."""
+    signal, logits = generate_logits(site_count, 2000)
+    levels = np.random.default_rng(1).normal(logit(prevalence), 0.8, site_count)
+    levels[::4] -= logit(prevalence) / 2
+    shift_to_levels(logits, levels)
+
+    labels, statistics = combine_sparse_finding(logits)
+
+    assert statistics.is_eligible.sum() == site_count
+    assert prevalence / 2 < labels.mean() < 2 * prevalence
+    assert spearmanr(labels, signal).statistic > 0.85
+
+
+@pytest.mark.parametrize("offset", [-5, -3.5, -2.5, 2.5, 3.5, 5])
+@pytest.mark.parametrize(("prevalence", "max_understatement"), [(0.003, 4), (0.3, 2.3)])
+def test_false_level_is_withheld_or_has_a_bounded_effect(prevalence, max_understatement, offset):
     _, logits = generate_logits(140, 2000)
-    logits[90:] += honest_offset
-    logits[:90] += 4
+    shift_to_levels(logits, logit(prevalence) + offset * (np.arange(140) < 90))
 
     labels, _ = combine_sparse_finding(logits)
 
-    assert level_range[0] < labels.mean() < level_range[1]
+    error = logit(labels.mean()) - logit(prevalence)
+    assert np.isnan(labels).all() or -max_understatement < error < 1
+    assert np.isnan(labels).all() == (abs(offset) > (4.5 if prevalence < 0.01 else 3))
 
 
 def generate_accurate_colluders(level, gain):

@@ -16,24 +16,23 @@ from petrel.aggregation.consensus import ConsensusFit, StandardScores
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Doubles, Mask, solve_level
 from petrel.aggregation.state import CENTER_BITS, round_centers
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, get_decoding_table
+from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, NAN_CODE, get_decoding_table
 
 MIN_MEAN_PROBABILITY = 2e-4
 """A site that failed screening with a lower mean never saw the finding, and disputes nothing."""
 MAX_FLAT_DEVIATION_LOGITS, MAX_FLAT_MEAN_PROBABILITY = 0.25, 2e-3
 """Nor did a site whose scores are this flat, if it failed screening or has at most this mean."""
-MAX_LEVEL_RANGE_CODES = 3.5 * CODES_PER_LOGIT
+UPPER_LEVELS = (np.array([-2.5, -1]) - MIN_LOGIT) * CODES_PER_LOGIT
+MAX_RANGE_LOGITS, LEVEL_POSITIONS = (4.5, 3), (0.15, 0.3)
+"""By the upper bound of the range of levels: its largest width, and the teacher's position in it.
+Honest sites differ most on a rare finding, where overstating costs far more than understating.
+The widths exceed all measured honest ones by a logit (journal/disputes-without-attack.md)."""
 AGREED_LEVEL_RANGE_CODES, AGREED_SCALE_FACTOR = CODES_PER_LOGIT, 0.75
 """Within these bounds no caution is needed, and distillation would multiply its bias."""
 MAX_BIAS_CODES = 2.5 * CODES_PER_LOGIT
 """Reference labels refute a site's level only this far above the prevalence: an honest site that
 upweights its positives overstates a rare finding tenfold."""
 MIN_DISPUTING_CORRELATION = -0.1
-UPPER_PROBABILITIES, LEVEL_POSITIONS = (0.1, 0.3), (0.15, 0.3)
-"""Where the teacher's level is in its range, by the range's upper bound. Overstating a finding
-costs more than understating it, most of all if it is certainly rare."""
-MAX_LIKELY_LEVEL = -MIN_LOGIT * CODES_PER_LOGIT
-"""A prevalence of one half. The teacher exceeds it only as far as the whole range does."""
 MIN_DEVIATION_CODES = 0.5 * CODES_PER_LOGIT
 """Keeps the ranking resolvable, and costs little if colluders have reversed it."""
 FULL_CORRELATION = 0.8
@@ -65,11 +64,16 @@ def shrink_calibration(
     mean_probabilities = scores.mean_probabilities
     is_varied = scores.deviations >= MAX_FLAT_DEVIATION_LOGITS
     weights = priors + rejected_weights * (is_varied & (mean_probabilities > MIN_MEAN_PROBABILITY))
-    unit_weights = np.sign(weights)
+    unit_weights, table = np.sign(weights), get_decoding_table()[:NAN_CODE].astype(np.float64)
     voter_count = int(unit_weights.sum())
     honest_count = max(inputs.settings.min_contributors, voter_count - inputs.fault_budgets[0])
-    level_range = _bound_level(mean_probabilities, unit_weights, honest_count, max_prevalence)
-    min_correlation, max_correlation = _bound_median(fit.correlations, weights, honest_count)
+    levels, limit = table[:-1].searchsorted(mean_probabilities), table.searchsorted(max_prevalence)
+    unrefuted_weights = unit_weights * (levels <= limit + MAX_BIAS_CODES)
+    level_range = _bound_level(levels, unit_weights, honest_count)
+    # Untypically clear positives lower `max_prevalence`, so it only settles a dispute.
+    if level_range is None and unrefuted_weights.any():
+        level_range = _bound_level(levels.clip(max=limit), unrefuted_weights, honest_count)
+    min_correlation, _ = _bound_median(fit.correlations, weights, honest_count)
     if level_range is None or min_correlation < MIN_DISPUTING_CORRELATION:
         return None
 
@@ -77,18 +81,16 @@ def shrink_calibration(
     min_scale, _ = _bound_median(fit.scales, unit_weights, honest_count)
     max_deviation = min_scale * fit.deviation * CODES_PER_LOGIT
     deviation = max(codes.std(), 1)
-    agreement = min_correlation / max(max_correlation, FULL_CORRELATION)
+    agreement = min(min_correlation / FULL_CORRELATION, 1)
     target_deviation = max(agreement * min(max_deviation, deviation), MIN_DEVIATION_CODES)
     factor = min(target_deviation / deviation, 1)
-    min_level, max_level = level_range
-    probabilities = get_decoding_table()[:NAN_CODE].astype(np.float64)
-    level = probabilities.searchsorted(probabilities[round_centers(centers)].mean())
+    level = table.searchsorted(table[round_centers(centers)].mean())
     if np.ptp([level, *level_range]) <= AGREED_LEVEL_RANGE_CODES and factor >= AGREED_SCALE_FACTOR:
         return calibration
 
-    max_level = max(min_level, min(max_level, MAX_LIKELY_LEVEL))
-    position = np.interp(probabilities[round(max_level)], UPPER_PROBABILITIES, LEVEL_POSITIONS)
-    target = probabilities[round(min_level + position * (max_level - min_level))]
+    min_level, max_level = level_range
+    position = np.interp(max_level, UPPER_LEVELS, LEVEL_POSITIONS)
+    target = table[round(min_level + position * (max_level - min_level))]
     offset = CODES_PER_LOGIT * solve_level(factor * codes / CODES_PER_LOGIT + MIN_LOGIT, target)
     return replace(
         calibration,
@@ -100,25 +102,12 @@ def shrink_calibration(
 
 
 def _bound_level(
-    mean_probabilities: Doubles,
-    unit_weights: NDArray[np.int64],
-    honest_count: int,
-    max_prevalence: float,
-) -> tuple[float, float] | None:
-    """Return the range of the honest sites' median level in codes, or None if it is too wide.
-
-    `max_prevalence` is used only to settle a dispute, because untypically clear positives lower it.
-    """
-    table = get_decoding_table()[:MAX_CODE].astype(np.float64)
-    levels = table.searchsorted(mean_probabilities).astype(np.float64)
-    min_level, max_level = _bound_median(levels, unit_weights, honest_count)
-    limit = table.searchsorted(max_prevalence)
-    unrefuted_weights = unit_weights * (levels <= limit + MAX_BIAS_CODES)
-    if max_level - min_level > MAX_LEVEL_RANGE_CODES and unrefuted_weights.any():
-        min_level, max_level = _bound_median(
-            levels.clip(max=limit), unrefuted_weights, honest_count
-        )
-    return (min_level, max_level) if max_level - min_level <= MAX_LEVEL_RANGE_CODES else None
+    levels: NDArray[np.int64], weights: NDArray[np.int64], honest_count: int
+) -> list[float] | None:
+    """Return the range of the honest sites' median level in codes, or None if it is too wide."""
+    min_level, max_level = bounds = _bound_median(levels.astype(np.float64), weights, honest_count)
+    max_width = CODES_PER_LOGIT * np.interp(max_level, UPPER_LEVELS, MAX_RANGE_LOGITS)
+    return bounds if max_level - min_level <= max_width else None
 
 
 def _bound_median(values: Doubles, weights: NDArray[np.int64], honest_count: int) -> list[float]:
