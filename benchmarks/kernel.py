@@ -18,8 +18,8 @@ from threadpoolctl import threadpool_limits
 
 from petrel import aggregation
 from petrel.aggregation.clipped_sums import VARIANTS, ClippedSums, compute_clipped_sums
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.aggregation.windows import get_bounds
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import encode_block, get_votes
 
 os.environ["FLWR_TELEMETRY_ENABLED"] = "0"

@@ -17,12 +17,12 @@ import numpy as np
 from load_suite.check import hash_slices, run_check, save_round_report, select_checked_images
 from msgspec.structs import replace
 
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.cli.simulate import parse_range
 from petrel.client.operator import OperatorClient
 from petrel.protocol import votes
 from petrel.protocol.admin_messages import RoundReport
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.provisioning.cluster_directory import get_node_path
 from petrel.server.config import NodeDirectory
 from petrel.simulation.populations import Population, compute_min_known_fraction

@@ -23,10 +23,10 @@ import numpy as np
 from numpy.lib import format as npy_format
 from numpy.typing import NDArray
 
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol import votes
 from petrel.protocol.codes import MAX_LOGIT, MIN_LOGIT, ONE_BITS, Codes, encode_by_finding
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE, VOTES_MAGIC, VOTES_MEDIA_TYPE
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import RANGE_SIZE, Rows, get_rounding_phase
 
 BodyFormat = Literal["float16", "codes", "votes", "sdk"]

@@ -29,7 +29,6 @@ from load_suite.reference import ReferenceFinding
 from petrel import aggregation
 from petrel.aggregation.noise import sample_noise
 from petrel.aggregation.statistics import Group
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
 from petrel.protocol.admin_messages import RoundInputsReport, RoundReport
@@ -38,6 +37,7 @@ from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.signatures import decode_signed
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import RANGE_SIZE, Rows, compute_levels, get_ranges
 from petrel.server.config import NodeDirectory
 from petrel.simulation.enrolment import parse_site_index

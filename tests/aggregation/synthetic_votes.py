@@ -12,9 +12,9 @@ from petrel.aggregation.statistics import (
     Group,
     SiteStatistics,
 )
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.aggregation.windows import Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import get_rounding_phase, get_row_size, get_votes
 
 SECRET = bytes(range(32))

@@ -12,8 +12,8 @@ from petrel.aggregation import combine_shard, convert_version_2_state, get_teach
 from petrel.aggregation.release import Tile
 from petrel.aggregation.state import Tier, get_centers, update_state
 from petrel.aggregation.statistics import MAX_WEIGHT
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import list_range_indices
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
 

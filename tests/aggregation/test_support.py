@@ -9,8 +9,8 @@ from load_suite.check import release_images
 from petrel.aggregation import choose_network_settings, combine_shard, get_teacher_codes, release
 from petrel.aggregation.release import MAX_STEP
 from petrel.aggregation.statistics import MAX_WEIGHT
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes
 
 IMAGE_COUNT, WIDTH, HONEST_CODE = 5000, 12, 20

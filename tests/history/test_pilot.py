@@ -10,10 +10,10 @@ from scipy.special import expit
 from petrel import Client, TeacherTimeoutError
 from petrel.aggregation.keys import select_pool_indices
 from petrel.aggregation.network_size import choose_network_settings
-from petrel.aggregation.ranking import compute_ranking_scores
 from petrel.client.errors import ProblemError
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.credentials import write_credentials
+from petrel.protocol.ranking import compute_ranking_scores
 from petrel.server.config import read_secrets
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import (

@@ -8,8 +8,8 @@ from contextlib import suppress
 import numpy as np
 import zstandard
 
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.codes import decode_codes, encode_by_finding
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import encode_block, get_block_image_count
 
 WINDOW_BYTES = 16

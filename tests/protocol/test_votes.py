@@ -8,10 +8,8 @@ import pytest
 from scipy.special import expit, logit
 from scipy.stats import spearmanr
 
-from petrel.aggregation import vote_formats
-from petrel.aggregation.vote_formats import EIGHT_BIT_FORMAT, FOUR_BIT_FORMAT
 from petrel.placement.geometry import Geometry
-from petrel.protocol import votes
+from petrel.protocol import vote_formats, votes
 from petrel.protocol.codes import ONE_BITS, encode_by_finding
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import (
@@ -21,6 +19,7 @@ from petrel.protocol.upload_body import (
     build_codes_body,
     build_votes_body,
 )
+from petrel.protocol.vote_formats import EIGHT_BIT_FORMAT, FOUR_BIT_FORMAT
 from petrel.server.upload.body_reader import BodyReader
 
 SHAPE = (2101, 4)

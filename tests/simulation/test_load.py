@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import numpy as np
 import pytest
+from accuracy_suite.uploads import decode_uploads
 from load_suite.bodies import RoundPredictions, is_bad_site
 from load_suite.check import GeneratedUploads, RoundReplay
 from load_suite.summary import WorkerReport, parse_records, summarize_records
@@ -17,12 +18,12 @@ from petrel.aggregation import (
     compute_fault_budgets,
     get_teacher_codes,
 )
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT
 from petrel.placement.geometry import Geometry
 from petrel.protocol.admin_messages import RoundInputsReport
 from petrel.protocol.codes import CODES_PER_LOGIT, NAN_CODE, decode_codes, encode_by_finding
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.upload_body import build_votes_body
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
 from petrel.protocol.votes import get_rounding_phase
 from petrel.server.upload.body_reader import BodyReader
 
@@ -95,7 +96,9 @@ def test_reference_equals_the_aggregator_over_many_rounds(tmp_path):
         predictions = RoundPredictions(image_count, finding_count, round_number)
         site_indices = list(range(29 if round_number == 3 else site_count))
         votes = np.stack([get_votes(predictions, index) for index in site_indices])
-        expected = aggregator.combine_codes(site_indices, votes, exclusions=[(1, 0)])
+        expected = aggregator.combine_round(
+            decode_uploads(votes, site_indices), exclusions=[(1, 0)]
+        )
         recorded = RoundInputsReport(settings, site_indices, budgets, [(1, 0)], parent_state_sha256)
         with ThreadPoolExecutor(1) as executor:
             uploads = GeneratedUploads(tmp_path, image_count, finding_count, round_number)

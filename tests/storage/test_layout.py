@@ -6,10 +6,10 @@ from itertools import combinations, pairwise
 
 import pytest
 
-from petrel.aggregation.vote_formats import VOTE_FORMATS
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import Membership, create_first_membership, get_fault_tolerance
 from petrel.placement.placement import Placement
+from petrel.protocol.vote_formats import VOTE_FORMATS
 from petrel.storage.fragment_store import RECORD_HEADER_SIZE
 from petrel.storage.layout import Layout
 

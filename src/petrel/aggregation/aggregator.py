@@ -2,7 +2,7 @@
 
 import hashlib
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import replace
 from numbers import Integral
 
@@ -17,12 +17,12 @@ from petrel.aggregation.levels import Floats
 from petrel.aggregation.release import combine_shard
 from petrel.aggregation.state import get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
-from petrel.aggregation.vote_formats import VOTE_FORMATS, Indices, SliceSplitter
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
+from petrel.protocol.codes import convert_to_float16, decode_codes
 from petrel.protocol.errors import ApiError
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, Indices, SliceSplitter
 from petrel.protocol.votes import Probabilities, Rows, get_block_image_count, get_rounding_phase
 
 MIN_SECRET_BYTES = 16
@@ -36,9 +36,11 @@ class Aggregator:
     is an AggregationSettings, or overrides such as {"min_contributors": 5}. With a cluster's
     `secret`, settings and uploads, the teachers equal the cluster's bit for bit. The default
     secret is random. `reference_labels` is an array [image, finding] of trusted labels: 0, 1, or
-    NaN for none. `code_table_version` is 2 for 4-bit votes, and 1 for the 8-bit codes of a round
-    that an earlier release opened. These four may be reassigned between rounds.
+    NaN for none. The attributes `rosters`, `settings` and `reference_labels` may be reassigned
+    between rounds.
     """
+
+    _format = FOUR_BIT_FORMAT
 
     def __init__(
         self,
@@ -50,7 +52,6 @@ class Aggregator:
         settings: AggregationSettings | Mapping[str, object] | None = None,
         secret: bytes | None = None,
         reference_labels: ArrayLike | None = None,
-        code_table_version: int = CODE_TABLE_VERSION,
     ) -> None:
         counts = {"site": site_count, "image": image_count, "finding": finding_count}
         for name, count in counts.items():
@@ -61,9 +62,6 @@ class Aggregator:
         self.rosters = _convert_rosters(rosters, (site_count, finding_count))
         self.settings = _convert_settings(settings or {})
         self.reference_labels = reference_labels
-        if code_table_version not in VOTE_FORMATS:
-            raise ValueError(f"code_table_version is {code_table_version!r}; expected 1 or 2")
-        self.code_table_version = code_table_version
         self.rounding_phases: dict[int, int] = {}
         """Overrides by site index. A site that uploads with the SDK of release 0.2.0 has 0."""
         self.version = 0
@@ -129,83 +127,43 @@ class Aggregator:
                 f"predictions is a {type(predictions).__name__}; expected a mapping from site "
                 "index to array"
             )
-        for site_index in predictions:
-            _check_index("site", site_index, len(self.rosters))
-        site_indices = sorted(map(int, predictions))
-        inputs = self._build_inputs(site_indices, round_number, exclusions)
-        shape = self._state.shape
-        batches = (
-            np.stack([_convert_predictions(i, predictions[i], shape).T for i in site_indices[rows]])
-            for rows in self._list_batches(len(site_indices))
-        )
-        self._run_round(inputs, batches, exclusions is not None)
-        return self.get_labels(include_provisional)
-
-    def combine_codes(
-        self,
-        site_indices: list[int],
-        votes: Codes,
-        *,
-        round_number: int | None = None,
-        exclusions: list[tuple[int, int]] | None = None,
-        include_provisional: bool = False,
-    ) -> NDArray[np.float16]:
-        """Like `combine_round`, for 8-bit codes [site, finding, image] by ascending site index."""
-        image_count, finding_count = self._state.shape
-        expected_shape = (len(site_indices), finding_count, image_count)
-        if votes.dtype != np.uint8 or votes.shape != expected_shape:
-            raise ValueError(
-                f"votes is {votes.dtype} with shape {votes.shape}; expected uint8 {expected_shape}"
-            )
-        inputs = self._build_inputs(site_indices, round_number, exclusions)
-        batches = (votes[rows] for rows in self._list_batches(len(votes)))
-        self._run_round(inputs, batches, exclusions is not None)
+        inputs = self._build_inputs(list(predictions), round_number, exclusions)
+        # Small uploads are encoded together, which saves most of the NumPy calls.
+        sites, step = inputs.site_indices, max(BATCH_CELL_COUNT // self._state.size, 1)
+        batches = (sites[start : start + step] for start in range(0, len(sites), step))
+        encoded = (self._encode_slices(predictions, batch) for batch in batches)
+        slices = [np.concatenate(parts) for parts in zip(*encoded, strict=True)]
+        # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
+        with threadpool_limits(1, user_api="blas"):
+            self._combine_slices(inputs, slices, exclusions is not None)
         return self.get_labels(include_provisional)
 
     def get_labels(self, include_provisional: bool = False) -> NDArray[np.float16]:
         """Return the last teacher [image, finding]."""
         return decode_codes(get_teacher_codes(self._state, include_provisional))
 
-    def _list_batches(self, site_count: int) -> list[slice]:
-        """Small uploads are encoded together, which saves most of the NumPy calls."""
-        step = max(BATCH_CELL_COUNT // self._state.size, 1)
-        return [slice(start, start + step) for start in range(0, site_count, step)]
+    @property
+    def _shard_image_count(self) -> int:
+        return self._format.get_shard_image_count(*self._state.shape, self.settings)
 
-    def _encode_slices(self, values: Probabilities | Codes, site_indices: list[int]) -> list[Rows]:
-        """Return what a cluster stores of `values` [site, finding, image], by shard."""
-        vote_format = VOTE_FORMATS[self.code_table_version]
-        splitter = SliceSplitter(vote_format, len(self._state), len(self._list_shards()[0]))
-        step = get_block_image_count(*self._state.shape)
-        site_phases = [self.rounding_phases.get(i, get_rounding_phase(i)) for i in site_indices]
-        phases = np.repeat(site_phases, values.shape[1])
-        for start in range(0, len(self._state), step):
-            block = values[..., start : start + step]
-            rows = vote_format.encode_block(block.reshape(-1, block.shape[-1]), phases)
-            splitter.add_block(rows.reshape(*block.shape[:2], -1), block.shape[-1])
+    def _encode_slices(self, predictions: Mapping[int, ArrayLike], sites: list[int]) -> list[Rows]:
+        """Return what a cluster stores of the uploads of `sites`, by shard."""
+        image_count, finding_count = shape = self._state.shape
+        values = np.vstack([_convert_predictions(i, predictions[i], shape).T for i in sites])
+        site_phases = [self.rounding_phases.get(i, get_rounding_phase(i)) for i in sites]
+        splitter = SliceSplitter(self._format, image_count, self._shard_image_count)
+        step = get_block_image_count(image_count, finding_count)
+        for block in np.split(values, range(step, image_count, step), axis=1):
+            rows = self._format.encode_block(block, np.repeat(site_phases, finding_count))
+            splitter.add_block(rows.reshape(len(sites), finding_count, -1), block.shape[1])
         return list(splitter.slices)
 
-    def _list_shards(self) -> list[range]:
-        vote_format, images = VOTE_FORMATS[self.code_table_version], range(len(self._state))
-        step = vote_format.get_shard_image_count(*self._state.shape, self.settings)
-        return [images[start : start + step] for start in images[::step]]
-
-    def _run_round(
-        self, inputs: RoundInputs, batches: Iterable[Probabilities | Codes], is_replay: bool
-    ) -> None:
-        """`batches` hold the uploads [site, finding, image] of each of `_list_batches`."""
-        sites = (inputs.site_indices[rows] for rows in self._list_batches(len(inputs.site_indices)))
-        encoded = map(self._encode_slices, batches, sites)
-        slices = [np.concatenate(parts) for parts in zip(*encoded, strict=True)]
-        # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
-        with threadpool_limits(1, user_api="blas"):
-            self._combine_slices(inputs, slices, is_replay)
-
     def _combine_slices(self, inputs: RoundInputs, slices: list[Rows], is_replay: bool) -> None:
-        vote_format, shards = VOTE_FORMATS[self.code_table_version], self._list_shards()
+        step = self._shard_image_count
         sample_indices = keys.select_sample_indices(
             self._secret, inputs.round_number, self._image_keys, self.settings
         )
-        sample = vote_format.sample_slices(slices, len(shards[0]), sample_indices)
+        sample = self._format.sample_slices(slices, step, sample_indices)
         is_limited, pairs = inputs.is_limited, None
         if self.version == 0:  # Its scan follows the analysis, and so must the replayed limits.
             inputs = replace(inputs, is_limited=np.zeros_like(is_limited))
@@ -223,10 +181,11 @@ class Aggregator:
             parent_sha256 if self.round_number else None,
         )
         state = np.empty_like(self._state)
-        for images, rows in zip(shards, slices, strict=True):
-            (votes, levels), shard = vote_format.read_tile(rows), slice(images.start, images.stop)
+        for index, rows in enumerate(slices):
+            votes, levels = self._format.read_tile(rows)
+            shard = slice(index * step, (index + 1) * step)
             state[shard] = combine_shard(
-                inputs, statistics, noise_key, images.start, votes, self._state[shard], levels
+                inputs, statistics, noise_key, shard.start, votes, self._state[shard], levels
             )
         if pairs is None:
             pairs = self._scan_slices(inputs, statistics, slices, sample)
@@ -238,9 +197,9 @@ class Aggregator:
     def _scan_slices(
         self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows], sample: Rows
     ) -> list[tuple[int, int]]:
-        vote_format = VOTE_FORMATS[self.code_table_version]
-        scans = plan_scans(self._secret, inputs, statistics, vote_format, len(self._state))
-        shards = list(zip(self._list_shards(), slices, strict=True))
+        images, step = range(len(self._state)), self._shard_image_count
+        scans = plan_scans(self._secret, inputs, statistics, self._format, len(images))
+        shards = [(images[index * step :][:step], rows) for index, rows in enumerate(slices)]
         return [
             (site_index, index)
             for index, scan in scans.items()
@@ -251,7 +210,7 @@ class Aggregator:
     def _analyze_sample(
         self, inputs: RoundInputs, slices: list[Rows], sample: Rows, sample_indices: Indices
     ) -> SiteStatistics:
-        vote_format, step = VOTE_FORMATS[self.code_table_version], len(self._list_shards()[0])
+        vote_format, step = self._format, self._shard_image_count
         labels = _convert_reference_labels(self.reference_labels, self._state.shape)
         analyses = []
         for index in range(self._state.shape[1]):
@@ -277,10 +236,11 @@ class Aggregator:
         round_number: int | None,
         exclusions: list[tuple[int, int]] | None,
     ) -> RoundInputs:
-        if not site_indices or site_indices != sorted(set(site_indices)):
-            raise ValueError("a round needs at least one upload, with distinct ascending indices")
-        for site_index in (site_indices[0], site_indices[-1]):
+        if not site_indices:
+            raise ValueError("predictions is empty; expected at least one upload")
+        for site_index in site_indices:
             _check_index("site", site_index, len(self.rosters))
+        site_indices = sorted(map(int, site_indices))
         if round_number is None:
             round_number = self.round_number + 1
         if not isinstance(round_number, Integral) or round_number <= self.round_number:

@@ -135,11 +135,6 @@ def get_group_size(permitted_count: int, fault_budget: int, settings: Aggregatio
     return min(fault_budget, max(expected_count, fault_budget - isqrt(2 * fault_budget)))
 
 
-def get_shard_image_count(finding_count: int, settings: AggregationSettings) -> int:
-    """Return the number of images in every shard but the last."""
-    return max(1, settings.shard_cell_count // finding_count)
-
-
 def _get_multiplier(settings: AggregationSettings) -> Fraction:
     """Return the smallest standard deviation of the noise on a sum, in votes."""
     return Fraction(settings.noise_sigma_logits) / Fraction(2 * settings.clip_radius_logits)

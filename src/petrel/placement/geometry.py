@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, VoteFormat
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, VoteFormat
 from petrel.protocol.votes import Rows
 
 

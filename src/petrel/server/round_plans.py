@@ -9,7 +9,6 @@ from cachetools import LRUCache
 from numpy.typing import NDArray
 
 from petrel import aggregation
-from petrel.aggregation.vote_formats import VOTE_FORMATS
 from petrel.metadata.records import Attempt, ProxySet, Round, SavedUpload
 from petrel.metadata.rounds import RoundRule
 from petrel.placement.geometry import Geometry
@@ -18,6 +17,7 @@ from petrel.placement.placement import Placement
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.reference_labels import ReferenceLabels
+from petrel.protocol.vote_formats import VOTE_FORMATS
 from petrel.server.concurrency import SingleFlight, run_on_cpu
 from petrel.server.proxy_sets import ProxySets
 from petrel.storage.encryption import Keyring, SliceCipher

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import rel_entr
 
-from petrel.aggregation.ranking import compute_ranking_scores
+from petrel.protocol.ranking import compute_ranking_scores
 
 MIN_PROBABILITY = 1e-6
 

@@ -3,20 +3,22 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from math import ceil
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.aggregation.clipped_sums import unpack_votes
 from petrel.aggregation.collusion_scan.model import ScanModel, fit_model
 from petrel.aggregation.collusion_scan.patterns import compute_deviations
 from petrel.aggregation.collusion_scan.search import GroupSearch
 from petrel.aggregation.collusion_scan.selection import Selection, merge_selections, score_images
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
+from petrel.aggregation.levels import Floats, apply_tables, build_tables
 from petrel.aggregation.statistics import SiteStatistics
-from petrel.aggregation.vote_formats import VoteFormat
-from petrel.protocol.codes import CODES_PER_LOGIT, Codes
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, Codes
+from petrel.protocol.vote_formats import VoteFormat
 from petrel.protocol.votes import Rows
 
 PANEL_SITE_COUNT = 256
@@ -26,6 +28,7 @@ MIN_GROUP_SIZE = 4
 MIN_IMAGE_COUNT = 100
 MIN_DEVIATION_STEPS = 0.45
 """In steps between 4-bit levels. Sites that agree more closely have common rounding errors."""
+MAX_GAIN = 3
 MAX_SAMPLE_VOTE_COUNT = 8_000_000
 REMAINING_SITES_PER_FAULT = 3
 """Faulty sites stay a minority of the unlimited ones, even if every limited site is honest."""
@@ -49,7 +52,8 @@ class FindingScan:
     rows: NDArray[np.intp]
     """The uploads that count and have no limit yet. A large shift would mask a small one."""
     site_indices: NDArray[np.intp]
-    statistics: SiteStatistics
+    sites: NDArray[Any]
+    """[row] of SITE_DTYPE."""
     fault_budget: int
     max_limited_count: int
     image_count: int
@@ -62,10 +66,11 @@ class FindingScan:
 
     def select_images(self, model: ScanModel, images: range, shard: Rows) -> Selection:
         """Return the shard's part of the selection, without images that only rounding scatters."""
-        shard = shard[self.rows]
-        votes = self.vote_format.expand_tile(shard[:, None], len(images), self.statistics)[:, 0]
-        _, levels = self.vote_format.read_tile(shard[model.rows])
-        step = 0 if levels is None else CODES_PER_LOGIT * np.median(np.diff(levels[:, :-1]))
+        votes, levels = self.vote_format.read_tile(shard[self.rows])
+        step = 0.0
+        if levels is not None:
+            votes = unpack_votes(votes, _build_tables(levels, self.sites), len(images))
+            step = CODES_PER_LOGIT * float(np.median(np.diff(levels[model.rows, :-1])))
         kept = np.flatnonzero(compute_deviations(votes[model.rows]) >= MIN_DEVIATION_STEPS * step)
         votes = votes if len(kept) == len(images) else votes.take(kept, axis=1)
         scored = Selection(images.start + kept, score_images(model, votes), votes.T)
@@ -95,8 +100,9 @@ class FindingScan:
         """Return the model of a secret panel, and the votes [site, image] that it was fitted to."""
         generator = np.random.default_rng(self.seeds)
         panel = np.sort(generator.permutation(len(self.rows))[:max_site_count])
-        statistics = SiteStatistics(self.statistics.sites[panel], [])
-        votes = self.vote_format.expand_sample(sample[self.rows[panel], None], statistics)[:, 0]
+        votes, levels = self.vote_format.read_sample(sample[self.rows[panel]])
+        if levels is not None:
+            votes = apply_tables(_build_tables(levels, self.sites[panel]), votes)
         images = generator.permutation(votes.shape[1])[: MAX_SAMPLE_VOTE_COUNT // len(panel)]
         votes = votes.take(images, axis=1)
         group_size = ceil(self.fault_budget * len(panel) / len(self.rows))
@@ -117,10 +123,23 @@ def plan_scans(
         majority_count = int(statistics.is_eligible[:, index].sum()) // 2 + 1
         max_count = len(rows) - max(REMAINING_SITES_PER_FAULT * budget, majority_count)
         if inputs.settings.enable_audit and min(budget, max_count) >= MIN_GROUP_SIZE:
-            site_indices = np.take(inputs.site_indices, rows)
-            scanned = SiteStatistics(statistics.sites[rows, index, None], [])
+            site_indices, sites = np.take(inputs.site_indices, rows), statistics.sites[rows, index]
             seeds = draw_integers(secret, f"collusion scan {index}", inputs.round_number, 4)
             scans[index] = FindingScan(
-                rows, site_indices, scanned, budget, max_count, image_count, vote_format, seeds
+                rows, site_indices, sites, budget, max_count, image_count, vote_format, seeds
             )
     return scans
+
+
+def _build_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
+    """Map `levels` to 8-bit logit codes, unless these would hide votes that calibration magnifies.
+
+    Such a site gets half of its calibrated scale. At the full scale, sites that saturate together
+    look like colluders.
+    """
+    is_magnified = sites["gain"] > MAX_GAIN * CODES_PER_LOGIT
+    return build_tables(
+        levels,
+        np.where(is_magnified, sites["gain"] / 2, CODES_PER_LOGIT),
+        np.where(is_magnified, sites["offset"] / 2 + MAX_CODE / 4, -MIN_LOGIT * CODES_PER_LOGIT),
+    )

@@ -13,11 +13,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from petrel.aggregation.ranking import compute_ranking_scores
 from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
 from petrel.protocol.history_messages import AlertKind, FindingSummary, TeacherAlert
 from petrel.protocol.messages import Manifest
 from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
+from petrel.protocol.ranking import compute_ranking_scores
 from petrel.protocol.reference_labels import ReferenceLabels
 
 SAMPLE_IMAGE_COUNT = 8192

@@ -8,7 +8,6 @@ import numpy as np
 import structlog
 from numpy.typing import NDArray
 
-from petrel.aggregation.vote_formats import VoteFormat
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import history, records
@@ -16,6 +15,7 @@ from petrel.metadata.history import CHECKS_FILE
 from petrel.protocol.codes import Codes, decode_codes
 from petrel.protocol.errors import ApiError
 from petrel.protocol.site_report import UploadProblem
+from petrel.protocol.vote_formats import VoteFormat
 from petrel.protocol.votes import Probabilities, Rows
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.teacher_codes import TeacherCodes

@@ -6,7 +6,6 @@ import numpy as np
 
 from petrel import aggregation
 from petrel.aggregation import RoundInputs, SiteStatistics
-from petrel.aggregation.vote_formats import VOTE_FORMATS
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round, SavedUpload
@@ -15,6 +14,7 @@ from petrel.protocol.errors import (
     ConflictError,
     IncompatibleError,
 )
+from petrel.protocol.vote_formats import VOTE_FORMATS
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.publishing.limited_groups import unseal_groups
 from petrel.storage.blob_store import BlobName

@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 from petrel import aggregation
 from petrel.aggregation import RoundInputs, SiteStatistics
 from petrel.aggregation.state import State
-from petrel.aggregation.vote_formats import VoteFormat
 from petrel.protocol.reference_labels import ReferenceLabels
+from petrel.protocol.vote_formats import VoteFormat
 from petrel.protocol.votes import Rows
 from petrel.server.processes.shared_memory import SharedValue
 from petrel.server.publishing.teacher_slices import TeacherSlice, encode_slice

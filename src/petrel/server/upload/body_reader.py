@@ -4,11 +4,12 @@ from collections import deque
 
 import numpy as np
 
-from petrel.aggregation.vote_formats import FOUR_BIT_FORMAT, EightBitFormat, SliceSplitter
+from petrel.aggregation.clipped_sums import unpack_votes
 from petrel.placement.geometry import Geometry
-from petrel.protocol.codes import decode_codes
+from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, Codes, decode_codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, SliceSplitter, quantize_logits
 from petrel.protocol.votes import Probabilities, Rows, get_block_image_count
 
 # Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
@@ -80,7 +81,7 @@ class BodyReader:
     def can_restore(self) -> bool:
         """Whether the header has arrived, and the slices keep every byte that follows it."""
         has_votes = self._header is not None and self._header.has_votes
-        return has_votes and self._geometry.vote_format is FOUR_BIT_FORMAT
+        return has_votes and self._geometry.vote_format == FOUR_BIT_FORMAT
 
     def restore_shard(self, shard_index: int, stored_slice: memoryview) -> tuple[int, bytes]:
         """Invert `read_shard`: return the shard's offset in the body, and its bytes there."""
@@ -106,7 +107,7 @@ class BodyReader:
         header, data, images = self._take_block()
         if header.has_votes:
             rows = header.decode_votes(data, images)
-            return decode_codes(EightBitFormat().convert_block(rows, len(images)))
+            return decode_codes(_convert_to_codes(rows, len(images)))
         values = header.decode_values(data, images)
         if values.dtype == np.uint8:
             return decode_codes(values.view(np.uint8))
@@ -117,7 +118,10 @@ class BodyReader:
         header, data, images = self._take_block()
         vote_format, image_count = self._geometry.vote_format, len(images)
         if header.has_votes:
-            encoded = [vote_format.convert_block(header.decode_votes(data, images), image_count)]
+            rows = header.decode_votes(data, images)
+            encoded = [
+                rows if vote_format == FOUR_BIT_FORMAT else _convert_to_codes(rows, image_count)
+            ]
         else:
             blocks = [header.decode_values(data, images)]
             while (
@@ -168,3 +172,10 @@ class BodyReader:
             parts.append(chunk[:size])
             size -= len(parts[-1])
         return b"".join(parts)
+
+
+def _convert_to_codes(rows: Rows, image_count: int) -> Codes:
+    """Return the 8-bit codes of one block of 4-bit votes."""
+    pairs, levels = FOUR_BIT_FORMAT.read_tile(rows)
+    tables = quantize_logits(levels, MIN_LOGIT, 1 / CODES_PER_LOGIT)
+    return unpack_votes(np.ascontiguousarray(pairs), tables, image_count)

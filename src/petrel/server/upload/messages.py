@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
-from petrel.aggregation.vote_formats import Indices
 from petrel.placement.geometry import Geometry
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.proxy_set import CellMapping
+from petrel.protocol.vote_formats import Indices
 from petrel.server.round_plans import StoredUpload
 
 

@@ -8,7 +8,7 @@ from typing import BinaryIO
 import numpy as np
 
 from petrel.aggregation import create_vote_hasher
-from petrel.aggregation.vote_formats import Indices
+from petrel.protocol.vote_formats import Indices
 from petrel.protocol.votes import Rows
 from petrel.server.upload.messages import StoragePlan
 from petrel.storage.disk import translate_disk_errors

@@ -3,102 +3,26 @@
 Slices and samples are arrays [..., finding, byte]. A format reads them as votes and *levels*.
 """
 
-from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation._vote_packing import fill_pairs
-from petrel.aggregation.clipped_sums import unpack_votes
-from petrel.aggregation.inputs import get_shard_image_count
-from petrel.aggregation.levels import Floats, apply_tables, build_tables
-from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol import votes
+from petrel.protocol._vote_packing import fill_pairs
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import (
-    CODES_PER_LOGIT,
-    MAX_CODE,
-    MIN_LOGIT,
-    NAN_CODE,
-    Codes,
-    decode_codes,
-    encode_by_finding,
-)
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, decode_codes, encode_by_finding
 from petrel.protocol.votes import RANGE_SIZE, Phases, Probabilities, Rows, Thresholds
 
+Floats = NDArray[np.float32]
 Indices = NDArray[np.int64]
 SAMPLE_HEADER_SIZE = 8
-MAX_SCAN_GAIN = 3
 
 
-class VoteFormat(ABC):
-    def __reduce__(self) -> str:
-        """Formats are compared by identity, so they are pickled by their global names."""
-        return next(name for name, value in globals().items() if value is self)
-
-    def sample_slices(
-        self, slices: Sequence[Rows], step: int, image_indices: Indices, like: Rows | None = None
-    ) -> Rows:
-        """Return the sample of ascending `image_indices` from slices of `step` images."""
-        groups = np.split(
-            image_indices % step, image_indices.searchsorted(step * np.arange(1, len(slices)))
-        )
-        return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
-
-    def encode_block(self, values: Probabilities | Codes, phases: Phases = 0) -> Rows:
-        return self.encode_blocks([values], phases)[0]
-
-    @abstractmethod
-    def get_shard_image_count(
-        self, image_count: int, finding_count: int, settings: AggregationSettings
-    ) -> int: ...
-
-    @abstractmethod
-    def get_row_size(self, image_count: int) -> int: ...
-
-    @abstractmethod
-    def get_sample_row_size(self, image_count: int) -> int: ...
-
-    @abstractmethod
-    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
-        """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
-
-    @abstractmethod
-    def convert_block(self, rows: Rows, image_count: int) -> Rows:
-        """Encode one block of 4-bit votes."""
-
-    @abstractmethod
-    def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
-        """Return a C-contiguous part of `rows`."""
-
-    @abstractmethod
-    def read_tile(self, rows: Rows) -> tuple[Codes, Floats | None]:
-        """Return the `votes` and `levels` of `combine_shard`."""
-
-    @abstractmethod
-    def expand_tile(self, rows: Rows, image_count: int, statistics: SiteStatistics) -> Codes:
-        """Return the 8-bit codes that the collusion scan reads."""
-
-    @abstractmethod
-    def expand_sample(self, rows: Rows, statistics: SiteStatistics) -> Codes:
-        """Like `expand_tile`."""
-
-    @abstractmethod
-    def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
-        """Return what `build_sample` needs of one slice."""
-
-    @abstractmethod
-    def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
-        """Join the results of `extract_votes`. With `like`, use the levels of that sample."""
-
-    @abstractmethod
-    def read_sample(self, rows: Rows) -> tuple[Codes, Floats | None]:
-        """Return one byte per vote, with NAN_CODE for an abstention, and the levels."""
-
-
-class FourBitFormat(VoteFormat):
+@dataclass(frozen=True)
+class FourBitFormat:
     """Slices are rows of `petrel.protocol.votes`.
 
     A sample spans many ranges. Its votes are mapped to 255 even levels from the site's lowest to
@@ -109,7 +33,7 @@ class FourBitFormat(VoteFormat):
         self, image_count: int, finding_count: int, settings: AggregationSettings
     ) -> int:
         """Powers of two keep each shard within one block."""
-        count = votes.round_down_to_power_of_two(get_shard_image_count(finding_count, settings))
+        count = votes.round_down_to_power_of_two(settings.shard_cell_count // finding_count)
         return min(max(count, 2), votes.get_block_image_count(image_count, finding_count))
 
     def get_row_size(self, image_count: int) -> int:
@@ -119,32 +43,29 @@ class FourBitFormat(VoteFormat):
         return SAMPLE_HEADER_SIZE + image_count
 
     def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
+        """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
         return votes.encode_blocks(list(map(_convert_to_probabilities, blocks)), phases, pack_votes)
 
-    def convert_block(self, rows: Rows, image_count: int) -> Rows:
-        return rows
+    def encode_block(self, values: Probabilities | Codes, phases: Phases = 0) -> Rows:
+        return self.encode_blocks([values], phases)[0]
 
     def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
+        """Return a C-contiguous part of `rows`."""
         if start == 0 and votes.get_row_size(stop) >= rows.shape[-1]:
             return np.ascontiguousarray(rows)
         return np.ascontiguousarray(votes.select_images(rows, start, stop))
 
     def read_tile(self, rows: Rows) -> tuple[Codes, Floats]:
+        """Return the `votes` and `levels` of `combine_shard`."""
         return rows[..., RANGE_SIZE:], votes.compute_levels(votes.get_ranges(rows))
 
-    def expand_tile(self, rows: Rows, image_count: int, statistics: SiteStatistics) -> Codes:
-        pairs, levels = self.read_tile(rows)
-        return unpack_votes(pairs, _build_scan_tables(levels, statistics), image_count)
-
-    def expand_sample(self, rows: Rows, statistics: SiteStatistics) -> Codes:
-        codes, levels = self.read_sample(rows)
-        return np.stack(list(map(apply_tables, _build_scan_tables(levels, statistics), codes)))
-
     def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
+        """Return what `build_sample` needs of one slice."""
         selected = votes.get_votes(rows[..., RANGE_SIZE:], image_indices)
         return np.concatenate([rows[..., :RANGE_SIZE], selected], axis=-1)
 
     def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
+        """Join the results of `extract_votes`. With `like`, use the levels of that sample."""
         ranges = votes.get_ranges(np.stack([part[..., :RANGE_SIZE] for part in parts], axis=-2))
         selected = np.concatenate([part[..., RANGE_SIZE:] for part in parts], axis=-1)
         levels, counts = votes.compute_levels(ranges), [p.shape[-1] - RANGE_SIZE for p in parts]
@@ -154,22 +75,33 @@ class FourBitFormat(VoteFormat):
             lowest = np.nan_to_num(np.fmin.reduce(logits, axis=-1))
             steps = np.fmax((np.fmax.reduce(logits, axis=-1) - lowest) / MAX_CODE, 1e-9)
             like = np.stack([lowest, steps], axis=-1).astype("<f4").view(np.uint8)
-        codes = _quantize_logits(logits, *_read_sample_header(like))
+        codes = quantize_logits(logits, *_read_sample_header(like))
         return np.concatenate([like[..., :SAMPLE_HEADER_SIZE], codes], axis=-1)
 
+    def sample_slices(
+        self, slices: Sequence[Rows], step: int, image_indices: Indices, like: Rows | None = None
+    ) -> Rows:
+        """Return the sample of ascending `image_indices` from slices of `step` images."""
+        groups = np.split(
+            image_indices % step, image_indices.searchsorted(step * np.arange(1, len(slices)))
+        )
+        return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
+
     def read_sample(self, rows: Rows) -> tuple[Codes, Floats]:
+        """Return one byte per vote, with NAN_CODE for an abstention, and the levels."""
         lowest, steps = _read_sample_header(rows)
         indices = np.append(np.arange(NAN_CODE), np.nan).astype(np.float32)
         return rows[..., SAMPLE_HEADER_SIZE:], lowest + steps * indices
 
 
-class EightBitFormat(VoteFormat):
-    """One 8-bit logit code per vote, in the rounds that an earlier release opened."""
+@dataclass(frozen=True)
+class EightBitFormat:
+    """One 8-bit logit code per vote, in the rounds that release 0.1.0 opened."""
 
     def get_shard_image_count(
         self, image_count: int, finding_count: int, settings: AggregationSettings
     ) -> int:
-        return get_shard_image_count(finding_count, settings)
+        return max(1, settings.shard_cell_count // finding_count)
 
     def get_row_size(self, image_count: int) -> int:
         return image_count
@@ -183,22 +115,11 @@ class EightBitFormat(VoteFormat):
             for values in blocks
         ]
 
-    def convert_block(self, rows: Rows, image_count: int) -> Rows:
-        pairs, levels = FOUR_BIT_FORMAT.read_tile(rows)
-        tables = _quantize_logits(levels, MIN_LOGIT, 1 / CODES_PER_LOGIT)
-        return unpack_votes(np.ascontiguousarray(pairs), tables, image_count)
-
     def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
         return np.ascontiguousarray(rows[..., start:stop])
 
     def read_tile(self, rows: Rows) -> tuple[Codes, None]:
         return rows, None
-
-    def expand_tile(self, rows: Rows, image_count: int, statistics: SiteStatistics) -> Codes:
-        return rows
-
-    def expand_sample(self, rows: Rows, statistics: SiteStatistics) -> Codes:
-        return rows
 
     def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
         return rows.take(image_indices, axis=-1)
@@ -210,6 +131,7 @@ class EightBitFormat(VoteFormat):
         return rows, None
 
 
+VoteFormat = FourBitFormat | EightBitFormat
 FOUR_BIT_FORMAT, EIGHT_BIT_FORMAT = FourBitFormat(), EightBitFormat()
 VOTE_FORMATS: dict[int, VoteFormat] = {1: EIGHT_BIT_FORMAT, 2: FOUR_BIT_FORMAT}
 """By a round's `code_table_version`."""
@@ -247,21 +169,6 @@ def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     return pairs
 
 
-def _build_scan_tables(levels: Floats, statistics: SiteStatistics) -> Codes:
-    """Map `levels` to 8-bit logit codes, unless these would hide votes that calibration magnifies.
-
-    Such a site gets half of its calibrated scale. At the full scale, sites that saturate together
-    look like colluders.
-    """
-    gains, offsets = statistics.sites["gain"], statistics.sites["offset"]
-    is_magnified = gains > MAX_SCAN_GAIN * CODES_PER_LOGIT
-    return build_tables(
-        levels,
-        np.where(is_magnified, gains / 2, CODES_PER_LOGIT),
-        np.where(is_magnified, offsets / 2 + MAX_CODE / 4, -MIN_LOGIT * CODES_PER_LOGIT),
-    )
-
-
 def _convert_to_probabilities(values: Probabilities | Codes) -> Probabilities:
     """Avoid transposing the rows of a request body."""
     if values.dtype != np.uint8:
@@ -275,7 +182,7 @@ def _read_sample_header(rows: Rows) -> tuple[Floats, Floats]:
     return header[..., :1], header[..., 1:]
 
 
-def _quantize_logits(logits: Floats, lowest: Floats | float, steps: Floats | float) -> Codes:
+def quantize_logits(logits: Floats, lowest: Floats | float, steps: Floats | float) -> Codes:
     """Overwrites `logits`."""
     logits -= lowest
     logits /= steps
