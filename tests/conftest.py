@@ -1,10 +1,14 @@
 import os
+import shutil
 import signal
 
 import pytest
 
 # Test workers and their child processes already run in parallel. This precedes NumPy's import.
 os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
+
+# Without cached bytecode, each node and each command would compile the whole package again.
+os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 
 # A shell starts background jobs with SIGINT ignored, which the commands under test would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -17,3 +21,26 @@ def pytest_runtest_makereport():
     if os.environ.get("CI") and report.skipped:
         report.outcome, report.longrepr = "failed", f"unexpected skip: {report.longrepr}"
     return report
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_fixture_setup(fixturedef, request):
+    """Delete a shared fixture's directories after its teardown, unless a test of it has failed.
+
+    pytest would keep them until the session ends.
+    """
+    if fixturedef.scope == "function" or "tmp_path_factory" not in fixturedef.argnames:
+        return (yield)
+    base_directory = request.getfixturevalue("tmp_path_factory").getbasetemp()
+    earlier_paths, failure_count = set(base_directory.iterdir()), request.session.testsfailed
+    created_paths = set()
+
+    def delete_directories():
+        if request.session.testsfailed == failure_count:
+            for path in created_paths:
+                shutil.rmtree(path, ignore_errors=True)
+
+    request.addfinalizer(delete_directories)  # It runs after those that the fixture adds.
+    value = yield
+    created_paths.update(set(base_directory.iterdir()) - earlier_paths)
+    return value

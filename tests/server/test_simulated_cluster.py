@@ -25,6 +25,8 @@ from petrel.server.methods import ResumeRequest
 from petrel.server.upload.messages import BodyDescription
 from tests.server.simulated_cluster import InlineExecutorLoop, SimulatedCluster
 
+pytestmark = pytest.mark.usefixtures("collect_simulated_nodes")
+
 NODE_COUNT, SITE_COUNT, ROUND_COUNT, SHAPE = 5, 6, 4, (96, 2)
 MAX_VIRTUAL_SECONDS = 3000
 SEED_COUNT = int(os.environ.get("PETREL_SIMULATION_SEED_COUNT", "5"))

@@ -25,6 +25,8 @@ from tests.server.test_simulated_cluster import (
     run_scenario,
 )
 
+pytestmark = pytest.mark.usefixtures("collect_simulated_nodes")
+
 OWNER = 1
 
 
