@@ -4,8 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from petrel.aggregation.clipped_sums import Voters, compute_clipped_sums
 from petrel.aggregation.levels import Floats
-from petrel.protocol.codes import NAN_CODE, Codes
+from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
 
 MIN_IMAGE_DEVIATION = 0.25
 """Relative to a typical image. It keeps near-unanimous images from being magnified."""
@@ -73,12 +74,17 @@ def fit_calibration(sample: Codes) -> Calibration:
 
 
 def compute_deviations(votes: Codes) -> Floats:
-    """Return the standard deviation of each image's `votes` [site, image], in codes."""
-    has_voted = (votes != NAN_CODE).view(np.uint8)
-    codes, counts = votes * has_voted, has_voted.sum(axis=0, dtype=np.uint16).clip(min=1)
-    powers = codes, np.square(codes, dtype=np.uint16)
-    means, squares = (power.sum(axis=0, dtype=np.uint32) / counts for power in powers)
-    return np.asarray(np.sqrt((squares - np.square(means)).clip(min=0)))
+    """Return the standard deviation of each image's `votes` [site, image], in codes.
+
+    The kernel is four times as fast as NumPy here. It sums a square as two digits of base 255.
+    """
+    codes, voters = np.arange(NAN_CODE), Voters.from_weights(np.ones(len(votes), np.int32))
+    bounds = np.full((2, votes.shape[1]), [[0], [MAX_CODE]], np.uint8)
+    tables = np.full((3, len(votes), NAN_CODE + 1), NAN_CODE, np.uint8)
+    tables[..., :NAN_CODE] = np.array([codes, *np.divmod(codes**2, NAN_CODE)])[:, None]
+    fields = np.array([compute_clipped_sums(votes, table, voters, *bounds) for table in tables])
+    means, high_digits, low_digits = fields[:, 0] / fields[:, 1].clip(min=1)
+    return np.asarray(np.sqrt((NAN_CODE * high_digits + low_digits - means**2).clip(min=0)))
 
 
 def sum_squares(matrix: Floats) -> Floats:

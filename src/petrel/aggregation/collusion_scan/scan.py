@@ -12,7 +12,12 @@ from petrel.aggregation.clipped_sums import unpack_votes
 from petrel.aggregation.collusion_scan.model import ScanModel, fit_model
 from petrel.aggregation.collusion_scan.patterns import compute_deviations
 from petrel.aggregation.collusion_scan.search import GroupSearch
-from petrel.aggregation.collusion_scan.selection import Selection, merge_selections, score_images
+from petrel.aggregation.collusion_scan.selection import (
+    Selection,
+    find_best_images,
+    merge_selections,
+    score_images,
+)
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
 from petrel.aggregation.levels import Floats, apply_tables, build_tables
@@ -71,10 +76,14 @@ class FindingScan:
         if levels is not None:
             votes = unpack_votes(votes, _build_tables(levels, self.sites), len(images))
             step = CODES_PER_LOGIT * float(np.median(np.diff(levels[model.rows, :-1])))
-        kept = np.flatnonzero(compute_deviations(votes[model.rows]) >= MIN_DEVIATION_STEPS * step)
-        votes = votes if len(kept) == len(images) else votes.take(kept, axis=1)
-        scored = Selection(images.start + kept, score_images(model, votes), votes.T)
-        return merge_selections([scored], len(images) / self.image_count)
+        panel_votes = votes[model.rows]
+        columns = np.flatnonzero(compute_deviations(panel_votes) >= MIN_DEVIATION_STEPS * step)
+        if len(columns) < len(images):
+            panel_votes = panel_votes.take(columns, axis=1)
+        scores = score_images(model, panel_votes)
+        best = find_best_images(scores, len(votes), len(images) / self.image_count)
+        columns = columns[best]
+        return Selection(images.start + columns, scores[:, best], votes.take(columns, axis=1).T)
 
     def search_groups(self, sample: Rows, selection: Selection) -> list[FoundGroup]:
         """Return the disjoint groups to limit, given the merged selection of all shards."""

@@ -34,24 +34,31 @@ class Selection:
     """[image, site]."""
 
 
-def merge_selections(parts: Sequence[Selection], share: float = 1) -> Selection:
-    """Return the best images by ascending index. `parts` cover `share` of the proxy set.
+def merge_selections(parts: Sequence[Selection]) -> Selection:
+    """Return the best images by ascending index.
 
     The search sums floats in the order of the images, and its result can hinge on their last bits.
     So the result here must not depend on the order or the grouping of the parts, or on repeats.
-    Equal scores, as of duplicate images, count once.
     """
     image_indices = np.concatenate([part.image_indices for part in parts])
     scores, order = np.hstack([part.scores for part in parts]), image_indices.argsort(kind="stable")
-    count = get_max_image_count(parts[0].votes.shape[1]) // CRITERION_COUNT
+    votes = np.vstack([part.votes for part in parts])
+    kept = order[find_best_images(scores[:, order], votes.shape[1])]
+    return Selection(image_indices[kept], scores[:, kept], votes[kept])
+
+
+def find_best_images(scores: Floats, site_count: int, share: float = 1) -> NDArray[np.intp]:
+    """Return ascending columns of `scores` [criterion, image], for `share` of the proxy set.
+
+    Equal scores, as of duplicate images, count once.
+    """
+    count = get_max_image_count(site_count) // CRITERION_COUNT
     count = min(count, max(ceil(2 * share * count), MIN_SHARD_IMAGES_PER_CRITERION))
-    is_kept = np.zeros(len(order), np.bool_)
-    for row in scores[:, order]:
+    is_kept = np.zeros(scores.shape[1], np.bool_)
+    for row in scores:
         best = np.flatnonzero(row >= np.unique(row)[-count:].min(initial=np.inf))
         is_kept[best[np.unique(row[best], return_index=True)[1]]] = True
-    kept = order[is_kept]
-    votes = np.vstack([part.votes for part in parts]) if len(parts) > 1 else parts[0].votes
-    return Selection(image_indices[kept], scores[:, kept], votes[kept])
+    return np.flatnonzero(is_kept)
 
 
 def add_selection(parts: Sequence[Selection], added: Selection) -> list[Selection]:
@@ -65,9 +72,9 @@ def get_max_image_count(site_count: int) -> int:
 
 
 def score_images(model: ScanModel, votes: Codes) -> Floats:
-    """Return [criterion, image] for `votes` [site, image]."""
+    """Return [criterion, image] for `votes` [site of `model.rows`, image]."""
     starts = range(BLOCK_IMAGE_COUNT, votes.shape[1], BLOCK_IMAGE_COUNT)
-    return np.hstack([_score_block(model, x) for x in np.split(votes[model.rows], starts, axis=1)])
+    return np.hstack([_score_block(model, x) for x in np.split(votes, starts, axis=1)])
 
 
 def _score_block(model: ScanModel, votes: Codes) -> Floats:
