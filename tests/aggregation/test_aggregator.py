@@ -7,9 +7,9 @@ from petrel.aggregation import (
     Aggregator,
     choose_network_settings,
     compute_fault_budgets,
-    get_trusted_vote_count,
     select_pool_indices,
 )
+from petrel.aggregation.inputs import get_trusted_vote_count
 from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT
 from petrel.protocol.votes import list_range_images
 from tests.aggregation.synthetic_votes import SECRET, generate_logits

@@ -292,5 +292,7 @@ def test_selection_is_bounded_and_independent_of_the_order_of_merges(monkeypatch
 @pytest.mark.parametrize(("period", "expected"), [(400, 20), (200, 40), (40, 200)])
 def test_scan_estimates_the_number_of_attacked_images(period, expected):
     scan, sample, shards = plan_scan(attack_images(slice(0, None, period)))
+    model = scan.fit_panel_model(sample)
+    merged = merge_selections([scan.select_images(model, *shard) for shard in shards])
 
-    assert scan.scan_shards(sample, shards) == [(ANY, expected)]
+    assert scan.search_groups(sample, merged) == [(ANY, expected)]

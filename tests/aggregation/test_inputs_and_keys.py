@@ -6,6 +6,7 @@ from scipy.stats import hypergeom
 
 from petrel import aggregation
 from petrel.aggregation import AggregationSettings
+from petrel.aggregation.inputs import get_trusted_vote_count
 from tests.aggregation.synthetic_votes import SECRET, create_inputs, create_statistics
 
 DEFAULTS = AggregationSettings()
@@ -77,4 +78,4 @@ def test_noise_key_depends_on_each_input():
 def test_trusted_label_needs_a_wider_majority_without_a_roster(
     permitted_count, fault_budget, expected
 ):
-    assert aggregation.get_trusted_vote_count(permitted_count, fault_budget, DEFAULTS) == expected
+    assert get_trusted_vote_count(permitted_count, fault_budget, DEFAULTS) == expected

@@ -8,9 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from load_suite.check import release_images
 
-from petrel.aggregation import combine_shard, convert_version_2_state, get_teacher_codes
+from petrel.aggregation import combine_shard, get_teacher_codes
 from petrel.aggregation.release import Tile
-from petrel.aggregation.state import Tier, get_centers, update_state
+from petrel.aggregation.state import Tier, convert_version_2_state, get_centers, update_state
 from petrel.aggregation.statistics import MAX_WEIGHT
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT

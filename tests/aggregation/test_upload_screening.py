@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from petrel.aggregation import screen_uploads
+from petrel.aggregation.upload_screening import screen_uploads
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
 
 SHAPE = (4, 2000)

@@ -8,7 +8,8 @@ from datetime import datetime
 import msgspec
 import numpy as np
 
-from petrel.aggregation import ALGORITHM_VERSION, convert_version_2_state
+from petrel.aggregation import ALGORITHM_VERSION
+from petrel.aggregation.state import convert_version_2_state
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, EightBitFormat, FourBitFormat
 from tests.faults.checker.oracle import combine_round, create_aggregator
 from tests.faults.testbed.commands import COMMAND_TIMEOUT_SECONDS

@@ -18,7 +18,6 @@ from petrel.aggregation import (
     Aggregator,
     RoundInputs,
     combine_shard,
-    describe_privacy,
     get_teacher_codes,
     keys,
     noise,
@@ -27,6 +26,7 @@ from petrel.aggregation import (
     windows,
 )
 from petrel.protocol import noise_schedule
+from petrel.protocol.accounting import describe_privacy
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, encode_by_finding
 from petrel.protocol.votes import list_range_images
 from tests.aggregation.synthetic_votes import create_inputs, create_statistics, store_votes

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from threadpoolctl import threadpool_limits
 
 from petrel.aggregation import analysis, keys
-from petrel.aggregation.collusion_scan import plan_scans
+from petrel.aggregation.collusion_scan import merge_selections, plan_scans
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets
 from petrel.aggregation.levels import Floats
 from petrel.aggregation.release import combine_shard
@@ -197,15 +197,17 @@ class Aggregator:
     def _scan_slices(
         self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows], sample: Rows
     ) -> list[tuple[int, int]]:
-        images, step = range(len(self._state)), self._shard_image_count
+        images, step, pairs = range(len(self._state)), self._shard_image_count, []
         scans = plan_scans(self._secret, inputs, statistics, self._format, len(images))
-        shards = [(images[index * step :][:step], rows) for index, rows in enumerate(slices)]
-        return [
-            (site_index, index)
-            for index, scan in scans.items()
-            for group in scan.scan_shards(sample[:, index], ((r, s[:, index]) for r, s in shards))
-            for site_index in group.site_indices
-        ]
+        for index, scan in scans.items():
+            model = scan.fit_panel_model(sample[:, index])
+            parts = [
+                scan.select_images(model, images[start : start + step], rows[:, index])
+                for start, rows in zip(images[::step], slices, strict=True)
+            ]
+            for group in scan.search_groups(sample[:, index], merge_selections(parts)):
+                pairs += [(site_index, index) for site_index in group.site_indices]
+        return pairs
 
     def _analyze_sample(
         self, inputs: RoundInputs, slices: list[Rows], sample: Rows, sample_indices: Indices

@@ -9,6 +9,7 @@ from cachetools import LRUCache
 from numpy.typing import NDArray
 
 from petrel import aggregation
+from petrel.aggregation.inputs import get_min_vote_count
 from petrel.metadata.records import Attempt, ProxySet, Round, SavedUpload
 from petrel.metadata.rounds import RoundRule
 from petrel.placement.geometry import Geometry
@@ -161,4 +162,4 @@ class RoundPlanner:
 @lru_cache(maxsize=8)
 def _compute_default_min_uploads(site_count: int, settings: AggregationSettings) -> int:
     [fault_budget] = aggregation.compute_fault_budgets(np.ones((site_count, 1), np.bool_), settings)
-    return aggregation.get_min_vote_count(fault_budget, settings)
+    return get_min_vote_count(fault_budget, settings)

@@ -1,6 +1,5 @@
 """The scan of one finding: which sites it reads, and which groups of them it limits."""
 
-from collections.abc import Iterable
 from dataclasses import dataclass
 from math import ceil
 from typing import Any, NamedTuple
@@ -15,7 +14,6 @@ from petrel.aggregation.collusion_scan.search import GroupSearch
 from petrel.aggregation.collusion_scan.selection import (
     Selection,
     find_best_images,
-    merge_selections,
     score_images,
 )
 from petrel.aggregation.inputs import RoundInputs
@@ -98,12 +96,6 @@ class FindingScan:
                     groups.append(FoundGroup(site_indices, round(count, 1 - len(str(count)))))
                     remaining_count -= len(site_indices)
         return groups
-
-    def scan_shards(self, sample: Rows, shards: Iterable[tuple[range, Rows]]) -> list[FoundGroup]:
-        """Take all three steps on one machine."""
-        model = self.fit_panel_model(sample)
-        parts = [self.select_images(model, images, shard) for images, shard in shards]
-        return self.search_groups(sample, merge_selections(parts))
 
     def _fit_model(self, sample: Rows, max_site_count: int) -> tuple[ScanModel, Codes]:
         """Return the model of a secret panel, and the votes [site, image] that it was fitted to."""

@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from petrel import aggregation
 from petrel.aggregation import RoundInputs, SiteStatistics
+from petrel.aggregation.inputs import COMPATIBLE_ALGORITHM_VERSIONS
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round, SavedUpload
@@ -36,13 +36,13 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     if round_ is None or closure is None:
         raise ConflictError(f"round {number} is not closed, or is archived")
     if (
-        round_.algorithm_version not in aggregation.COMPATIBLE_ALGORITHM_VERSIONS
+        round_.algorithm_version not in COMPATIBLE_ALGORITHM_VERSIONS
         or round_.code_table_version not in VOTE_FORMATS
     ):
         raise IncompatibleError(
             f"round {number} has algorithm version {round_.algorithm_version} and code table "
             f"version {round_.code_table_version}; expected one of "
-            f"{aggregation.COMPATIBLE_ALGORITHM_VERSIONS}, and of {tuple(VOTE_FORMATS)}. "
+            f"{COMPATIBLE_ALGORITHM_VERSIONS}, and of {tuple(VOTE_FORMATS)}. "
             "Upgrade this node, or abandon the round"
         )
     uploads = snapshot.get_all(records.UPLOADS.select_round(number)).values()

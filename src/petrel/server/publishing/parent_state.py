@@ -7,8 +7,7 @@ from functools import partial
 
 import numpy as np
 
-from petrel import aggregation
-from petrel.aggregation.state import State, estimate_state
+from petrel.aggregation.state import State, convert_version_2_state, estimate_state
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
@@ -158,7 +157,7 @@ def _get_key(version: Version, proxy_set: ProxySet) -> tuple[str | None, ...]:
 def _convert_state(content: bytes) -> State:
     """Convert in blocks, because the conversion needs 20 bytes per cell."""
     blocks = np.array_split(np.frombuffer(content, STATE_DTYPE), len(content) // 2**20 + 1)
-    return np.concatenate(list(map(aggregation.convert_version_2_state, blocks)))
+    return np.concatenate(list(map(convert_version_2_state, blocks)))
 
 
 def _estimate_state(content: bytes, provisional: bytes | None) -> State:

@@ -15,6 +15,7 @@ from petrel.metadata import high_water_marks, publication, records
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import Version
 from petrel.placement.membership import Membership
+from petrel.protocol.accounting import describe_privacy
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import get_privacy_settings
@@ -210,7 +211,7 @@ class Publisher:
     ) -> Manifest:
         closed, inputs = workspace.closed, workspace.closed.inputs
         snapshot = self._store.snapshot
-        privacy = aggregation.describe_privacy(
+        privacy = describe_privacy(
             inputs.settings, parent.version + 1 if parent else 1, parent.privacy if parent else None
         )
         return Manifest(

@@ -6,8 +6,8 @@ from datetime import timedelta
 
 import structlog
 
-from petrel import aggregation
 from petrel.aggregation.levels import Mask
+from petrel.aggregation.upload_screening import screen_uploads
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records, rounds
@@ -137,4 +137,4 @@ def _count_passing_samples(
     samples: Rows, geometry: Geometry, may_vote: Mask, min_peer_counts: list[int]
 ) -> int:
     votes, _ = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
-    return int(aggregation.screen_uploads(votes, may_vote, min_peer_counts).sum())
+    return int(screen_uploads(votes, may_vote, min_peer_counts).sum())

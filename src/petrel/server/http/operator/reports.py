@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from petrel.aggregation import get_trusted_vote_count
+from petrel.aggregation.inputs import get_trusted_vote_count
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state
