@@ -285,7 +285,7 @@ def test_false_level_is_withheld_or_has_a_bounded_effect(prevalence, max_underst
 
     error = logit(labels.mean()) - logit(prevalence)
     assert np.isnan(labels).all() or -max_understatement < error < 1
-    assert np.isnan(labels).all() == (abs(offset) > (4.5 if prevalence < 0.01 else 3))
+    assert np.isnan(labels).all() == (abs(offset) > (4.5 if prevalence < 0.01 else 2.7))
 
 
 def generate_accurate_colluders(level, gain):

@@ -22,11 +22,11 @@ MIN_MEAN_PROBABILITY = 2e-4
 """A site that failed screening with a lower mean never saw the finding, and disputes nothing."""
 MAX_FLAT_DEVIATION_LOGITS, MAX_FLAT_MEAN_PROBABILITY = 0.25, 2e-3
 """Nor did a site whose scores are this flat, if it failed screening or has at most this mean."""
-UPPER_LEVELS = (np.array([-2.5, -1]) - MIN_LOGIT) * CODES_PER_LOGIT
-MAX_RANGE_LOGITS, LEVEL_POSITIONS = (4.5, 3), (0.15, 0.3)
+UPPER_LEVELS = (np.array([-2, -0.75]) - MIN_LOGIT) * CODES_PER_LOGIT
+MAX_RANGE_LOGITS, LEVEL_POSITIONS = (4.5, 2.7), (0.15, 0.3)
 """By the upper bound of the range of levels: its largest width, and the teacher's position in it.
 Honest sites differ most on a rare finding, where overstating costs far more than understating.
-The widths exceed all measured honest ones by a logit (journal/disputes-without-attack.md)."""
+The widths exceed all measured honest ones by 0.6 logits (journal/disputes-without-attack.md)."""
 AGREED_LEVEL_RANGE_CODES, AGREED_SCALE_FACTOR = CODES_PER_LOGIT, 0.75
 """Within these bounds no caution is needed, and distillation would multiply its bias."""
 MAX_BIAS_CODES = 2.5 * CODES_PER_LOGIT
