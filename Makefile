@@ -10,6 +10,7 @@ SLOW_TESTS := \
 	tests/admin/test_high_water_marks.py \
 	tests/admin/test_incidents.py \
 	tests/admin/test_key_rotation.py \
+	tests/admin/test_lost_privacy.py \
 	tests/admin/test_node_commands.py \
 	tests/admin/test_openapi.py \
 	tests/admin/test_proxy_set_update.py \

@@ -65,6 +65,31 @@ loss. Ignoring it hid real forks. It now raises an alert, and version numbers sk
 costs nothing if the evidence is forged. Round numbers do not skip, because that would let the thief
 trigger scheduled departures.
 
+## The privacy loss of unseen versions
+
+A review found by reading that a restore charged the lost versions at the backup's settings. The cause
+was wider: the estimate assumed that nothing had spent privacy faster than the surviving settings allow.
+`tests/admin/test_lost_privacy.py` has a case for each way to do so: less noise for one round, closes
+before the window, repeated first releases, an open round with older settings, and an earlier restore
+from a backup with less noise. Two more were in the acknowledgement of a fork. With a period of 0 it
+assumed no version after the presented one, and a declared fork counted only from the latest version,
+even if that was published after the rollback.
+
+| Option | Assessment |
+|---|---|
+| Charge the least noise that any setting allows | That is a rho of 524,288 for each version, against 1/32 by default, so one restore would end every guarantee |
+| A floor that is fixed when the cluster is created | Sound, but a growing or shrinking network could never change its noise again |
+| Ask the operator | Nobody remembers during a disaster, and the default would stay wrong. It is kept as `--lost-setting` |
+| **Record each such change in the cluster directory, before its request is signed** | Chosen. These changes need the key in that directory, and so does a restore |
+
+A close before the window needed only a token, and so could leave no record. It now needs the key, like
+the shorter period that it amounts to. The client's first proof is for a challenge that no cluster has, so
+the cluster's refusal says that the request is valid and needs the key, and only then is it recorded.
+
+The bound is not tight: one round with less noise prices every lost round at that noise. What remains is a
+restore from a copy of the directory that lacks the record, and a program that signs its own proofs. Sites'
+manifests and the operator are then the only witnesses.
+
 ## What stays
 
 Between a rollback of all disks and the first witness, the cluster reuses numbers: a round that was

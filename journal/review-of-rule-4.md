@@ -19,7 +19,7 @@ The review found no error in the bounds.
 | Rounding phases cost nothing | A phase depends only on the site's index, and the shifted range only on the range images |
 | The ledger survives a jump of the version number | The analysis and the ledger both take the precision from the parent's version plus 1. A lost history is charged by its estimated rounds, not by the numbers that it skips |
 
-A restore estimates the loss of unseen versions with the backup's settings. If the noise was lowered after the backup, and no witness records it, that estimate is too low. This follows from reading the code, and was not run.
+A restore estimates the loss of unseen versions with the backup's settings. If the noise was lowered after the backup, and no witness records it, that estimate is too low. That has [since been fixed](high-water-marks.md#the-privacy-loss-of-unseen-versions).
 
 A missed upload among 40 sites gave an R² of 0.02 (standard error 0.01, worst site 0.19) on a new seed: `departure_leak.py --population cohorts --seed 77 --sites 40 --trials 16 --branches 1 --event "missed upload"`. Larger networks were not measured again.
 

@@ -120,7 +120,7 @@ def test_a_proof_authorizes_one_request_once(cluster):
 
     challenge = get_refusal(sign_request(key, "", 20), 20).headers[cluster_key.CHALLENGE_HEADER]
     proof = sign_request(key, challenge, 20)
-    other_key = ec.generate_private_key(ec.SECP256R1())
+    other_key = cluster_key.ClusterKey(ec.generate_private_key(ec.SECP256R1()), key.cluster_path)
     for invalid in (
         sign_request(other_key, challenge, 20),
         sign_request(key, challenge, 21),

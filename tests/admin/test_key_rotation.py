@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.client.verifier import DocumentVerifier
+from petrel.protocol.cluster_key import ClusterKey
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import Manifest, Receipt
 from petrel.protocol.signatures import decode_signed, sign_document
@@ -106,7 +107,7 @@ def test_rotation_waits_for_running_nodes_and_a_node_without_the_keys_says_so(ne
 def test_cluster_directory_alone_replaces_every_operator_token(network):
     operator, admin_path = network.operator, network.cluster.admin_credentials_path
     thief, monitor = operator.add_operator("thief"), operator.add_operator("monitor", "read-only")
-    other_key = ec.generate_private_key(ec.SECP256R1())
+    other_key = ClusterKey(ec.generate_private_key(ec.SECP256R1()), network.cluster.directory)
     for key in (None, other_key):
         with (
             OperatorClient(operator.create_credentials("admin"), cluster_key=key) as client,

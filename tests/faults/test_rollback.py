@@ -11,7 +11,7 @@ from petrel import Client, PetrelError
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.accounting import get_prepaid_rho
-from petrel.protocol.admin_messages import ForkAcknowledgement
+from petrel.protocol.admin_messages import ForkAcknowledgement, ForkAssumptions
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.client.network import (
@@ -78,7 +78,8 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
 
     with pytest.raises(ProblemError, match="needs the cluster key"):
         OperatorClient(rollback.cluster.admin_credentials).acknowledge_fork(ForkAcknowledgement(5))
-    assert run_operator_command(rollback, "teacher", "acknowledge-fork").returncode == 0
+    acknowledge = ("teacher", "acknowledge-fork", f"--last-lost-version={LAST_LOST_VERSION}")
+    assert run_operator_command(rollback, *acknowledge).returncode == 0
     resumed = create_client(shell).wait_for_teacher(held_round, timeout=120)
     first = resumed.version
     assert first > LAST_LOST_VERSION + 1000 and resumed.manifest.parent_version == COMMON_VERSION
@@ -141,8 +142,12 @@ def test_upload_presents_the_lost_version_and_still_counts(rollback):
     receipt = client.upload_predictions(create_predictions(99))
     assert operator.get_status().fork.manifest.version == 4
 
-    lost = operator.acknowledge_fork(ForkAcknowledgement(4))
-    assert operator.acknowledge_fork(ForkAcknowledgement(4)) == lost
+    # The estimate covers version 5, which no site has presented. The operator's figure does not.
+    estimate = operator.assess_fork(ForkAssumptions()).lost_history
+    assert estimate.common_rho + estimate.rho >= rollback.lost[5].manifest.privacy.cumulative_rho
+    acknowledgement = ForkAcknowledgement(4, last_lost_version=4)
+    lost = operator.acknowledge_fork(acknowledgement)
+    assert operator.acknowledge_fork(acknowledgement) == lost
     assert network.close_round() == receipt.round == 3
     assert client.wait_for_teacher(receipt.round, timeout=120).version == lost.last_version + 1
     assert client.get_receipt(receipt.round).teacher_version == lost.last_version + 1

@@ -20,6 +20,7 @@ from petrel.client.operator import OperatorClient
 from petrel.metadata import records
 from petrel.metadata.administration import get_operators
 from petrel.protocol.backups import BackupIndex
+from petrel.protocol.privacy_events import SPENDING_SETTINGS
 from petrel.provisioning.restore import Restore, prepare_restore
 
 EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
@@ -74,14 +75,28 @@ def verify_backup(directory: Path, as_json: bool) -> None:
     type=click.IntRange(1, 10**8),
     help="The most rounds that were published after the backup.  [default: one per period]",
 )
+@click.option(
+    "--lost-setting",
+    "lost_settings",
+    type=(click.Choice(SPENDING_SETTINGS), float),
+    multiple=True,
+    metavar="KEY VALUE",
+    help="A value from after the backup, for the privacy loss, if DIRECTORY is an older copy.",
+)
 @yes_option
 @json_option
 def restore_backup(
-    backup_path: Path, directory: Path, lost_round_count: int | None, as_json: bool
+    backup_path: Path,
+    directory: Path,
+    lost_round_count: int | None,
+    lost_settings: tuple[tuple[str, float], ...],
+    as_json: bool,
 ) -> None:
     """Prepare the empty nodes of the cluster directory to start, paused, from BACKUP."""
     now, on_progress = datetime.now(UTC), ProgressPrinter("Checked", "files")
-    restore = prepare_restore(backup_path, directory, lost_round_count, now, on_progress)
+    restore = prepare_restore(
+        backup_path, directory, lost_round_count, dict(lost_settings), now, on_progress
+    )
     document, text = _describe_restore(restore)
     if not as_json:
         click.echo(text)
@@ -111,6 +126,7 @@ def _describe_index(index: BackupIndex) -> tuple[dict[str, Any], str]:
 
 def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
     lost, created_at = restore.plan.lost, restore.plan.backup_created_at
+    aggregation = restore.bound.aggregation
     operators = sorted(holder.name for holder in get_operators(restore.snapshot).values())
     sites = restore.snapshot.get_all(records.SITES)
     site_names = sorted(name for name, site in sites.items() if not site.is_revoked)
@@ -126,7 +142,9 @@ def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
     return document, _describe_losses(restore.salvage.losses) + (
         f"The cluster continues with round {lost.last_round + 1} and version "
         f"{lost.last_version + 1}. Up to {restore.lost_round_count:,} lost rounds add "
-        f"{lost.rho:,.1f} to the privacy loss (rho).\n"
+        f"{lost.rho:,.1f} to the privacy loss (rho), with noise_sigma_logits "
+        f"{aggregation.noise_sigma_logits:g} and clip_radius_logits "
+        f"{aggregation.clip_radius_logits:g}.\n"
         f"Whatever was done after {format_time(created_at)} is undone:\n"
         f"  - The tokens of that time work again: those of {len(site_names):,} sites, and of "
         f"{', '.join(operators)}.\n"

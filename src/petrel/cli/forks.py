@@ -16,6 +16,7 @@ from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ForkAssumptions, ForkReport
 from petrel.protocol.cluster_key import KEY_FILE
+from petrel.protocol.privacy_events import read_privacy_events
 from petrel.provisioning import key_files, recoveries
 
 
@@ -29,7 +30,8 @@ from petrel.provisioning import key_files, recoveries
 @click.option(
     "--last-common-version",
     type=click.IntRange(0, 2**31),
-    help="The last version of both histories. Default: the last one before the site's.",
+    help="The last version of both histories. Default: the last one before the site's, or "
+    "else before the nodes started.",
 )
 @click.option(
     "--declare",
@@ -60,7 +62,11 @@ def acknowledge_fork(
     if cluster_path is not None and not is_dry_run:
         key_files.present_newest_key(cluster_path, client)
     witnesses = recoveries.read_recoveries(cluster_path) if cluster_path else []
-    assumptions = ForkAssumptions(last_lost_version, last_common_version, witnesses)
+    fork = client.get_status().fork
+    if last_common_version is None and fork and fork.manifest is None:
+        last_common_version = _find_last_version_before_start(client)
+    events = read_privacy_events(cluster_path) if cluster_path else []
+    assumptions = ForkAssumptions(last_lost_version, last_common_version, witnesses, events)
     if (report := client.assess_fork(assumptions)) is None:
         return None, (
             "No site has presented a version that the cluster lacks. If the data directories were "
@@ -96,6 +102,17 @@ def dismiss_fork(client: OperatorClient) -> Output:
     """
     client.dismiss_fork()
     return None, "Dismissed."
+
+
+def _find_last_version_before_start(client: OperatorClient) -> int:
+    """A rollback restarts every node, so what was published since is not in the lost history."""
+    started_at = min(node.started_at for node in client.get_status().nodes if node.started_at)
+    count = 1
+    while (manifests := client.list_teachers(count)) and len(manifests) == count:
+        if manifests[0].published_at < started_at:
+            break
+        count *= 8
+    return max((each.version for each in manifests if each.published_at < started_at), default=0)
 
 
 def _find_cluster_directory() -> Path | None:

@@ -1,6 +1,6 @@
 """The client of the operator API."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -27,11 +27,18 @@ from petrel.protocol.errors import InvalidInputError
 from petrel.protocol.history_messages import SiteHistories, VersionHistory, VersionSummary
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
 from petrel.protocol.node_messages import MembershipReport, NewNode, NodeRemoval
+from petrel.protocol.privacy_events import (
+    PrivacyEvent,
+    record_privacy_event,
+    select_spending_settings,
+)
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange, ProxySetUpdate, StoredImageIds
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
 
 T = TypeVar("T")
+PROBE_CHALLENGE = "none"
+"""No cluster has this challenge, so a request that needs the key is refused with the real one."""
 
 
 class OperatorClient:
@@ -252,7 +259,10 @@ class OperatorClient:
         return self._get(f"rounds/{round_number}", messages.RoundReport)
 
     def close_round(self, round_number: int) -> messages.RoundReport:
-        return self._post(f"rounds/{round_number}/close", None, messages.RoundReport)
+        """A close before the round's window needs the cluster key."""
+        path = f"/v1/admin/rounds/{round_number}/close"
+        event = PrivacyEvent(round_number, is_early_close=True)
+        return self._send_signed(path, None, messages.RoundReport, lambda: event)
 
     def abandon_round(self, round_number: int) -> messages.RoundReport:
         return self._post(f"rounds/{round_number}/abandon", None, messages.RoundReport)
@@ -269,14 +279,26 @@ class OperatorClient:
     def retract_teachers(self, first_version: int, reason: str) -> Manifest:
         """Retract `first_version` and all later versions; return the latest manifest."""
         request = messages.RetractionRequest(first_version, reason)
-        return self._post("teachers/retract", request, Manifest)
+
+        def describe_event() -> PrivacyEvent:
+            return PrivacyEvent(self.get_settings().next_round, retracted_version=first_version)
+
+        return self._send_signed("/v1/admin/teachers/retract", request, Manifest, describe_event)
 
     def get_settings(self) -> messages.SettingsReport:
         return self._get("settings", messages.SettingsReport)
 
     def set_settings(self, values: Mapping[str, Any]) -> messages.SettingsReport:
         request = messages.SettingsChange(dict(values))
-        return self._post("settings", request, messages.SettingsReport)
+
+        def describe_event() -> PrivacyEvent | None:
+            # The cluster has validated the values, which may be text.
+            changes = select_spending_settings(values)
+            settings = msgspec.convert(changes, dict[str, float], strict=False)
+            return PrivacyEvent(self.get_settings().next_round, settings) if settings else None
+
+        path = "/v1/admin/settings"
+        return self._send_signed(path, request, messages.SettingsReport, describe_event)
 
     def get_privacy_report(self) -> PrivacyReport | None:
         """Return the loss so far, lost histories included; None before the first version."""
@@ -362,9 +384,18 @@ class OperatorClient:
     def _post(self, path: str, request: msgspec.Struct | None, response_type: type[T]) -> T:
         return self._send_signed(f"/v1/admin/{path}", request, response_type)
 
-    def _send_signed(self, path: str, request: msgspec.Struct | None, response_type: type[T]) -> T:
-        """Sign with the cluster key, if any. The cluster names the challenge if it needs one."""
-        challenge, headers = "", {}
+    def _send_signed(
+        self,
+        path: str,
+        request: msgspec.Struct | None,
+        response_type: type[T],
+        describe_event: Callable[[], PrivacyEvent | None] = lambda: None,
+    ) -> T:
+        """Sign with the cluster key, if any. The cluster names the challenge if it needs one.
+
+        The event is in the cluster directory before the first proof that can authorize the request.
+        """
+        challenge, headers = PROBE_CHALLENGE, {}
         body = b"" if request is None else msgspec.json.encode(request)
         while True:
             if self._cluster_key:
@@ -376,6 +407,12 @@ class OperatorClient:
                 # Each further iteration follows another operator's committed change.
                 if error.headers.get(CHALLENGE_HEADER, challenge) == challenge:
                     raise
+                if (
+                    self._cluster_key
+                    and challenge == PROBE_CHALLENGE
+                    and (event := describe_event())
+                ):
+                    record_privacy_event(self._cluster_key.cluster_path, event)
                 challenge = error.headers[CHALLENGE_HEADER]
 
 

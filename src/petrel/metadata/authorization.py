@@ -1,7 +1,7 @@
 """The guard that decides whether an operator's transaction needs the cluster key.
 
 It inspects the transaction's writes, not the request, so it covers every command that changes a
-setting, a site, the privacy loss or one of PROTECTED_TABLES.
+setting, a site, the privacy loss, its rate or one of PROTECTED_TABLES.
 
 Invariant: each such change replaces the challenge. A proof is therefore valid for at most one
 change, and only in the state for which it was signed.
@@ -58,6 +58,8 @@ def authorize_writes(
     versions = transaction.get_writes(records.VERSIONS).values()
     if any(version and version.manifest.privacy.rho for version in versions):
         key_reason = "labels would be released from scratch again, which costs privacy"
+    if any(map(_is_closed_early, transaction.get_writes(records.ROUNDS).values())):
+        key_reason = "a close before the round's window adds a version, which costs privacy"
     if not (settings or sites or protected or (key_reason and transaction.has_writes)):
         return
     state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
@@ -92,6 +94,13 @@ def authorize_writes(
         changed_sites = state.changed_sites
     challenge = hashlib.sha256(f"{state.challenge} {now.isoformat()}".encode()).hexdigest()
     transaction.put(records.CLUSTER_KEY_STATE, "", ClusterKeyState(challenge, changed_sites))
+
+
+def _is_closed_early(round_: records.Round | None) -> bool:
+    """Whether the round adds a version to the one that each period allows."""
+    if round_ is None or not round_.awaits_publication or not round_.settings.round.period_seconds:
+        return False
+    return round_.closed_at is not None and not round_.has_window_begun(round_.closed_at)
 
 
 def _has_saved_upload(transaction: Transaction) -> bool:

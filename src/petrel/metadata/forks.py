@@ -14,6 +14,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import high_water_marks, records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.high_water_marks import find_lost_history
+from petrel.metadata.privacy_spending import MIN_ROUND_SECONDS, SpendingBound, bound_spending
 from petrel.metadata.publication import get_latest_teacher, get_latest_version
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import (
@@ -26,8 +27,9 @@ from petrel.metadata.rounds import (
 from petrel.protocol.accounting import get_version_rho
 from petrel.protocol.admin_messages import (
     Fork,
+    ForkAcknowledgement,
+    ForkAssumptions,
     ForkReport,
-    HighWaterMarks,
     KeyGeneration,
     LostHistory,
 )
@@ -149,15 +151,19 @@ def select_common_manifest(manifests: list[Manifest], evidence: Manifest) -> Man
 
 
 def estimate_lost_history(
-    fork: Fork, common: Manifest | None, period_seconds: float, last_version: int | None = None
+    fork: Fork, common: Manifest | None, bound: SpendingBound, last_version: int | None = None
 ) -> LostHistory:
-    """Unless `last_version` is given, assume one more version in each period until detection."""
+    """Unless `last_version` is given, assume one more version in each period until detection.
+
+    `bound` is that of the versions after the fork's manifest.
+    """
     evidence = fork.manifest
     assert evidence is not None
     if last_version is None:
         elapsed = max(timedelta(0), fork.detected_at - evidence.published_at)
-        period_count = math.ceil(elapsed.total_seconds() / period_seconds) if period_seconds else 0
-        last_version = evidence.version + period_count
+        period_seconds = bound.period_seconds or MIN_ROUND_SECONDS
+        period_count = math.ceil(elapsed.total_seconds() / period_seconds)
+        last_version = evidence.version + period_count + bound.early_close_count
     unseen_count = last_version - evidence.version
     if unseen_count < 0:
         raise ConflictError(
@@ -165,6 +171,9 @@ def estimate_lost_history(
         )
     common_rho = high_water_marks.get_spent_rho(common)
     seen_rho = max(evidence.privacy.rho, evidence.privacy.cumulative_rho - common_rho)
+    unseen_rho = max(
+        unseen_count * get_version_rho(evidence.privacy), bound.estimate_rho(unseen_count)
+    )
     return LostHistory(
         first_version=common.version + 1 if common else 1,
         last_version=last_version,
@@ -172,7 +181,7 @@ def estimate_lost_history(
         last_round=evidence.round + unseen_count + 1,
         diverged_after=common.published_at if common else None,
         common_rho=common_rho,
-        rho=seen_rho + unseen_count * get_version_rho(evidence.privacy),
+        rho=seen_rho + unseen_rho,
     )
 
 
@@ -180,28 +189,33 @@ def assess_fork(
     snapshot: Snapshot,
     fork: Fork,
     manifests: list[Manifest],
-    witnesses: list[HighWaterMarks],
-    last_version: int | None,
+    created_at: datetime,
+    assumptions: ForkAssumptions | ForkAcknowledgement,
     now: datetime,
 ) -> ForkReport:
     """Return what an acknowledgement at `now` would record. Raises CONFLICT.
 
-    The last common version is one of `manifests`. `last_version` replaces the estimate of the
-    lost history's length.
+    The last common version is one of `manifests`. The cluster first started at `created_at`.
     """
-    teacher = get_latest_teacher(snapshot)
-    latest = common = teacher.manifest if teacher else None
+    teacher, last_version = get_latest_teacher(snapshot), assumptions.last_lost_version
+    latest = teacher.manifest if teacher else None
     if fork.manifest is not None:
         common = select_common_manifest(manifests, fork.manifest)
-        period_seconds = get_settings(snapshot).round.period_seconds
-        estimate = estimate_lost_history(fork, common, period_seconds, last_version)
     else:
-        start = latest.published_at if latest else list_rounds(snapshot)[0].opened_at
-        round_count = high_water_marks.count_scheduled_rounds(snapshot, start, fork.detected_at)
+        common = manifests[-1] if manifests else None
+    bound = bound_spending(snapshot, common, assumptions.privacy_events)
+    if fork.manifest is not None:
+        unseen_bound = bound_spending(snapshot, fork.manifest, assumptions.privacy_events)
+        estimate = estimate_lost_history(fork, common, unseen_bound, last_version)
+    else:
+        start = common.published_at if common else created_at
+        round_count = bound.count_rounds(start, fork.detected_at)
         if last_version is not None:
-            round_count = max(0, last_version + 1 - high_water_marks.get_next_version(snapshot))
-        estimate = high_water_marks.estimate_unseen_history(snapshot, round_count)
-    lost = high_water_marks.extend_estimate(snapshot, estimate, common, witnesses, now)
+            histories = snapshot.get_all(records.LOST_HISTORIES).values()
+            used = [common.version if common else 0, *(each.last_version for each in histories)]
+            round_count = max(0, last_version - max(used))
+        estimate = high_water_marks.estimate_unseen_history(snapshot, bound, round_count)
+    lost = high_water_marks.extend_estimate(snapshot, estimate, bound, assumptions.recoveries, now)
     return ForkReport(fork, lost, high_water_marks.get_marks_after(snapshot, latest, lost, now))
 
 

@@ -2,7 +2,7 @@
 
 Quantity           Witnesses that survive the loss of etcd's newest records
 round and version  the clock; the cluster directory's list of recoveries; a site's manifest
-privacy loss       that list; a site's manifest; the schedule, for the time that nobody witnessed
+privacy loss       that list; a site's manifest; the schedule and the directory's privacy events
 key generation     secrets.toml; a manifest or an endorsed key that a site holds
 node list          the current majority; after a recovery, the jump of the round numbers
 
@@ -19,19 +19,16 @@ from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
+from petrel.metadata.privacy_spending import SpendingBound
 from petrel.protocol import accounting
 from petrel.protocol.admin_messages import HighWaterMarks, LostHistory
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest, PrivacyParameters
-from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
-from petrel.protocol.settings import Settings
 
 CLOCK_EPOCH = datetime(2025, 1, 1, tzinfo=UTC)
 NUMBER_GAP = 1000
 MAX_NUMBER = 2 * 10**9
 """The API and the key index store numbers in 31 bits. The clock reaches this one in 2088."""
-MIN_ROUND_SECONDS = 0.1
-"""No round is shorter. It bounds the rounds of a cluster without a period."""
 
 
 def get_next_version(snapshot: Snapshot) -> int:
@@ -108,23 +105,18 @@ def skip_numbers(last_used_number: int, now: datetime) -> int:
     return clock_number if clock_number > last_used_number else last_used_number + NUMBER_GAP
 
 
-def count_scheduled_rounds(snapshot: Snapshot, start: datetime, end: datetime) -> int:
-    """Return how many rounds the schedule could have published, with the one open at `start`."""
-    period_seconds = _get_settings(snapshot).round.period_seconds or MIN_ROUND_SECONDS
-    return 1 + math.ceil(max(0, (end - start).total_seconds()) / period_seconds)
-
-
-def estimate_unseen_history(snapshot: Snapshot, round_count: int) -> LostHistory:
-    """Describe a history that continued from `snapshot` with `round_count` publications."""
-    latest = snapshot.get(records.VERSIONS, snapshot.get(records.LATEST_VERSION) or 0)
-    common, first_version = latest.manifest if latest else None, get_next_version(snapshot)
+def estimate_unseen_history(
+    snapshot: Snapshot, bound: SpendingBound, round_count: int
+) -> LostHistory:
+    """Describe a history that continued from `bound.parent` with `round_count` publications."""
+    common, first_version = bound.parent, get_next_version(snapshot)
     return LostHistory(
         first_version=first_version,
         last_version=first_version - 1 + round_count,
         last_round=_get_last_round(snapshot) + round_count,
         diverged_after=common.published_at if common else None,
         common_rho=get_spent_rho(common),
-        rho=_estimate_rho(snapshot, common, round_count),
+        rho=_estimate_rho(bound, round_count),
     )
 
 
@@ -138,14 +130,14 @@ def get_spent_rho(manifest: Manifest | None) -> float:
 def extend_estimate(
     snapshot: Snapshot,
     estimate: LostHistory,
-    common: Manifest | None,
+    bound: SpendingBound,
     witnesses: Iterable[HighWaterMarks],
     now: datetime,
     max_round_count: int | None = None,
 ) -> LostHistory:
     """Extend `estimate` past `snapshot`, the clock and `witnesses`. Raises CONFLICT.
 
-    `common` is the last version of both histories. The history of each witness is assumed to have
+    `bound.parent` is the last version of both histories. Each witness's history is assumed to have
     continued until `now`, on schedule or else for `max_round_count` rounds.
     """
     last_round = max(estimate.last_round, _get_last_round(snapshot))
@@ -153,11 +145,11 @@ def extend_estimate(
     for marks in witnesses:
         if marks.round <= get_last_lost_round(snapshot):
             continue  # This history descends from that recovery, or from a later one.
-        count = max_round_count or count_scheduled_rounds(snapshot, marks.time, now)
+        count = max_round_count or bound.count_rounds(marks.time, now)
         last_round = max(last_round, marks.round + count + 1)
         last_version = max(last_version, marks.version + count)
-        witnessed_rho = marks.cumulative_rho + _estimate_rho(snapshot, common, count)
-        rho = max(rho, witnessed_rho - _get_cumulative_rho(snapshot, common))
+        witnessed_rho = marks.cumulative_rho + _estimate_rho(bound, count)
+        rho = max(rho, witnessed_rho - _get_cumulative_rho(snapshot, bound.parent))
     return replace(
         estimate,
         last_round=skip_numbers(last_round, now),
@@ -174,16 +166,10 @@ def get_marks_after(
     return HighWaterMarks(now, lost.last_round, lost.last_version, cumulative_rho)
 
 
-def _estimate_rho(snapshot: Snapshot, parent: Manifest | None, version_count: int) -> float:
-    """Assume that the versions after `parent` also repeated every first release."""
-    settings, privacy = _get_settings(snapshot).aggregation, parent.privacy if parent else None
-    rho = accounting.get_prepaid_rho(privacy) if privacy else 0.0
-    first_version = parent.version + 1 if parent else 1
-    early_count = min(version_count, EARLY_VERSION_COUNT + 2)
-    for index in range(early_count):
-        privacy = accounting.describe_privacy(settings, first_version + index, privacy)
-        rho += privacy.rho * (1 if index < early_count - 1 else version_count - index)
-    return rho
+def _estimate_rho(bound: SpendingBound, version_count: int) -> float:
+    """Assume that the versions after `bound.parent` also repeated every first release."""
+    repeated_rho = accounting.get_prepaid_rho(bound.parent.privacy) if bound.parent else 0.0
+    return repeated_rho + bound.estimate_rho(version_count)
 
 
 def _get_cumulative_rho(snapshot: Snapshot, manifest: Manifest | None) -> float:
@@ -198,7 +184,3 @@ def _sum_lost_rho(snapshot: Snapshot) -> float:
 
 def _get_last_round(snapshot: Snapshot) -> int:
     return max([*map(int, snapshot.get_all(records.ROUNDS)), get_last_lost_round(snapshot)])
-
-
-def _get_settings(snapshot: Snapshot) -> Settings:
-    return snapshot.get(records.SETTINGS) or Settings()

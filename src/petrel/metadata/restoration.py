@@ -15,7 +15,7 @@ from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import forks, high_water_marks, records
 from petrel.metadata.audit_log import record_action
-from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.privacy_spending import SpendingBound
 from petrel.metadata.rounds import RoundRule, create_round, get_settings, list_backlog, list_rounds
 from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import HighWaterMarks, KeyGeneration, LostHistory, Pause
@@ -63,28 +63,30 @@ def export_metadata(snapshot: Snapshot, files: list[str], now: datetime) -> byte
     return msgspec.msgpack.encode(ExportedMetadata(records.FORMAT_VERSION, now, values, files))
 
 
-def estimate_lost_round_count(snapshot: Snapshot, created_at: datetime, now: datetime) -> int:
-    """Return how many rounds the schedule could have published since the backup."""
-    scheduled_count = high_water_marks.count_scheduled_rounds(snapshot, created_at, now)
-    return len(list_backlog(snapshot)) + scheduled_count
+def estimate_lost_round_count(
+    snapshot: Snapshot, bound: SpendingBound, created_at: datetime, now: datetime
+) -> int:
+    """Return how many rounds could have been published since the backup."""
+    return len(list_backlog(snapshot)) + bound.count_rounds(created_at, now)
 
 
 def describe_lost_history(
     snapshot: Snapshot,
+    bound: SpendingBound,
     round_count: int,
     is_count_given: bool,
     recoveries: Sequence[HighWaterMarks],
     now: datetime,
 ) -> LostHistory:
     """Assume that `round_count` rounds were published after the backup. Raises CONFLICT."""
-    witnesses, latest = list(recoveries), get_latest_teacher(snapshot)
+    witnesses = list(recoveries)
     if (fork := snapshot.get(records.FORK)) and (seen := fork.manifest):
         rho = seen.privacy.cumulative_rho
         witnesses.append(HighWaterMarks(seen.published_at, seen.round, seen.version, rho))
     return high_water_marks.extend_estimate(
         snapshot,
-        high_water_marks.estimate_unseen_history(snapshot, round_count),
-        latest.manifest if latest else None,
+        high_water_marks.estimate_unseen_history(snapshot, bound, round_count),
+        bound,
         witnesses,
         now,
         round_count if is_count_given else None,

@@ -12,6 +12,7 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.history_messages import TeacherAlert
 from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.names import has_formula
+from petrel.protocol.privacy_events import PrivacyEvent
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT
 from petrel.protocol.signing_keys import SigningKey
 
@@ -300,6 +301,7 @@ class NodeReport(Struct, frozen=True):
     is_disk_full: bool | None = None
     disk_days_left: float | None = None
     has_slow_disk: bool | None = None
+    started_at: datetime | None = None
 
 
 class Fork(Struct, frozen=True):
@@ -361,11 +363,12 @@ class ForkReport(Struct, frozen=True):
 
 
 class ForkAssumptions(Request, frozen=True):
-    """The versions replace estimates. `recoveries` are those that the cluster directory lists."""
+    """The versions replace estimates. The cluster directory has the two lists."""
 
     last_lost_version: Ordinal | None = None
     last_common_version: VersionOrZero | None = None
     recoveries: list[HighWaterMarks] = []
+    privacy_events: list[PrivacyEvent] = []
 
 
 class ForkAcknowledgement(Request, frozen=True):
@@ -379,6 +382,7 @@ class ForkAcknowledgement(Request, frozen=True):
     last_lost_version: Ordinal | None = None
     last_common_version: VersionOrZero | None = None
     recoveries: list[HighWaterMarks] = []
+    privacy_events: list[PrivacyEvent] = []
     assessed_at: Annotated[datetime, Meta(tz=True)] | None = None
     generation: KeyGeneration | None = None
 

@@ -6,6 +6,7 @@ starts with text, so that it is never a valid certificate.
 """
 
 import os
+from dataclasses import dataclass
 from pathlib import Path
 
 from cryptography import x509
@@ -22,7 +23,11 @@ PROOF_HEADER = "Petrel-Key-Proof"
 CHALLENGE_HEADER = "Petrel-Challenge"
 ALGORITHM = ec.ECDSA(hashes.SHA256())
 
-ClusterKey = ec.EllipticCurvePrivateKey
+
+@dataclass(frozen=True)
+class ClusterKey:
+    private_key: ec.EllipticCurvePrivateKey
+    cluster_path: Path
 
 
 class StaleChallengeError(ApiError):
@@ -38,20 +43,22 @@ def find_cluster_key(
     credentials_path: Path, cluster_directory: Path | None = None
 ) -> ClusterKey | None:
     """Return the key in `cluster_directory`, else the one beside the credentials, if readable."""
-    path = (cluster_directory or credentials_path.parent) / KEY_FILE
+    cluster_path = cluster_directory or credentials_path.parent
+    path = cluster_path / KEY_FILE
     if cluster_directory is None and not os.access(path, os.R_OK):
         return None
     try:
         key = serialization.load_pem_private_key(path.read_bytes(), None)
     except (OSError, ValueError, TypeError) as error:
         raise CredentialsError(f"cannot read the cluster key {path}: {error}") from error
-    if not isinstance(key, ClusterKey):
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
         raise CredentialsError(f"the cluster key {path} is not an elliptic-curve key")
-    return key
+    return ClusterKey(key, cluster_path.absolute())
 
 
 def create_proof(key: ClusterKey, challenge: str, path: str, body: bytes) -> str:
-    return f"{challenge}:{key.sign(_build_message(challenge, path, body), ALGORITHM).hex()}"
+    signature = key.private_key.sign(_build_message(challenge, path, body), ALGORITHM)
+    return f"{challenge}:{signature.hex()}"
 
 
 def verify_proof(authority: x509.Certificate, proof: str, path: str, body: bytes) -> str:

@@ -3,8 +3,9 @@
 The list witnesses numbers and privacy loss that neither a backup nor an old disk has.
 """
 
+from collections.abc import Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -16,6 +17,11 @@ from petrel.protocol.admin_messages import (
     ForkReport,
     HighWaterMarks,
     LostHistory,
+)
+from petrel.protocol.privacy_events import (
+    PrivacyEvent,
+    record_privacy_event,
+    select_spending_settings,
 )
 from petrel.provisioning import key_files, node_changes
 from petrel.server.config import ConfigError
@@ -39,8 +45,10 @@ def read_recoveries(cluster_path: Path) -> list[HighWaterMarks]:
         raise ConfigError(f"cannot read {path}: {error}") from error
 
 
-def record_recovery(cluster_path: Path, marks: HighWaterMarks) -> None:
-    """Raises ConfigError."""
+def record_recovery(cluster_path: Path, marks: HighWaterMarks, settings: Mapping[str, Any]) -> None:
+    """`settings` are the new history's, which another backup may lack. Raises PetrelError."""
+    event = PrivacyEvent(marks.round + 1, select_spending_settings(settings))
+    record_privacy_event(cluster_path, event)
     path = cluster_path / RECOVERIES_FILE
     content = msgspec.json.encode(_Recoveries(1, [*read_recoveries(cluster_path), marks]))
     try:
@@ -78,7 +86,7 @@ def acknowledge_fork(
             generation = key_files.endorse_generation(cluster_path, pair, first_round)
             request = msgspec.structs.replace(request, generation=generation)
         lost = client.acknowledge_fork(request)
-        record_recovery(cluster_path, report.marks)
+        record_recovery(cluster_path, report.marks, client.get_settings().values)
         node_count = len(client.get_membership().nodes)
         node_changes.move_lost_nodes(cluster_path, node_count, str(lost.last_round))
     except OSError as error:

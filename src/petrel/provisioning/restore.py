@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -12,12 +13,16 @@ from petrel.client.backup_directory import BackupDirectory, BackupError, FilePro
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.files.atomic_writes import replace_private_file
 from petrel.metadata import high_water_marks, records, restoration
+from petrel.metadata.privacy_spending import SpendingBound, bound_spending
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.restoration import ExportedMetadata, RestorePlan
+from petrel.metadata.rounds import get_settings
 from petrel.placement.membership import get_fault_tolerance
 from petrel.protocol.accounting import get_prepaid_rho
 from petrel.protocol.admin_messages import HighWaterMarks, KeyGeneration
 from petrel.protocol.errors import IncompatibleError
+from petrel.protocol.privacy_events import PrivacyEvent, read_privacy_events
+from petrel.protocol.settings import flatten_settings
 from petrel.provisioning import cluster_directory, key_files, node_changes, recoveries
 from petrel.provisioning.damaged_backups import (
     Salvage,
@@ -41,6 +46,7 @@ class Restore:
     salvage: Salvage
     marks: HighWaterMarks
     snapshot: Snapshot
+    bound: SpendingBound
     lost_round_count: int
     plan: RestorePlan
 
@@ -64,7 +70,8 @@ class Restore:
                     NodeDirectory(path).config, restore_id=restore_id
                 )
                 replace_private_file(path / config.CONFIG_FILE, msgspec.toml.encode(node_config))
-            recoveries.record_recovery(self.cluster_path, self.marks)
+            settings = flatten_settings(get_settings(self.snapshot))
+            recoveries.record_recovery(self.cluster_path, self.marks, settings)
             for path in node_paths:
                 token = secrets.token_hex(32).encode()
                 replace_private_file(path / config.BOOTSTRAP_TOKEN_FILE, token)
@@ -97,10 +104,14 @@ def prepare_restore(
     backup_path: Path,
     cluster_path: Path,
     lost_round_count: int | None,
+    lost_settings: Mapping[str, float],
     now: datetime,
     on_progress: FileProgress,
 ) -> Restore:
-    """None estimates `lost_round_count` from the backup's age. Raises PetrelError."""
+    """None estimates `lost_round_count` from the backup's age. Raises PetrelError.
+
+    `lost_settings` are values from after the backup that the cluster directory may lack.
+    """
     backup = BackupDirectory(backup_path)
     metadata = _decrypt_metadata(backup, cluster_path)
     for node_path in cluster_directory.list_node_paths(cluster_path):
@@ -111,12 +122,15 @@ def prepare_restore(
                 "nodes and move their data directories aside"
             )
     snapshot = metadata.to_snapshot()
+    latest = teacher.manifest if (teacher := get_latest_teacher(snapshot)) else None
+    stated_event = PrivacyEvent(high_water_marks.get_next_round(snapshot), dict(lost_settings))
+    bound = bound_spending(snapshot, latest, [*read_privacy_events(cluster_path), stated_event])
     count = lost_round_count or restoration.estimate_lost_round_count(
-        snapshot, metadata.created_at, now
+        snapshot, bound, metadata.created_at, now
     )
     witnesses = recoveries.read_recoveries(cluster_path)
     lost = restoration.describe_lost_history(
-        snapshot, count, lost_round_count is not None, witnesses, now
+        snapshot, bound, count, lost_round_count is not None, witnesses, now
     )
     pairs = key_files.read_newest_secrets(cluster_path).pairs
     generations = list(snapshot.get(records.KEYS) or [pairs[0].describe_first_generation()])
@@ -135,7 +149,6 @@ def prepare_restore(
         parse_file_names(sorted(damaged)),
         changes,
     )
-    latest = teacher.manifest if (teacher := get_latest_teacher(snapshot)) else None
     if latest and salvage.has_lost_state(latest.round):
         # The next round continues from an earlier state, and may repeat first releases.
         lost = msgspec.structs.replace(lost, rho=lost.rho + get_prepaid_rho(latest.privacy))
@@ -146,6 +159,7 @@ def prepare_restore(
         salvage,
         high_water_marks.get_marks_after(snapshot, latest, lost, now),
         snapshot,
+        bound,
         count,
         restoration.plan_restore(metadata, changes, lost, generations, now),
     )

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from datetime import UTC, datetime
 from importlib.metadata import version
 from pathlib import Path
 
@@ -25,6 +26,7 @@ class NodeReporter:
         self._health = health
         self._data_path = data_path
         self._release = version("petrel-distill")
+        self._started_at = datetime.now(UTC)
         path = directory.path
         self.certificate_expiries = {
             "public": get_expiry((path / PUBLIC_CERTIFICATE_FILE).read_bytes()),
@@ -58,6 +60,7 @@ class NodeReporter:
             is_disk_full=health.is_disk_full,
             disk_days_left=health.disk_forecast.estimate_days_left(),
             has_slow_disk=health.get_status().has_slow_disk,
+            started_at=self._started_at,
         )
 
     async def _fetch_report(self, index: int) -> NodeReport:

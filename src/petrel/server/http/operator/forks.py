@@ -6,7 +6,7 @@ from datetime import datetime
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import forks, records
 from petrel.metadata.high_water_marks import find_lost_history
-from petrel.metadata.rounds import RoundRule
+from petrel.metadata.rounds import RoundRule, list_rounds
 from petrel.protocol.admin_messages import (
     Fork,
     ForkAcknowledgement,
@@ -42,7 +42,7 @@ class ForkHandlers:
 
     @operator_route("POST", "fork/assess")
     async def assess_fork(self, body: ForkAssumptions) -> ForkReport | None:
-        """The same report, also past the cluster directory's recoveries. It changes nothing."""
+        """The same report, with the cluster directory's witnesses. It changes nothing."""
         return await self._create_report(body, self.actions.get_time())
 
     @operator_route("POST", "fork/acknowledge")
@@ -93,6 +93,6 @@ class ForkHandlers:
         manifests = await self.archive.list_manifests(snapshot)
         if (last_common_version := assumptions.last_common_version) is not None:
             manifests = [each for each in manifests if each.version <= last_common_version]
-        return forks.assess_fork(
-            snapshot, fork, manifests, assumptions.recoveries, assumptions.last_lost_version, now
-        )
+        found = await self.archive.find_round(snapshot, 1)
+        first_round = found[0] if found else list_rounds(snapshot)[0]
+        return forks.assess_fork(snapshot, fork, manifests, first_round.opened_at, assumptions, now)
