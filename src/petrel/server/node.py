@@ -164,7 +164,8 @@ def register_peer_methods(services: Services) -> None:
     async def declare_lost(node_indices: list[int]) -> str:
         supervisor.declare_lost(node_indices)
         await supervisor.require_possible_recovery()
-        return supervisor.get_status().format_message()
+        names = ", ".join(map(str, node_indices))
+        return f"Declared lost: node {names}. `petrel status --wait 300` waits for the recovery."
 
     peers.register_call(methods.DESCRIBE_NODE, lambda _: services.node_reporter.describe_own_node())
     for method, handler in supervisor.handlers.items():
