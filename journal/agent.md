@@ -12,6 +12,8 @@ Sites had an SDK and an example job. Tried as a hospital's engineer would use it
 
 **It looks for retractions with the manifest alone.** `get_latest_teacher` would not do: it raises after an acknowledged fork until a later version exists, and no later version would ever exist if every agent waited for one before it uploaded.
 
+**A lost version counts as retracted.** Keeping its checkpoints looked harmless, because the version was once valid. But the restore may have undone its retraction while the agent was stopped, and nobody can retract it afterwards. A number does not identify a version after a rollback, so each checkpoint keeps its last manifest and presents it. The agent deletes nothing until the operator has acknowledged the loss, because the newer disks can still come back.
+
 **Training continues from the latest checkpoint, not from the best.** The checkpoints then form one chain, and a checkpoint's lineage is a prefix of one list. A small validation set also picks the best partly by chance, and a site that kept returning to it would stop following the teacher.
 
 **Old checkpoints are thinned, not dropped.** Keeping the last few would send a retraction of last week back to the initial model. The agent drops the checkpoint that leaves the smallest gap for its age. With 8 checkpoints after 8,760 rounds, the test bounds the loss at 15 times the retracted versions, for 1 to 100 of them.

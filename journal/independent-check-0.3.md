@@ -126,7 +126,7 @@ passed. The recorder did not take part.
 - An SDK upload that is converted to a new proxy set and lands in the next round. It may have occurred
   by chance, but was not provoked.
 
-Three observations were left alone. A successful `node declare-lost` can print "The etcd member is running,
+Of three further observations, the first two have since been fixed. A successful `node declare-lost` can print "The etcd member is running,
 but cannot reach a quorum", which is only the state before the recovery. An agent keeps its
 checkpoints from the versions of a lost history, because no retraction covers them. And after a restore,
 an agent can wait up to a minute for the teacher of a lost round.

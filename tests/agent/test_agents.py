@@ -11,7 +11,13 @@ from pathlib import Path
 import pytest
 
 from petrel.protocol.proxy_set import join_image_ids
-from tests.admin.operator_support import wait_until
+from tests.admin.disk_copies import (
+    copy_disks,
+    lose_every_disk,
+    roll_back_disks,
+    start_restored_nodes,
+)
+from tests.admin.operator_support import run_command, wait_until
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.client.network import SiteShell
 
@@ -138,6 +144,56 @@ def test_agents_continue_through_kills_an_outage_a_retraction_and_an_update(tmp_
         assert report["checkpoints"][-1]["versions"] == [1, 5, 6, 7]
         # One prediction for each of the eight rounds: none was repeated, and none was reused.
         assert len(site.list_predictions()) == operator.get_current_round().round == 8
+
+
+def train_for_one_round(network, site):
+    """Return the version."""
+    site.start_agent("--rounds=1", "--retry-seconds=1")
+    number = wait_for_uploads(network, [site])
+    network.upload_round(range(1, 8))
+    version = network.close_round(number)
+    assert site.process.wait(120) == 0
+    return version
+
+
+def test_restore_drops_the_checkpoints_of_lost_versions(tmp_path, cleanup):
+    network = cleanup.enter_context(start_small_network(tmp_path, 1))
+    site = AgentSite(tmp_path / "agent", network.credentials[0], cleanup)
+    admin_path, backup_path = network.cluster.admin_credentials_path, tmp_path / "backup"
+    train_for_one_round(network, site)
+    run_command(admin_path, "backup", "create", backup_path)
+    assert [train_for_one_round(network, site) for _ in range(2)] == [2, 3]
+    # The stopped agent never learns of this retraction, because the restore undoes it.
+    network.operator.retract_teachers(2, "poisoned")
+    lose_every_disk(network)
+    run_command(admin_path, "backup", "restore", backup_path, network.cluster.directory)
+    start_restored_nodes(network)
+    network.operator.resume_rounds()
+
+    version = train_for_one_round(network, site)
+
+    assert site.list_predictions()[-1]["versions"] == [1]
+    assert site.list_saved_models() == [[], [1], [1, version], [1, version]]
+    assert "lost by the cluster" in site.read_log()
+
+
+def test_reused_number_is_dropped_only_once_the_fork_is_acknowledged(tmp_path, cleanup):
+    network = cleanup.enter_context(start_small_network(tmp_path, 1))
+    site = AgentSite(tmp_path / "agent", network.credentials[0], cleanup)
+    train_for_one_round(network, site)
+    copy_disks(network.cluster)
+    assert train_for_one_round(network, site) == 2
+    roll_back_disks(network.cluster)
+    assert network.publish_round(range(1, 8)) == 2
+
+    site.start_agent()
+    wait_until(lambda: "acknowledge-fork" in (site.read_json("health.json")["error"] or ""))
+    assert site.list_saved_models() == [[], [1], [1, 2], [1, 2]]
+    run_command(network.cluster.admin_credentials_path, "teacher", "acknowledge-fork")
+    wait_for_uploads(network, [site])
+
+    assert [call["versions"] for call in site.list_predictions()] == [[], [1], [1]]
+    assert site.list_saved_models() == [[], [1], [1]]
 
 
 @pytest.fixture(scope="module")

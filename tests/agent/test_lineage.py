@@ -14,12 +14,13 @@ from petrel.client.agent.lineage import Lineage, add_checkpoint, apply_retractio
 from petrel.client.errors import StateError
 from petrel.protocol.messages import Retraction
 from petrel.server.publishing.retractor import MAX_LISTED_RETRACTION_COUNT
+from tests.metadata.test_forks import create_manifest
 
 
 def train_on(versions, max_count=8, score=lambda version: 0.0):
     lineage = add_checkpoint(Lineage(), None, 0.0, max_count)
     for version in versions:
-        lineage = add_checkpoint(lineage, version, score(version), max_count)
+        lineage = add_checkpoint(lineage, create_manifest(version), score(version), max_count)
     return lineage
 
 
@@ -43,7 +44,7 @@ def test_kept_checkpoints_are_bounded_clean_and_include_the_initial_and_the_best
             assert lineage.checkpoints == clean
         elif generator.random() < 0.9:
             previous, score = lineage, generator.random()
-            lineage = add_checkpoint(lineage, version, score, max_count)
+            lineage = add_checkpoint(lineage, create_manifest(version), score, max_count)
             assert lineage.latest.number not in ancestors
             ancestors[lineage.latest.number] = ancestors[previous.latest.number] | {version}
             assert lineage.best.score == max(score, previous.best.score)
@@ -74,7 +75,7 @@ class CrashError(BaseException):
 
 
 def commit_checkpoint(directory, lineage, version):
-    lineage = add_checkpoint(lineage, version, version or 0, 3)
+    lineage = add_checkpoint(lineage, version and create_manifest(version), version or 0, 3)
 
     def write_model(path):
         (path / "model.json").write_text(json.dumps(lineage.versions))

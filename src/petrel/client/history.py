@@ -58,12 +58,16 @@ class HistoryChecker:
         """Return whether the newest version seen is acknowledged as lost; see get_lost_version."""
         if (document := self._state.read_newest_document(cluster_id)) is None:
             return False
+        return self.present_manifest(bytes(document), retry_seconds)
+
+    def present_manifest(self, document: bytes, retry_seconds: float | None = None) -> bool:
+        """Return whether the version is acknowledged as lost. Raises HistoryForkError."""
         send = partial(
             self._transport.send_once,
             method="POST",
             path="/v1/teachers/seen",
             headers={"Content-Type": "application/json"},
-            body=bytes(document),
+            body=document,
             may_duplicate=True,
         )
         call = partial(self._transport.call_with_retries, send, retry_seconds=retry_seconds)

@@ -8,6 +8,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
+import msgspec
+
 from petrel.client.download import ProgressCallback, ignore_progress
 from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import (
@@ -66,7 +68,7 @@ class Client:
         )
         self._verifier = self.transport.verifier
         self._enrolments = EnrolmentReader(self.transport, self.state, credentials.token)
-        history = HistoryChecker(self.transport, self.state)
+        self._history = history = HistoryChecker(self.transport, self.state)
         self._teachers = TeacherReader(self.transport, self.state, self._enrolments, history)
         self._submitter = Submitter(
             self.transport, self.state, self._enrolments, history, self._teachers
@@ -195,6 +197,13 @@ class Client:
     def get_latest_manifest(self) -> Manifest | None:
         """Return the cluster's latest manifest, with its retractions, and download no labels."""
         return self._teachers.get_latest_manifest()
+
+    def is_version_lost(self, manifest: Manifest) -> bool:
+        """Whether a restore or an acknowledged fork has removed the version for good.
+
+        Raises HistoryForkError if the cluster lacks it, and no operator has acknowledged that.
+        """
+        return self._history.present_manifest(msgspec.json.encode(manifest))
 
     def get_cached_teacher(self, *, include_provisional: bool = False) -> Teacher | None:
         """Return the newest version that this site has seen, if it is in the state directory.

@@ -4,12 +4,12 @@ Invariant: the checkpoints form one chain. Each was trained on a prefix of `vers
 none of them and the last on all.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from petrel.protocol.messages import Retraction
+from petrel.protocol.messages import Manifest, Retraction
 
 MAX_LISTED_RETRACTION_COUNT = 100
 MIN_CHECKPOINT_COUNT = 3
@@ -18,11 +18,15 @@ DEFAULT_CHECKPOINT_COUNT = 8
 
 
 class Checkpoint(Struct, frozen=True):
-    """`number` is never reused. `version_count` is the length of its prefix of the versions."""
+    """`number` is never reused. `version_count` is the length of its prefix of the versions.
+
+    `manifest` is that of the last of them. A number alone can belong to two histories.
+    """
 
     number: int
     version_count: int
     score: float
+    manifest: Manifest | None = None
 
 
 class Lineage(Struct, frozen=True):
@@ -44,12 +48,15 @@ class Lineage(Struct, frozen=True):
         return max(self.checkpoints, key=lambda checkpoint: checkpoint.score)
 
 
-def add_checkpoint(lineage: Lineage, version: int | None, score: float, max_count: int) -> Lineage:
-    """Append a checkpoint trained on `version`, or the initial one, and keep `max_count`."""
-    versions = lineage.versions if version is None else [*lineage.versions, version]
+def add_checkpoint(
+    lineage: Lineage, manifest: Manifest | None, score: float, max_count: int
+) -> Lineage:
+    """Append a checkpoint trained on `manifest`, or the initial one, and keep `max_count`."""
+    versions = lineage.versions if manifest is None else [*lineage.versions, manifest.version]
+    checkpoint = Checkpoint(lineage.next_number, len(versions), score, manifest)
     lineage = replace(
         lineage,
-        checkpoints=[*lineage.checkpoints, Checkpoint(lineage.next_number, len(versions), score)],
+        checkpoints=[*lineage.checkpoints, checkpoint],
         versions=versions,
         next_number=lineage.next_number + 1,
     )
@@ -94,3 +101,16 @@ def apply_retractions(lineage: Lineage, retractions: Sequence[Retraction]) -> Li
         versions=lineage.versions[: checkpoints[-1].version_count],
         last_retracted_version=retractions[-1].last_version,
     )
+
+
+def drop_lost_checkpoints(lineage: Lineage, is_lost: Callable[[Manifest], bool]) -> Lineage:
+    """Drop every checkpoint that descends from a version which the cluster has lost. Idempotent.
+
+    Nobody can retract such a version, and its retraction may be lost too. A history that has a
+    checkpoint's last version also has the earlier ones.
+    """
+    while lineage.checkpoints and (last := lineage.latest.manifest) and is_lost(last):
+        checkpoints = lineage.checkpoints[:-1]
+        versions = lineage.versions[: checkpoints[-1].version_count]
+        lineage = replace(lineage, checkpoints=checkpoints, versions=versions)
+    return lineage

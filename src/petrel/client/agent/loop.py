@@ -11,7 +11,12 @@ from msgspec.structs import replace
 
 from petrel.client.agent.directory import AgentDirectory, Health
 from petrel.client.agent.learner import Learner, LearnerError
-from petrel.client.agent.lineage import DEFAULT_CHECKPOINT_COUNT, apply_retractions
+from petrel.client.agent.lineage import (
+    DEFAULT_CHECKPOINT_COUNT,
+    Lineage,
+    apply_retractions,
+    drop_lost_checkpoints,
+)
 from petrel.client.agent.model import CheckpointedModel
 from petrel.client.agent.steps import Step, compute_retry_seconds, select_step
 from petrel.client.errors import ProblemError, RoundAbandonedError, TeacherTimeoutError
@@ -139,15 +144,25 @@ class Agent:
         self._directory.update_derived_files(lineage)
         self._is_prepared = True
 
-    def _roll_back(self, manifest: Manifest | None) -> None:
-        previous = self.state.lineage
-        lineage = apply_retractions(previous, manifest.retractions if manifest else [])
-        if manifest and lineage.latest != previous.latest:
+    def _roll_back(self, latest: Manifest | None) -> None:
+        """Raises HistoryForkError while the operator could still bring a missing version back."""
+        if latest and latest.retractions:
+            cause = f"retracted ({latest.retractions[-1].reason!r})"
+            self._return_to(apply_retractions(self.state.lineage, latest.retractions), cause)
+        signatures = (latest.signature, latest.parent_signature) if latest else ()
+
+        def is_lost(manifest: Manifest) -> bool:
+            return manifest.signature not in signatures and self._client.is_version_lost(manifest)
+
+        self._return_to(drop_lost_checkpoints(self.state.lineage, is_lost), "lost by the cluster")
+
+    def _return_to(self, lineage: Lineage, cause: str) -> None:
+        if len(lineage.checkpoints) < len(self.state.lineage.checkpoints):
             self._predictions = None
             logger.warning(
-                "Teacher versions were retracted (%r). Returning to checkpoint %d, which was "
-                "trained on none of them; replace any copy of a later one.",
-                manifest.retractions[-1].reason,
+                "Teacher versions were %s. Returning to checkpoint %d, which was trained on none "
+                "of them; replace any copy of a later one.",
+                cause,
                 lineage.latest.number,
             )
         self._commit_state(lineage=lineage)

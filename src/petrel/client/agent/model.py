@@ -14,6 +14,7 @@ from petrel.client.errors import PredictionError
 from petrel.client.predictions import Predictions, load_predictions
 from petrel.client.proxy_set import ProxySet
 from petrel.client.teacher import Teacher
+from petrel.protocol.messages import Manifest
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +53,7 @@ class CheckpointedModel:
         with self._use_checkpoint(lineage.latest):
             with translate_learner_errors("distill"):
                 self._learner.distill(teacher)
-            lineage = self._save_checkpoint(lineage, teacher.version)
+            lineage = self._save_checkpoint(lineage, teacher.manifest)
         self._loaded_number = lineage.latest.number
         return lineage
 
@@ -77,8 +78,8 @@ class CheckpointedModel:
             raise LearnerError(f"evaluate returned {score}; expected a finite number")
         return score
 
-    def _save_checkpoint(self, lineage: Lineage, version: int | None) -> Lineage:
-        lineage = add_checkpoint(lineage, version, self._evaluate_learner(), self._max_count)
+    def _save_checkpoint(self, lineage: Lineage, manifest: Manifest | None) -> Lineage:
+        lineage = add_checkpoint(lineage, manifest, self._evaluate_learner(), self._max_count)
         with translate_learner_errors("save"):
             self._directory.write_checkpoint(lineage.latest.number, self._learner.save)
         return lineage
