@@ -29,7 +29,7 @@ A footer cannot be recognized by a list of words, since it may be in any languag
 
 ## What remains
 
-Site names have no common form. In a list of names alone, a note that directly follows the sites, and has none of the usual words, becomes a site. It gets a credentials file that nobody uses.
+Site names have no common form, so the proxy set's rule would refuse many real lists. Only a last row that adds something to every name above it is refused: a space, a sign such as a colon, or a date. A footer such as `Confidential`, directly below a list of names alone, is a valid name in a valid file, and no reader can decide it. `site add` therefore prints the names from a table, and asks at a terminal.
 
 Generated variants of seven samples (290 files) showed no silent misread after these changes. They did show that a title above a table of one column is now refused, because it cannot be told from a row.
 

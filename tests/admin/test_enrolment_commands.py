@@ -202,6 +202,14 @@ def run_at_terminal(credentials_path, typed_text, *arguments):
         os.close(terminal)
 
 
+def test_names_from_a_table_are_shown_and_confirmed_at_a_terminal(admin, tmp_path):
+    (table := tmp_path / "sites.csv").write_text("name\nNorth\nSouth\nConfidential\n")
+    command = ["site", "add", "--from-csv", table, "--output-directory", tmp_path / "sites"]
+    assert run_at_terminal(admin, "\n", *command) == 1
+    assert "North" not in run_command(admin, "site", "list")
+    assert "  North\n  South\n  Confidential\nEnrolled 3 sites" in run_command(admin, *command)
+
+
 def test_destructive_commands_ask_for_confirmation_at_a_terminal(cluster, admin):
     cluster.add_sites(["departing"])
     for arguments in ["round abandon 1", "site revoke departing"]:

@@ -147,11 +147,27 @@ def test_random_ids_are_images(read):
         f"name,Edema,Mass\n{SITE_ROWS}Confidential\n",
         "name\nNorth\nSouth\n\nConfidential\n",
         "name\nNorth\nSouth\n2 sites\n",
+        "name\nst-marys\nriverside\nlakeside\nNur für den internen Gebrauch\n",
+        "name\nSt Mary\nMercy General\nCharité\nStand: März\n",
+        "name\nSt Mary\nMercy General\nCharité\nListe vom 3.3.\nGeprüft 2026\n",
+        "name,city\nSt Mary,Leeds\nMercy General,\nCharité,Berlin\n* pending contract,\n",
         "name\nNorth\nSouth\nExported on 3 March\n",
     ],
 )
 def test_footer_is_no_site(read, text):
     assert "not a site" in get_refusal(read, "sites", text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "name\nNorth\nSouth\nSt Mary\nEast\n",
+        "name\nSt Mary\nMercy General\nRoyal Free\nHospital 12 de Octubre\n",
+        "name,findings\nNorth,*\nSouth,*\nEast,*\nSt Mary,*\n",
+    ],
+)
+def test_unusual_site_name_is_no_footer(read, text):
+    assert len(read("sites", text)) == 4
 
 
 def test_site_names_may_start_like_a_footer(read):

@@ -66,6 +66,7 @@ def site() -> None:
     is_flag=True,
     help="Enrol the tokens of existing files again, as after a restore. Sites need no action.",
 )
+@yes_option
 @pass_operator_client
 def add_sites(
     client: OperatorClient,
@@ -89,6 +90,13 @@ def add_sites(
         if (owner := owners.setdefault(file_name.casefold(), name)) != name:
             raise click.ClickException(f"{owner!r} and {name!r} would share the file {file_name}")
 
+    new_names = [name for name in rosters if name.casefold() not in enrolled]
+    # A note below a list of names can look like a name.
+    listing = "".join(f"  {name}\n" for name in new_names) if csv_path else ""
+    if listing and needs_confirmation():
+        click.confirm(f"{listing}Enrol these {len(new_names)} sites?", abort=True)
+        listing = ""
+
     def enrol_batch(batch: list[str], tokens: list[str]) -> list[Credentials]:
         batch_rosters = [rosters[name] for name in batch]
         return client.add_sites(batch, batch_rosters, tokens=tokens, first_round=first_round)
@@ -97,8 +105,8 @@ def add_sites(
         batch = list(rosters)[start : start + MAX_SITES_PER_REQUEST]
         issue_credentials(client, output_directory, batch, partial(enrol_batch, batch))
     documents = _describe_files(client, output_directory, list(rosters))
-    new_count = sum(name.casefold() not in enrolled for name in rosters)
-    summary = f"Enrolled {new_count} site{'' if new_count == 1 else 's'}"
+    new_count = len(new_names)
+    summary = f"{listing}Enrolled {new_count} site{'' if new_count == 1 else 's'}"
     if new_count < len(rosters):
         summary += f"; {len(rosters) - new_count} already enrolled"
     return documents, f"{summary}. Credentials are in {output_directory}.{describe_tiers(client)}"

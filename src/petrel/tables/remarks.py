@@ -12,6 +12,9 @@ from petrel.tables.source import EMPTY_CELLS, LABEL_WORDS, SourceTable
 MAX_FOOTER_ROW_COUNT = 10
 ID_FEATURES = list(map(re.compile, [r"\d", r"\D", r"\s", r"[:=%(]", r"\.[A-Za-z]\w{1,4}$"]))
 """The form of an ID: whether it has digits, other characters, spaces, signs and an extension."""
+NOTE_FEATURES = list(map(re.compile, [r"\s", r"[:=%*@©®]", r"\b\d{4}\b|\d[./]\d"]))
+"""What a note has more often than a site's name: several words, signs, and a date."""
+MIN_REGULAR_NAME_COUNT = 3
 REMARK = re.compile(
     r"""(?ix)
     \#\s.* | \W+
@@ -40,6 +43,18 @@ def find_irregular_id_row(image_ids: Sequence[str]) -> int | None:
             if rows and not any(_classify_id(text) in forms for text in others):
                 return rows[0]
     return None
+
+
+def find_irregular_name_row(names: Sequence[str]) -> int | None:
+    """Return the first of the last few rows, if all have a feature of notes and no other has it."""
+    rows = []
+    for feature in NOTE_FEATURES:
+        has_feature = [feature.search(name) is not None for name in names]
+        first_row = has_feature.index(True) if any(has_feature) else 0
+        is_footer = len(names) - first_row <= min(MAX_FOOTER_ROW_COUNT, first_row - 1)
+        if first_row >= MIN_REGULAR_NAME_COUNT and is_footer and all(has_feature[first_row:]):
+            rows.append(first_row)
+    return min(rows, default=None)
 
 
 def find_summary_row(table: SourceTable, value_columns: Iterable[int]) -> int | None:

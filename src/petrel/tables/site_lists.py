@@ -19,7 +19,12 @@ from petrel.tables.columns import (
 )
 from petrel.tables.files import prefix_errors, read_table
 from petrel.tables.options import ColumnOptions, TableError, TableSchema
-from petrel.tables.remarks import find_detached_row, find_remark_row, find_summary_row
+from petrel.tables.remarks import (
+    find_detached_row,
+    find_irregular_name_row,
+    find_remark_row,
+    find_summary_row,
+)
 from petrel.tables.source import LABEL_WORDS, SourceTable
 
 LIST_COLUMN_NAME = "findings"
@@ -77,6 +82,12 @@ def _check_last_rows(selection: Selection, site_names: list[str], findings: Sequ
                 "total or a note, not a site; delete the row. A site's row must follow the others "
                 "directly, and be filled in as they are"
             )
+    if is_last_row_empty and (row_index := find_irregular_name_row(site_names)) is not None:
+        raise TableError(
+            f"{table.describe_row(row_index)}: {site_names[row_index][:40]!r} differs in form from "
+            "all names above it. Delete the row if it is a note and not a site; otherwise move it "
+            "between other sites"
+        )
 
 
 def _check_site_names(table: SourceTable, site_names: list[str]) -> None:
