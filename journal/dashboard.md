@@ -26,6 +26,10 @@ Only the chosen options were built.
 - The mean AUROC was over the findings that had one in each version. In the first screenshot,
   withholding a finding with a below-average score raised the mean from 0.851 to 0.855, and the page
   counted that as an improvement. Every version's mean is now over the same findings.
+- That left the same error within a finding whose difficult cells were withheld. Each version now records
+  its change on the cells that it shares with the previous one, and the page adds these up.
+- A hung node left its last status on the page for 23 s: the poll's interval, the request's timeout and
+  the probe's. The timeout must outlast a slow but healthy status, so the probe now starts after 1 s.
 - The status computed the current rosters' quorums at every poll. With 1,000 sites, 20 findings and
   varied rosters, that was 104 ms of a node's CPU per request, as the mean of 20 on a busy
   machine. Cached until the enrolment changes, it is 14 to 18 ms, with a body of 15 kB.

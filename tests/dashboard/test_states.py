@@ -192,6 +192,29 @@ def test_withholding_the_most_difficult_finding_is_no_improvement(page, cluster)
     expect(page.locator('[data-key="auroc"]')).to_contain_text("0.900Steady")
 
 
+@pytest.mark.parametrize(("change", "expected"), [(0, "Steady"), (-0.02, "▼ 0.020 worse")])
+def test_withholding_the_most_difficult_cells_is_no_improvement(page, cluster, change, expected):
+    for version in cluster.versions:
+        scores = (0.9, change) if version is cluster.versions[-1] else (0.8, 0)
+        version.findings[:] = [
+            replace(summary, auroc=scores[0], auroc_change=scores[1])
+            for summary in version.findings
+        ]
+    cluster.open_dashboard(page)
+    expect(page.locator('[data-key="auroc"]')).to_contain_text(f"0.900{expected}")
+    expect(get_row(page, "findings", "Hernia")).to_contain_text(expected)
+
+
+def test_hung_node_is_named_while_the_status_request_is_pending(page, cluster):
+    cluster.open_dashboard(page)
+    failed_urls = []
+    page.on("requestfailed", lambda request: failed_urls.append(request.url))
+    page.route("**/*", lambda route: None)
+    trigger_poll(page)
+    expect(page.locator("#problems")).to_contain_text(re.compile("are old.*No answer from node 0"))
+    assert not [url for url in failed_urls if url.endswith("/status")]
+
+
 def test_failed_history_hides_no_problem(page, cluster):
     cluster.update_node(1, disk_free_bytes=0)
     cluster.failing_paths = ["history/versions", "history/sites", "sites/categories", "findings"]

@@ -26,9 +26,8 @@ def encode_logits(logits):
     return encode_by_finding(expit(logits)).T
 
 
-def list_alerts(teachers, labels=None):
-    """Return the version, the kind and the finding of each alert that the codes raise."""
-    baseline, alerts = None, []
+def assess_versions(teachers, labels=None):
+    baseline = None
     for version, codes in enumerate(teachers, 1):
         manifest = SimpleNamespace(
             version=version,
@@ -44,9 +43,31 @@ def list_alerts(teachers, labels=None):
         baseline = baseline or create_baseline(manifest, b"seed")
         reference = labels and Reference("id", labels, codes[labels.image_indices])
         sample = codes[baseline.get_image_indices()]
-        baseline, _, raised = assess_version(baseline, manifest, sample, reference)
-        alerts += [(alert.version, alert.kind, alert.finding) for alert in raised]
-    return alerts
+        assessment = assess_version(baseline, manifest, sample, reference)
+        baseline = assessment.baseline
+        yield assessment
+
+
+def list_alerts(teachers, labels=None):
+    """Return the version, the kind and the finding of each alert that the codes raise."""
+    alerts = (alert for each in assess_versions(teachers, labels) for alert in each.alerts)
+    return [(alert.version, alert.kind, alert.finding) for alert in alerts]
+
+
+def test_change_of_a_score_counts_only_cells_that_both_versions_published():
+    truth = np.random.default_rng(2).random(LOGITS.shape) < expit(LOGITS)
+    codes, worse = encode_logits(LOGITS), encode_logits(LOGITS + OTHER_LOGITS)
+    without_errors = np.where((LOGITS > -2) != truth, NAN_CODE, codes)
+    teachers = [codes, without_errors, np.full_like(codes, NAN_CODE), codes, worse]
+    is_labelled = np.arange(len(truth))[:, None] < 3000
+    labels = ReferenceLabels.from_array(np.where(is_labelled, truth, np.nan))
+
+    first, easy, withheld, whole, last = (a.findings[0] for a in assess_versions(teachers, labels))
+
+    assert easy.auroc > first.auroc + 0.05 and withheld.auroc_change is None
+    for summary in (easy, whole):
+        assert summary.auroc_change == summary.average_precision_change == 0
+    assert last.auroc_change == pytest.approx(last.auroc - whole.auroc) and last.auroc_change < 0
 
 
 @pytest.mark.parametrize("correlation", [1, 0.9, 0.5, 0])

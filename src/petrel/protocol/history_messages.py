@@ -16,7 +16,8 @@ class FindingSummary(Struct, frozen=True):
     """One finding of one version. A figure is null if the labels that it needs are missing.
 
     `change` is the distance from the previous version, and `drift` that from the baseline: 0 for
-    equal labels, and 1 for unrelated ones. The scores are on the reference labels.
+    equal labels, and 1 for unrelated ones. The scores are on the reference labels. Their changes
+    are since the finding's previous score, on the cells that both versions published.
     """
 
     finding: str
@@ -26,6 +27,8 @@ class FindingSummary(Struct, frozen=True):
     drift: float | None = None
     auroc: float | None = None
     average_precision: float | None = None
+    auroc_change: float | None = None
+    average_precision_change: float | None = None
 
 
 class VersionSummary(Struct, frozen=True):

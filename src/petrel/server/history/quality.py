@@ -75,6 +75,8 @@ class Baseline(Struct, frozen=True):
     reference_labels_id: str = ""
     best_reference_codes: bytes = b""
     """On the labelled images: each finding's codes in the version that ranked them best."""
+    previous_reference_codes: bytes = b""
+    """On the labelled images: each finding's codes in the last version that had a score."""
 
     def get_image_indices(self) -> NDArray[np.int64]:
         return np.frombuffer(self.image_indices, "<i8")
@@ -134,6 +136,11 @@ def assess_version(
     base = _fill_withheld(_load_codes(baseline.codes, codes), codes)
     noise_levels = dict(baseline.noise_levels)
     best = _load_codes(baseline.best_reference_codes, reference.codes).copy() if reference else None
+    scored = (
+        _load_codes(baseline.previous_reference_codes, reference.codes).copy()
+        if reference
+        else None
+    )
     summaries, alerts = [], list[TeacherAlert]()
     for index, summary in enumerate(summarize_coverage(manifest)):
         finding, column = summary.finding, codes[:, index]
@@ -153,11 +160,20 @@ def assess_version(
             "drift": _describe_excess(drift, max_drift, baseline.version),
         }
         summary = replace(summary, change=change and change.pattern, drift=drift and drift.pattern)
-        if reference and best is not None:
+        if reference and best is not None and scored is not None:
             positions, is_positive = reference.labels.select_finding(index)
             current, earlier = reference.codes[positions, index], best[positions, index]
             if score := _score_labels(current, is_positive):
-                summary = replace(summary, auroc=score.auroc, average_precision=score.precision)
+                pair = _score_shared_cells(current, scored[positions, index], is_positive)
+                shared, previous_score = pair or (score, score)
+                summary = replace(
+                    summary,
+                    auroc=score.auroc,
+                    average_precision=score.precision,
+                    auroc_change=round(shared.auroc - previous_score.auroc, 4),
+                    average_precision_change=round(shared.precision - previous_score.precision, 4),
+                )
+                scored[positions, index] = current
             best[positions, index], details["falling_score"] = _compare_scores(
                 current, earlier, is_positive
             )
@@ -171,6 +187,7 @@ def assess_version(
         version_count=baseline.version_count + bool((codes != NAN_CODE).any()),
         noise_levels=noise_levels,
         best_reference_codes=b"" if best is None else best.tobytes(),
+        previous_reference_codes=b"" if scored is None else scored.tobytes(),
     )
     return Assessment(successor, summaries, alerts)
 
@@ -183,6 +200,8 @@ def _discard_outdated(
     if is_early or manifest.find_retraction(baseline.version):
         baseline = replace(baseline, version=manifest.version, codes=b"")
     labels_id = reference.id if reference else ""
+    if labels_id != baseline.reference_labels_id:
+        baseline = replace(baseline, previous_reference_codes=b"")
     if is_early or is_replacement(manifest) or labels_id != baseline.reference_labels_id:
         baseline = replace(baseline, reference_labels_id=labels_id, best_reference_codes=b"")
     return baseline
@@ -217,16 +236,23 @@ def _score_labels(codes: Codes, is_positive: NDArray[np.bool_]) -> _Score | None
     return _Score(round(auroc, 4), round(precision, 4), rarer_class_count)
 
 
+def _score_shared_cells(
+    left: Codes, right: Codes, is_positive: NDArray[np.bool_]
+) -> tuple[_Score, _Score] | None:
+    """Score both on the cells that both published; None unless those have both classes."""
+    is_shared = (left != NAN_CODE) & (right != NAN_CODE)
+    scores = [_score_labels(codes[is_shared], is_positive[is_shared]) for codes in (left, right)]
+    return (scores[0], scores[1]) if scores[0] and scores[1] else None
+
+
 def _compare_scores(
     current: Codes, best: Codes, is_positive: NDArray[np.bool_]
 ) -> tuple[Codes, str | None]:
     """Return the better codes, and any fall. Only cells that both versions published count."""
-    is_shared = (current != NAN_CODE) & (best != NAN_CODE)
-    score, best_score = (
-        _score_labels(c[is_shared], is_positive[is_shared]) for c in (current, best)
-    )
-    if score is None or best_score is None or score.auroc >= best_score.auroc:
+    pair = _score_shared_cells(current, best, is_positive)
+    if pair is None or pair[0].auroc >= pair[1].auroc:
         return _fill_withheld(current, best), None
+    score, best_score = pair
     max_fall = max(MAX_SCORE_FALL, SCORE_FALL_PER_LABEL / math.sqrt(score.rarer_class_count))
     detail = f"The AUROC on the reference labels fell from {best_score.auroc} to {score.auroc}."
     return _fill_withheld(

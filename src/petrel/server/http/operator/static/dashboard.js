@@ -12,6 +12,7 @@ import { renderPrivacy, renderSummary } from "./summary.js";
 import { describeVersion, renderTrends } from "./trends.js";
 
 const POLL_INTERVAL_MS = 5000;
+const PROBE_DELAY_MS = 1000;
 const HIDDEN_POLL_INTERVAL_MS = 60000;
 const FIRST_SITE_COUNT = 8;
 const MORE_SITE_COUNT = 100;
@@ -85,6 +86,11 @@ async function pollCluster() {
   const number = ++pollNumber;
   if (!session) return;
   let outage = null;
+  let isPending = true;
+  // The status can take long on a healthy node, so a short probe finds a hung one before its timeout.
+  const probeTimer = setTimeout(async () => {
+    if (!(await fetchReachability()) && isPending && number === pollNumber) showPage({ message: "no answer", reachability: null });
+  }, PROBE_DELAY_MS);
   try {
     const fetched = await session.fetchDocuments(select("#version-count").value);
     if (number === pollNumber) [documents, receivedAt] = [fetched, Date.now()];
@@ -93,6 +99,9 @@ async function pollCluster() {
       return switchToken(null, `Sign-in failed: ${error.message}.`);
     }
     outage = { message: error.message, reachability: await fetchReachability() };
+  } finally {
+    isPending = false;
+    clearTimeout(probeTimer);
   }
   if (number !== pollNumber) return;
   pollTimer = setTimeout(pollCluster, document.hidden ? HIDDEN_POLL_INTERVAL_MS : POLL_INTERVAL_MS);

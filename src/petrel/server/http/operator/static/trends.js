@@ -31,18 +31,35 @@ export const METRICS = {
 
 const dropNulls = (values) => values.filter((value) => value !== null);
 
+// The newest value is the measured one. Where the versions have a change on the cells that both
+// published, earlier values follow from that, so withholding difficult cells is no improvement.
+function getFindingSeries(versions, name, finding) {
+  const values = versions.map(() => null);
+  let later = null;
+  let offset = 0;
+  for (let index = versions.length - 1; index >= 0; index--) {
+    const summary = versions[index].findings.find((each) => each.finding === finding);
+    if ((summary?.[name] ?? null) === null) continue;
+    const change = later?.[`${name}_change`] ?? null;
+    if (change !== null) offset += later[name] - change - summary[name];
+    values[index] = summary[name] + offset;
+    later = summary;
+  }
+  return values;
+}
+
 // Without `finding`, a figure of the findings is their mean. Every version's mean is over the same
 // findings, because withholding a difficult one would otherwise look like an improvement.
 export function getSeries(versions, name, finding) {
   if (versions.every((version) => name in version)) return versions.map((version) => version[name]);
-  const listSummaries = (version) =>
-    version.findings.filter((summary) => summary[name] !== null && (!finding || summary.finding === finding));
+  if (finding) return getFindingSeries(versions, name, finding);
+  const listSummaries = (version) => version.findings.filter((summary) => summary[name] !== null);
   const newest = versions.map(listSummaries).findLast((summaries) => summaries.length) ?? [];
-  const names = new Set(newest.map((summary) => summary.finding));
-  return versions.map((version) => {
-    const summaries = listSummaries(version).filter((summary) => names.has(summary.finding));
-    if (!names.size || summaries.length < names.size) return null;
-    return summaries.reduce((sum, summary) => sum + summary[name], 0) / names.size;
+  const series = newest.map((summary) => getFindingSeries(versions, name, summary.finding));
+  return versions.map((_, index) => {
+    const values = dropNulls(series.map((each) => each[index]));
+    if (!series.length || values.length < series.length) return null;
+    return values.reduce((sum, value) => sum + value, 0) / series.length;
   });
 }
 
@@ -101,7 +118,7 @@ export function renderTrends(versions, finding, selectedIndex) {
       "Each figure is compared with the median of the first quarter of the versions shown. ",
       versions.some((version) => version.is_retracted) && "Shaded versions are retracted. ",
       hasScores
-        ? "AUROC and average precision are measured on the reference labels."
+        ? "AUROC and average precision are measured on the reference labels, and earlier values are adjusted for cells that were withheld or added since."
         : ["To measure accuracy, add labels with ", createElement("code", {}, "petrel reference-labels set"), "."],
     ),
   ];
