@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from petrel.protocol.proxy_set import join_image_ids
 from petrel.protocol.settings import Settings
 from petrel.server.http.operator.reports import _describe_finding
+from tests.admin.operator_support import wait_until
 from tests.admin.small_network import NAMES, SHAPE, start_small_network
 
 
@@ -43,3 +44,19 @@ def test_suspensions_earlier_proxy_sets_and_retractions_are_named_as_causes(tmp_
 
         operator.retract_teachers(2, "test")
         assert list_gap_keys() == {"withheld:retraction"}
+
+
+def test_ignored_site_stays_a_problem_until_an_upload_of_it_counts(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+
+        def list_ignored_names():
+            problems = network.operator.get_status().problems
+            return [problem.details[0] for problem in problems if problem.key == "ignored_sites"]
+
+        network.publish_round(change=lambda index, values: values if index else 1 - values)
+        wait_until(lambda: network.operator.get_site_histories().last_round == 1)
+        assert list_ignored_names() == ["site-0"]
+        network.publish_round(range(1, 8))
+        assert list_ignored_names() == ["site-0"]
+        network.publish_round()
+        assert list_ignored_names() == []

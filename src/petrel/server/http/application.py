@@ -85,6 +85,7 @@ def _create_handlers(services: Services) -> list[object]:
             rule,
             reporter,
             publications,
+            services.site_recorder,
             EnrolmentReader(proxy_sets, rule),
             actions,
             get_time,

@@ -1,6 +1,7 @@
 """The operator API for the cluster's status and its rounds."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
 
@@ -15,9 +16,10 @@ from petrel.metadata.nodes import get_fault_tolerance
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.admin_messages import Ordinal, RoundReport
-from petrel.protocol.errors import NotFoundError
+from petrel.protocol.errors import ApiError, NotFoundError
 from petrel.server.blobs.archive import Archive
 from petrel.server.config import NodeConfig
+from petrel.server.history.sites import SiteRecorder
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
 from petrel.server.http.operator.actions import OperatorActions, operator_route
@@ -29,7 +31,7 @@ from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.round_delays import find_remedy
 from petrel.server.node_reports import NodeReporter
 from petrel.server.proxy_sets import ProxySets
-from petrel.server.publishing.site_categories import list_uploader_indices
+from petrel.server.publishing.site_categories import NO_UPLOAD, list_uploader_indices
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,7 @@ class StatusHandlers:
     rule: RoundRule
     node_reporter: NodeReporter
     publications: PublicationReader
+    site_recorder: SiteRecorder
     enrolments: EnrolmentReader
     actions: OperatorActions
     get_time: Callable[[], datetime]
@@ -76,7 +79,7 @@ class StatusHandlers:
             suspended_votes=find_suspended_votes(snapshot),
         )
         oldest_close_time = backlog[0].closed_at if backlog else None
-        categories = publication.sites if publication else {}
+        categories = await self._find_last_categories(publication.sites if publication else {})
         backup_problems = find_backup_problems(snapshot, now)
         problems = list_problems(status, enrolment, categories, oldest_close_time, backup_problems)
         return replace(status, problems=problems)
@@ -125,6 +128,16 @@ class StatusHandlers:
                 publication.sites,
             )
         return messages.SiteCategories(None, self.proxy_sets.get_current_set().findings, {})
+
+    async def _find_last_categories(self, latest: dict[str, list[str]]) -> dict[str, list[str]]:
+        """Replace the categories of each site that missed the round by those of its last upload."""
+        categories = dict(latest)
+        # A history that cannot be read must not hide the status.
+        with suppress(ApiError):
+            for site in (await self.site_recorder.read_histories(self.store.snapshot)).sites:
+                if NO_UPLOAD in latest.get(site.name, ()):
+                    categories[site.name] = [span.category for span in site.spans]
+        return categories
 
     def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:
         remedy = find_remedy(snapshot, round_, self.rule, self.get_time())
