@@ -58,8 +58,11 @@ voted for a current one, which the cluster ID prevents.
 
 ## What remains
 
-- A complete earlier cluster that is cut off serves clients that present no version. No node can
-  detect that.
+- A complete earlier cluster that is cut off serves clients that present no version, until it gets proof.
+  We first called all of this undetectable, but it went on giving receipts after it had refused a site that
+  knew the newer nodes. The header is unsigned, so it cannot stop others. That site now presents the signed
+  list, which records a fork. An added node's first list is ahead of etcd and would have passed as such
+  proof, so the node signs none before it has the cluster's.
 - A member that starts with an empty log replays the first voters. If it was once the only voter, the
   log is too long for one message and has no snapshot, and the leader fails between two messages, it
   could elect itself. That needs a declared loss or an earlier shrink to that node; the model check's

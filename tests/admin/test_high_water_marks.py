@@ -3,6 +3,7 @@
 import hashlib
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 import pytest
@@ -14,6 +15,7 @@ from petrel.client.errors import HistoryForkError, ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.metadata import records, restoration
 from petrel.protocol.messages import Manifest, Receipt
+from petrel.protocol.node_messages import EndpointList
 from petrel.protocol.signatures import decode_signed, sign_document
 from petrel.provisioning.certificates import Authority
 from petrel.server.config import KeyPair, read_secrets
@@ -147,6 +149,33 @@ def test_key_that_another_authority_endorsed_is_no_evidence(network):
             with pytest.raises(ProblemError, match="endorsed no such key"):
                 client.transport.send_request("POST", "/v1/signing-keys/seen", json=seen)
     assert network.operator.get_status().fork is None
+
+
+def test_only_a_signed_list_of_lost_endpoints_stops_the_other_sites(network):
+    rotate_keys(network)
+    network.publish_round()
+    retired_key, current_key = (pair.private_key for pair in list_key_pairs(network))
+    with network.create_client() as client:
+        send_request = partial(client.transport.send_request, retry_seconds=0)
+        own = send_request("GET", "/v1/endpoints").decode(EndpointList)
+        newer = replace(own, version=own.version + 1)
+        send_request("POST", "/v1/endpoints/seen", json=own)
+        for forged in (newer, sign_document(newer, retired_key)):
+            with pytest.raises(ProblemError, match="invalid_signature"):
+                send_request("POST", "/v1/endpoints/seen", json=forged)
+        assert network.operator.get_status().fork is None
+
+        with pytest.raises(ProblemError, match="history_forked"):
+            send_request("POST", "/v1/endpoints/seen", json=sign_document(newer, current_key))
+        copy_disks(network.cluster)
+        for method, path in (("GET", "/v1/teachers/latest"), ("PUT", "/v1/rounds/2/upload")):
+            with pytest.raises(ProblemError, match="stale_node"):
+                send_request(method, path)
+        assert "change of the nodes" in run_operator_command(network, "status", exit_code=1)
+
+        run_operator_command(network, "teacher", "acknowledge-fork")
+        send_request("POST", "/v1/endpoints/seen", json=sign_document(newer, current_key))
+    assert_next_round_has_newest_key(network)
 
 
 def test_retraction_after_a_restore_is_not_signed_by_a_retired_key(network):

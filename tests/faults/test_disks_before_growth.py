@@ -176,13 +176,16 @@ def test_client_that_knows_the_new_nodes_gets_nothing_from_the_branch(tmp_path):
         kill_nodes(new_nodes)
         await start_branch(run, [old_node])
         assert (await asyncio.to_thread(read_with_curl)).get("code") == "stale_node"
-        with pytest.raises(PetrelError, match="stale_node"):
-            await asyncio.to_thread(read_latest_teacher)
         for method, path in (("PUT", "/v1/rounds/2/upload"), ("GET", "/v1/teachers/1/codes")):
             operation = await run.recorder.send_request(
                 Operation("other", "site-0", 0, method, path)
             )
             assert (operation.status, operation.error_code) == (503, "stale_node")
+        with pytest.raises(PetrelError, match="stale_node"):
+            await asyncio.to_thread(read_latest_teacher)
+        # The SDK has presented the signed list, so a client without a version is refused too.
+        (tmp_path / "endpoints-version").unlink()
+        assert (await asyncio.to_thread(read_with_curl)).get("code") == "stale_node"
         for node in new_nodes:
             node.start()
         await wait_until_rejoined(run, [old_node])

@@ -22,16 +22,16 @@ class EndpointStore:
         self._path = state.get_endpoint_list_path(
             credentials.ca_certificate or "".join(credentials.signing_public_keys)
         )
-        self._endpoint_list = self._read_list()
+        self.endpoint_list = self._read_list()
 
     @property
     def version(self) -> int:
-        return self._endpoint_list.version if self._endpoint_list else 0
+        return self.endpoint_list.version if self.endpoint_list else 0
 
     def list_endpoints(self) -> list[str]:
         """Keep those of the credentials that the cluster does not know, such as a relay's."""
         own_urls = self._credentials.endpoints
-        if (known := self._endpoint_list) is None:
+        if (known := self.endpoint_list) is None:
             return own_urls
         urls = dict.fromkeys([*(url.rstrip("/") for url in own_urls), *known.endpoints])
         return [url for url in urls if url not in known.retired_endpoints]
@@ -40,7 +40,7 @@ class EndpointStore:
         """Keep the list if it is newer. A failure to store it does not fail the request."""
         if endpoint_list.version <= self.version or not self._is_own_cluster(endpoint_list):
             return
-        self._endpoint_list = endpoint_list
+        self.endpoint_list = endpoint_list
         try:
             with self._state.lock_directory(self._path.parent):
                 stored = self._read_list()
@@ -51,7 +51,7 @@ class EndpointStore:
 
     def read_newest_document(self) -> bytes | None:
         """Return the newest manifest seen of the list's cluster. Raises StateError."""
-        known = self._endpoint_list
+        known = self.endpoint_list
         document = self._state.read_newest_document(known.cluster_id) if known else None
         return None if document is None else bytes(document)
 

@@ -254,7 +254,7 @@ class Transport:
         if isinstance(error, ProblemError):
             self.follow_endpoint_list(endpoint)
             if error.code is ErrorCode.STALE_NODE:
-                self._present_newest_manifest(endpoint)
+                self._present_evidence(endpoint)
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self._sort_endpoints(lambda other: other is endpoint)
@@ -272,14 +272,17 @@ class Transport:
                 self._update_endpoints()
             self._is_following, endpoint.list_version = False, 0
 
-    def _present_newest_manifest(self, endpoint: Endpoint) -> None:
-        """A stale node that lacks the version stops its publication, and alerts its operator."""
+    def _present_evidence(self, endpoint: Endpoint) -> None:
+        """A stale node that lacks either document stops serving others, and alerts its operator."""
+        post = partial(
+            self.send_once, endpoint, "POST", headers={"Content-Type": "application/json"}
+        )
         with suppress(PetrelError):
             if document := self.endpoint_store.read_newest_document():
-                headers = {"Content-Type": "application/json"}
-                self.send_once(
-                    endpoint, "POST", "/v1/teachers/seen", headers=headers, body=document
-                )
+                post("/v1/teachers/seen", body=document)
+        with suppress(PetrelError):
+            if endpoint_list := self.endpoint_store.endpoint_list:
+                post("/v1/endpoints/seen", body=msgspec.json.encode(endpoint_list))
 
     def _update_endpoints(self) -> None:
         """A retired endpoint stays, as the last choice, because it may have a pending request."""

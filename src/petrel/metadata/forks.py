@@ -63,7 +63,13 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
     if recorded := transaction.get(records.FORK):
         newest = fork if fork.seen_version > recorded.seen_version else recorded
         lost_key = recorded.lost_key or fork.lost_key
-        merged = replace(newest, detected_at=recorded.detected_at, lost_key=lost_key)
+        endpoints_version = max(recorded.endpoints_version, fork.endpoints_version)
+        merged = replace(
+            newest,
+            detected_at=recorded.detected_at,
+            lost_key=lost_key,
+            endpoints_version=endpoints_version,
+        )
     if merged != recorded:
         transaction.put(records.FORK, "", merged)
         _record_report(transaction, fork)
@@ -129,6 +135,18 @@ def record_endorsed_key(
         return False
     record_evidence(transaction, Fork(None, reporter, now, lost_key=key.public_key))
     return True
+
+
+def record_lost_endpoints(transaction: Transaction, fork: Fork, change_count: int) -> bool:
+    """Return whether the cluster has lost `fork.endpoints_version`, and record that. Idempotent.
+
+    `change_count` is what the cluster's node list adds to that version.
+    """
+    transaction.require_no_puts(records.LOST_HISTORIES)
+    base_version = high_water_marks.get_last_lost_round(transaction.snapshot)
+    if is_lost := fork.endpoints_version > base_version + change_count:
+        record_evidence(transaction, fork)
+    return is_lost
 
 
 def declare_fork(transaction: Transaction, actor: str, now: datetime) -> None:
@@ -311,6 +329,7 @@ def _record_report(transaction: Transaction, fork: Fork) -> None:
         "version": fork.seen_version,
         "signature": fork.manifest.signature if fork.manifest else None,
         "lost_key": fork.lost_key,
+        "endpoints_version": fork.endpoints_version,
         "is_confirmed": fork.is_confirmed,
     }
     record_action(transaction, fork.detected_at, fork.reporter, "fork.report", **details)

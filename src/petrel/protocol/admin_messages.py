@@ -309,7 +309,8 @@ class Fork(Struct, frozen=True):
 
     `manifest` is the newest one that the cluster signed and lacks. `lost_key` is the public key of
     a rotation that the cluster lacks. Without `is_confirmed`, a retired key signed `manifest`.
-    With neither, an operator has declared the fork.
+    `endpoints_version` is that of a signed list of endpoints, from a change of the nodes that the
+    cluster lacks. With none of the three, an operator has declared the fork.
     """
 
     manifest: Manifest | None
@@ -317,12 +318,15 @@ class Fork(Struct, frozen=True):
     detected_at: datetime
     lost_key: str | None = None
     is_confirmed: bool = True
+    endpoints_version: int = 0
 
     @property
     def seen_version(self) -> int:
         return self.manifest.version if self.manifest else 0
 
     def describe_evidence(self) -> str:
+        if self.manifest is None and self.lost_key is None and self.endpoints_version:
+            return f"{self.reporter} saw a change of the nodes that the cluster lacks"
         if self.manifest is None and self.lost_key is None:
             return f"{self.reporter} declared that the data directories are old copies"
         if self.manifest is None:

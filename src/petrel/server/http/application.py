@@ -44,7 +44,11 @@ def create_application(services: Services) -> web.Application:
     authority_path = services.directory.peer_certificates.authority_path
     authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
     endpoints = EndpointHandlers(
-        services.directory.config.cluster_id, services.peers.registry, services.store, services.keys
+        services.directory.config.cluster_id,
+        services.peers.registry,
+        services.store,
+        services.keys,
+        services.schedule_monitor.get_time,
     )
     application.middlewares.append(endpoints.refuse_if_stale)
     application.on_response_prepare.append(endpoints.announce_version)

@@ -1,17 +1,32 @@
 """The signed list of endpoints, through which clients follow a change of the nodes."""
 
+from collections.abc import Callable
+from datetime import datetime
+
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
+from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.forks import record_lost_endpoints
 from petrel.metadata.high_water_marks import get_last_lost_round
-from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, UnavailableError
+from petrel.metadata.rounds import get_newest_round
+from petrel.protocol.admin_messages import Fork
+from petrel.protocol.errors import (
+    ApiError,
+    ErrorCode,
+    InvalidInputError,
+    UnavailableError,
+    VerificationError,
+)
 from petrel.protocol.node_messages import ENDPOINTS_HEADER, EndpointList
+from petrel.protocol.signatures import decode_signed
 from petrel.rpc.node_list import NodeList, NodeRegistry
 from petrel.server.cluster_keys import ClusterKeys
-from petrel.server.http.access import PUBLIC
+from petrel.server.http.access import ALL_ROLES, PUBLIC, Caller
 from petrel.server.http.routes import route
 
 FORK_PATHS = (
@@ -23,6 +38,7 @@ FORK_PATHS = (
     "/v1/admin/keys",
 )
 """A stale node serves these too: after a rollback of all disks, they report and resolve it."""
+OPERATOR_PATHS = ("/v1/admin/", "/v1/operator-recovery/")
 MAX_VERSION_DIGITS = 18
 
 
@@ -47,22 +63,53 @@ def create_endpoint_list(cluster_id: str, node_list: NodeList, base_version: int
 
 class EndpointHandlers:
     def __init__(
-        self, cluster_id: str, registry: NodeRegistry, store: MetadataStore, keys: ClusterKeys
+        self,
+        cluster_id: str,
+        registry: NodeRegistry,
+        store: MetadataStore,
+        keys: ClusterKeys,
+        get_time: Callable[[], datetime],
     ) -> None:
         self._cluster_id = cluster_id
         self._registry = registry
         self._store = store
         self._keys = keys
+        self._get_time = get_time
         self._cached: tuple[NodeList, int, EndpointList] | None = None
 
     @route("GET", "/v1/endpoints", PUBLIC)
     async def get_endpoints(self) -> EndpointList:
         """The newest endpoints that this node knows. Even a removed node answers."""
+        # Its uncommitted list is ahead of the cluster's, so it would pass as proof of a fork.
+        if not self._registry.node_list.version:
+            raise UnavailableError("this added node has not received the node list yet")
         snapshot = self._store.snapshot
         keys = [generation.signing_key for generation in snapshot.get(records.KEYS) or []][1:]
         round_number = max([1, *(key.first_round for key in keys)])
         document = replace(self._get_list(), round=round_number, signing_keys=keys)
         return self._keys.sign_document(document)
+
+    @route("POST", "/v1/endpoints/seen", ALL_ROLES)
+    async def check_seen_endpoints(self, caller: Caller, body: EndpointList) -> EndpointList:
+        """Present the newest list of endpoints seen.
+
+        If the cluster signed it and lacks that change of its nodes, the answer is `history_forked`,
+        and it refuses every site.
+        """
+        snapshot = await self._store.read_snapshot()
+        states = self._keys.classify_public_keys(get_newest_round(snapshot).number)
+        signers = [key for key, state in states.items() if state != "retired"]
+        try:
+            decode_signed(msgspec.json.encode(body), EndpointList, signers)
+        except VerificationError:
+            raise ApiError(ErrorCode.INVALID_SIGNATURE, "no current key signed the list") from None
+        # The registry can lag behind etcd, and etcd has no list before the first change.
+        node_list = snapshot.get(NODE_LIST) or self._registry.node_list
+        change_count = create_endpoint_list(self._cluster_id, node_list, 0).version
+        fork = Fork(None, caller.name, self._get_time(), endpoints_version=body.version)
+        if await self._store.run_transaction(record_lost_endpoints, fork, change_count):
+            raise ApiError(ErrorCode.HISTORY_FORKED, fork.describe_evidence())
+        return body
 
     async def announce_version(self, _: web.Request, response: web.StreamResponse) -> None:
         """Add the list's version to every response, once the nodes have changed."""
@@ -71,22 +118,29 @@ class EndpointHandlers:
 
     @web.middleware
     async def refuse_if_stale(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """Refuse a client that knows a change of the nodes of which this node knows nothing."""
-        text = request.headers.get(ENDPOINTS_HEADER)
-        if text and request.path.startswith("/v1/") and not request.path.startswith(FORK_PATHS):
-            if not (text.isascii() and text.isdecimal() and len(text) <= MAX_VERSION_DIGITS):
-                raise InvalidInputError(f"{ENDPOINTS_HEADER} is {text[:40]!r}; expected an integer")
-            if int(text) > (version := self._get_list().version):
-                # A node without records knows of no restore yet. It must refuse all the same,
-                # because the handler would wait for them, and they may be those of a branch.
-                if self._store.snapshot.get(records.CLUSTER) is None:
-                    raise UnavailableError("this node has not joined the metadata quorum")
-                raise ApiError(
-                    ErrorCode.STALE_NODE,
-                    f"{ENDPOINTS_HEADER} is {text}, but this node has version {version}, so its "
-                    "disk may be from before a change of the nodes. If no other node answers, "
-                    "tell the operator",
-                )
+        """Refuse a client that knows a change of the nodes of which this node knows nothing.
+
+        Once one client has proven such a change, refuse every site.
+        """
+        if not request.path.startswith("/v1/") or request.path.startswith(FORK_PATHS):
+            return await handler(request)
+        text = request.headers.get(ENDPOINTS_HEADER) or "0"
+        if not (text.isascii() and text.isdecimal() and len(text) <= MAX_VERSION_DIGITS):
+            raise InvalidInputError(f"{ENDPOINTS_HEADER} is {text[:40]!r}; expected an integer")
+        seen_version, snapshot = int(text), self._store.snapshot
+        if (fork := snapshot.get(records.FORK)) and not request.path.startswith(OPERATOR_PATHS):
+            seen_version = max(seen_version, fork.endpoints_version)
+        if seen_version > (version := self._get_list().version):
+            # A node without records knows of no restore yet. It must refuse all the same,
+            # because the handler would wait for them, and they may be those of a branch.
+            if snapshot.get(records.CLUSTER) is None:
+                raise UnavailableError("this node has not joined the metadata quorum")
+            raise ApiError(
+                ErrorCode.STALE_NODE,
+                f"a client has seen {ENDPOINTS_HEADER} {seen_version}, but this node has version "
+                f"{version}, so its disk may be from before a change of the nodes. If no other "
+                "node answers, tell the operator",
+            )
         return await handler(request)
 
     def _get_list(self) -> EndpointList:

@@ -36,6 +36,8 @@ def _describe_fork(fork: Fork) -> ClusterProblem:
     ]
     if fork.lost_key:
         details.append("Uploads are refused, because the keys in use were retired.")
+    if fork.endpoints_version:
+        details.append("Sites are refused, because newer nodes may still have the current data.")
     return ClusterProblem(
         "fork",
         "critical",
