@@ -327,6 +327,20 @@ def test_operator_can_declare_a_rollback_that_no_site_witnesses(network):
     assert manifest.privacy.cumulative_rho > lost.privacy.cumulative_rho
 
 
+def test_operator_who_knows_newer_endpoints_can_declare_a_second_rollback(network):
+    network.publish_round()
+    copy_disks(network.cluster)
+    last_versions = []
+    for _ in range(2):
+        roll_back_disks(network.cluster)
+        output = run_json_command(
+            network.cluster.admin_credentials_path, "teacher", "acknowledge-fork", "--declare"
+        )
+        last_versions.append(output["last_version"])
+        run_operator_command(network, "site", "list")
+    assert last_versions[0] < last_versions[1]
+
+
 def test_manifest_forged_with_a_retired_key_stops_nothing_and_costs_no_privacy(network):
     rotate_keys(network)
     network.publish_round()

@@ -62,11 +62,12 @@ def acknowledge_fork(
     if cluster_path is not None and not is_dry_run:
         key_files.present_newest_key(cluster_path, client)
     witnesses = recoveries.read_recoveries(cluster_path) if cluster_path else []
-    fork = client.get_status().fork
-    if last_common_version is None and fork and fork.manifest is None:
-        last_common_version = _find_last_version_before_start(client)
+    # A rollback restarts every node, so what was published since is not in the lost history.
+    started_at = min(node.started_at for node in client.get_status().nodes if node.started_at)
     events = read_privacy_events(cluster_path) if cluster_path else []
-    assumptions = ForkAssumptions(last_lost_version, last_common_version, witnesses, events)
+    assumptions = ForkAssumptions(
+        last_lost_version, last_common_version, witnesses, events, started_at
+    )
     if (report := client.assess_fork(assumptions)) is None:
         return None, (
             "No site has presented a version that the cluster lacks. If the data directories were "
@@ -102,17 +103,6 @@ def dismiss_fork(client: OperatorClient) -> Output:
     """
     client.dismiss_fork()
     return None, "Dismissed."
-
-
-def _find_last_version_before_start(client: OperatorClient) -> int:
-    """A rollback restarts every node, so what was published since is not in the lost history."""
-    started_at = min(node.started_at for node in client.get_status().nodes if node.started_at)
-    count = 1
-    while (manifests := client.list_teachers(count)) and len(manifests) == count:
-        if manifests[0].published_at < started_at:
-            break
-        count *= 8
-    return max((each.version for each in manifests if each.published_at < started_at), default=0)
 
 
 def _find_cluster_directory() -> Path | None:

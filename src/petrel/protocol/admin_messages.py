@@ -367,12 +367,16 @@ class ForkReport(Struct, frozen=True):
 
 
 class ForkAssumptions(Request, frozen=True):
-    """The versions replace estimates. The cluster directory has the two lists."""
+    """The versions replace estimates. The cluster directory has the two lists.
+
+    Unless `last_common_version` is given, the rollback precedes `started_at`.
+    """
 
     last_lost_version: Ordinal | None = None
     last_common_version: VersionOrZero | None = None
     recoveries: list[HighWaterMarks] = []
     privacy_events: list[PrivacyEvent] = []
+    started_at: Annotated[datetime, Meta(tz=True)] | None = None
 
 
 class ForkAcknowledgement(Request, frozen=True):
@@ -387,6 +391,7 @@ class ForkAcknowledgement(Request, frozen=True):
     last_common_version: VersionOrZero | None = None
     recoveries: list[HighWaterMarks] = []
     privacy_events: list[PrivacyEvent] = []
+    started_at: Annotated[datetime, Meta(tz=True)] | None = None
     assessed_at: Annotated[datetime, Meta(tz=True)] | None = None
     generation: KeyGeneration | None = None
 

@@ -93,6 +93,8 @@ class ForkHandlers:
         manifests = await self.archive.list_manifests(snapshot)
         if (last_common_version := assumptions.last_common_version) is not None:
             manifests = [each for each in manifests if each.version <= last_common_version]
+        elif assumptions.started_at is not None and fork.manifest is None:
+            manifests = [each for each in manifests if each.published_at < assumptions.started_at]
         found = await self.archive.find_round(snapshot, 1)
         first_round = found[0] if found else list_rounds(snapshot)[0]
         return forks.assess_fork(snapshot, fork, manifests, first_round.opened_at, assumptions, now)
