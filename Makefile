@@ -54,8 +54,9 @@ demo-on-conda-forge: install
 	$(BIN)/uv pip install --quiet --python .venv/conda-forge/bin/python --reinstall-package petrel-distill .
 	cd .venv/conda-forge && bin/petrel demo
 
+# In the order of collection, the files that share a cluster run one after another.
 test: install
-	$(PYTEST) $(addprefix --ignore=,tests/faults $(SLOW_TESTS))
+	$(PYTEST) --no-loadscope-reorder $(addprefix --ignore=,tests/faults $(SLOW_TESTS))
 
 test-slow: install
 	$(PYTEST) $(SLOW_TESTS)

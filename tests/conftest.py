@@ -29,7 +29,8 @@ def pytest_fixture_setup(fixturedef, request):
 
     pytest would keep them until the session ends.
     """
-    if fixturedef.scope == "function" or "tmp_path_factory" not in fixturedef.argnames:
+    is_shared = fixturedef.scope != "function" and "tmp_path_factory" in fixturedef.argnames
+    if not is_shared or request.config.option.setupplan:
         return (yield)
     base_directory = request.getfixturevalue("tmp_path_factory").getbasetemp()
     earlier_paths, failure_count = set(base_directory.iterdir()), request.session.testsfailed

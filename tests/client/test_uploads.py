@@ -251,7 +251,7 @@ def test_upload_before_the_window_is_saved_unless_it_waits(network, credentials,
         assert (receipt.round, operator.get_current_round().state) == (early_round, "scheduled")
         assert re.search(r"round \d+ opens at .* UTC \(in \d+ s\)", caplog.text)
         network.close_round()
-        with ThreadPoolExecutor(1) as pool, pytest.MonkeyPatch.context() as patch:
+        with pytest.MonkeyPatch.context() as patch, ThreadPoolExecutor(1) as pool:
             patch.setattr(upload, "MAX_ROUND_POLL_SECONDS", 0.1)
             job = pool.submit(
                 Client(credentials).upload_predictions, PREDICTIONS, wait_seconds=math.inf

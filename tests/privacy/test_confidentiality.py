@@ -27,6 +27,7 @@ from petrel.protocol.votes import encode_block
 from petrel.server.config import NodeDirectory
 from petrel.simulation.local_cluster import LocalCluster
 from tests.privacy.marker import Marker
+from tests.stored_files import read_written_bytes
 
 SHAPE = (2000, 3)
 SITE_NAMES = ["marked-site", *(f"site-{index}" for index in range(1, 16))]
@@ -124,8 +125,7 @@ class Observer:
             for path in [self.cluster.get_log_path(index), *data_paths]:
                 with suppress(FileNotFoundError, IsADirectoryError):
                     name = path.relative_to(self.cluster.directory)
-                    # etcd preallocates its files with zeros.
-                    self.snapshots[f"{phase}: {name}"] = path.read_bytes().rstrip(b"\0")
+                    self.snapshots[f"{phase}: {name}"] = read_written_bytes(path)
             certificates = NodeDirectory(self.cluster.get_node_directory(index)).peer_certificates
             with urllib3.PoolManager(
                 ssl_context=certificates.create_context(ssl.Purpose.SERVER_AUTH),

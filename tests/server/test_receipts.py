@@ -12,10 +12,16 @@ from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
 from petrel.simulation.local_cluster import LocalCluster
+from tests.stored_files import read_written_bytes
 
 SHAPE = (50, 2)
 ROUND_COUNT = 70
-SETTINGS = {"round.period_seconds": 0, "round.min_uploads": 1, "aggregation.min_contributors": 2}
+SETTINGS = {
+    "round.period_seconds": 0,
+    "round.min_uploads": 1,
+    "aggregation.min_contributors": 2,
+    "limits.attempts_per_minute": 1000,
+}
 
 
 def create_body(seed):
@@ -105,7 +111,7 @@ def test_data_directory_confirms_no_guessed_upload(uploaders, receipts):
     stored = b""
     for path in directory.rglob("*"):
         with suppress(FileNotFoundError, IsADirectoryError):
-            stored += path.read_bytes().rstrip(b"\0")
+            stored += read_written_bytes(path)
     assert b'"site_index"' in stored
     for key, receipt in list(receipts.items())[::23]:
         members = json.loads(receipt)
