@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from petrel.aggregation._scan_patterns import fill_patterns
 from petrel.aggregation.clipped_sums import Voters, compute_clipped_sums
 from petrel.aggregation.levels import Floats
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
@@ -27,21 +28,15 @@ class Calibration:
     """[site], for an image's mean. Sites that are noisier than the median site weigh less."""
 
     def compute_patterns(self, votes: Codes) -> tuple[Floats, Floats]:
-        """Return the patterns and the 0-or-1 mask of the votes [site, image]; abstentions are 0."""
-        mask = (votes != NAN_CODE).astype(np.float32)
-        patterns = votes.astype(np.float32)
-        patterns *= self.gains
-        patterns += self.offsets
-        patterns *= mask
-        patterns -= self.compute_means(patterns, mask)
-        patterns *= mask
-        patterns *= self.inverse_deviations
-        variances = sum_squares(patterns) / (np.ones(len(mask), np.float32) @ mask + EPSILON)
-        patterns *= (variances + MIN_IMAGE_DEVIATION**2) ** -0.5
-        return patterns.clip(-MAX_PATTERN, MAX_PATTERN, out=patterns), mask
+        """Return the patterns and the 0-or-1 mask of the votes [site, image]; abstentions are 0.
 
-    def compute_means(self, masked_values: Floats, mask: Floats) -> Floats:
-        return np.asarray(self.weights @ masked_values / (self.weights @ mask + EPSILON))
+        A pattern is a vote's distance from the image's mean, over the deviations of both its site
+        and its image.
+        """
+        sites = np.column_stack([self.gains, self.offsets, self.inverse_deviations, self.weights])
+        votes, output = np.ascontiguousarray(votes), np.empty((2, *votes.shape), np.float32)
+        fill_patterns(votes, sites.astype(np.float32), MIN_IMAGE_DEVIATION, MAX_PATTERN, output)
+        return output[0], output[1]
 
 
 def fit_calibration(sample: Codes) -> Calibration:
@@ -52,11 +47,11 @@ def fit_calibration(sample: Codes) -> Calibration:
     code_means = (shares * codes).sum(axis=1, keepdims=True)
     centered = (codes - code_means) * mask
     variances = (shares * centered * centered).sum(axis=1, keepdims=True) + 1
-    ones = np.ones_like(variances)
-    calibration = Calibration(ones, 0 * ones, ones, ones[:, 0])
+    gains, offsets = np.ones_like(variances), np.zeros_like(variances)
+    weights = gains[:, 0]
     for _ in range(3):
-        values = (calibration.gains * codes + calibration.offsets) * mask
-        reference = calibration.compute_means(values, mask)[:, None]
+        values = (gains * codes + offsets) * mask
+        reference = (weights @ values / (weights @ mask + EPSILON))[:, None]
         level = reference.mean()
         reference -= level
         reference_means = shares @ reference
@@ -69,8 +64,7 @@ def fit_calibration(sample: Codes) -> Calibration:
         errors = np.maximum(errors, max(float(np.quantile(errors, 0.25)), 1))
         offsets = level + reference_means - gains * code_means
         weights = np.minimum(np.median(errors) / errors[:, 0], 1)
-        calibration = Calibration(gains, offsets, errors**-0.5, weights)
-    return calibration
+    return Calibration(gains, offsets, errors**-0.5, weights)
 
 
 def compute_deviations(votes: Codes) -> Floats:

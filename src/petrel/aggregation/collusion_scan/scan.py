@@ -22,7 +22,7 @@ from petrel.aggregation.levels import Floats, apply_tables, build_tables
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, Codes
 from petrel.protocol.vote_formats import VoteFormat
-from petrel.protocol.votes import Rows
+from petrel.protocol.votes import Rows, get_votes
 
 PANEL_SITE_COUNT = 256
 """The pass over all images scores the votes of this many sites, drawn secretly in every round."""
@@ -70,18 +70,21 @@ class FindingScan:
     def select_images(self, model: ScanModel, images: range, shard: Rows) -> Selection:
         """Return the shard's part of the selection, without images that only rounding scatters."""
         votes, levels = self.vote_format.read_tile(shard[self.rows])
-        step = 0.0
+        panel_votes, step = votes[model.rows], 0.0
         if levels is not None:
-            votes = unpack_votes(votes, _build_tables(levels, self.sites), len(images))
+            tables = _build_tables(levels, self.sites)
+            panel_votes = unpack_votes(panel_votes, tables[model.rows], len(images))
             step = CODES_PER_LOGIT * float(np.median(np.diff(levels[model.rows, :-1])))
-        panel_votes = votes[model.rows]
         columns = np.flatnonzero(compute_deviations(panel_votes) >= MIN_DEVIATION_STEPS * step)
         if len(columns) < len(images):
             panel_votes = panel_votes.take(columns, axis=1)
         scores = score_images(model, panel_votes)
         best = find_best_images(scores, len(votes), len(images) / self.image_count)
         columns = columns[best]
-        return Selection(images.start + columns, scores[:, best], votes.take(columns, axis=1).T)
+        if levels is None:
+            return Selection(images.start + columns, scores[:, best], votes[:, columns].T)
+        selected = np.take_along_axis(tables, get_votes(votes, columns), axis=1)
+        return Selection(images.start + columns, scores[:, best], selected.T)
 
     def search_groups(self, sample: Rows, selection: Selection) -> list[FoundGroup]:
         """Return the disjoint groups to limit, given the merged selection of all shards."""

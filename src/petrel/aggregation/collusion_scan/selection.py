@@ -7,6 +7,7 @@ from math import ceil
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.aggregation._scan_patterns import add_clipped_cubes
 from petrel.aggregation.collusion_scan.model import EXTREME_GROUP_COUNT, ScanModel
 from petrel.aggregation.collusion_scan.patterns import EPSILON, sum_squares
 from petrel.aggregation.levels import Floats
@@ -83,7 +84,6 @@ def _score_block(model: ScanModel, votes: Codes) -> Floats:
     squared_norms = sum_squares(whitened) + EPSILON
     unexplained_shares = squared_norms / (sum_squares(patterns) + EPSILON)
     distances = np.split(np.abs(model.directions.T @ whitened), [EXTREME_GROUP_COUNT])
-    whitened *= np.sqrt(len(votes) / squared_norms)
-    whitened.clip(-MAX_SKEW_DEVIATIONS, MAX_SKEW_DEVIATIONS, out=whitened)
-    skews = np.abs(np.einsum("ij,ij->j", np.square(whitened, out=patterns), whitened))
-    return np.stack([skews, unexplained_shares, *(part.max(axis=0) for part in distances)])
+    skews = np.zeros_like(squared_norms)
+    add_clipped_cubes(whitened, np.sqrt(len(votes) / squared_norms), MAX_SKEW_DEVIATIONS, skews)
+    return np.stack([np.abs(skews), unexplained_shares, *(part.max(axis=0) for part in distances)])
