@@ -12,7 +12,6 @@ from unittest.mock import patch
 import click
 import numpy as np
 from accuracy_suite.trials import LOGITS, Scenario, Trial, encode_logits, predict_codes
-from accuracy_suite.uploads import decode_uploads
 from threadpoolctl import threadpool_limits
 
 from petrel import aggregation
@@ -63,7 +62,7 @@ def measure_limits(divisors: tuple[int, ...], case: tuple[Scenario, bool]) -> di
             patch.object(keys, "derive_noise_key", derive_common_noise_key),
             patch.object(group_limits, "LIMIT_DIVISOR", divisor),
         ):
-            teachers = [rule.combine_round(decode_uploads(votes)) for _ in range(ROUND_COUNT)]
+            teachers = [rule.combine_codes([*range(len(votes))], votes) for _ in range(ROUND_COUNT)]
         scores = map(trial.population.evaluate_teacher, teachers[-SCORED_ROUND_COUNT:])
         aurocs[divisor] = np.mean([score.auroc for score in scores])
     groups = rule.statistics.sites["group"]

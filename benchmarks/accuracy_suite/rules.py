@@ -8,7 +8,6 @@ import numpy as np
 
 from accuracy_suite.baselines import compute_baselines
 from accuracy_suite.trials import Trial
-from accuracy_suite.uploads import decode_uploads
 from petrel import aggregation
 
 
@@ -44,7 +43,7 @@ def create_petrel(trial: Trial, settings: dict, reference_positive_count: int) -
     aggregator = aggregation.Aggregator(**arguments, settings=settings)
 
     def combine(votes: np.ndarray) -> Teacher:
-        labels = aggregator.combine_round(decode_uploads(votes))
+        labels = aggregator.combine_codes(list(range(len(votes))), votes)
         return Teacher(
             labels,
             aggregator.get_labels(include_provisional=True),

@@ -6,7 +6,6 @@ import tracemalloc
 import numpy as np
 
 from accuracy_suite.trials import encode_logits
-from accuracy_suite.uploads import decode_uploads
 from petrel.aggregation import AggregationSettings, Aggregator
 
 
@@ -22,10 +21,10 @@ def measure_statistics(site_count: int, has_audit: bool) -> tuple[float, int]:
     site_indices, durations = list(range(site_count)), []
     for _ in range(4):
         start = time.process_time()
-        aggregator.combine_round(decode_uploads(votes, site_indices))
+        aggregator.combine_codes(site_indices, votes)
         durations.append(time.process_time() - start)
     tracemalloc.start()
-    aggregator.combine_round(decode_uploads(votes, site_indices))
+    aggregator.combine_codes(site_indices, votes)
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     return min(durations[1:]), peak_bytes

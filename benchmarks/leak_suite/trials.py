@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 import numpy as np
 from accuracy_suite.baselines import compute_baselines
-from accuracy_suite.uploads import decode_uploads
 
 from leak_suite.models import SITE_COUNT, Models
 from petrel import aggregation
@@ -39,10 +38,9 @@ class _Baseline:
     def __init__(self, name: str) -> None:
         self._name, self._teachers = name, {}
 
-    def combine_round(self, predictions: dict) -> np.ndarray:
-        key = np.array([upload[:64] for upload in predictions.values()]).tobytes()
+    def combine_codes(self, site_indices: list[int], votes: np.ndarray) -> np.ndarray:
+        key = (len(site_indices), votes[:, :, :64].tobytes())
         if key not in self._teachers:
-            votes = np.array(list(map(encode_by_finding, predictions.values())))
             may_vote = np.ones(votes.shape[:2], bool)
             self._teachers[key] = compute_baselines(votes, may_vote)[self._name]
         return self._teachers[key]
@@ -110,8 +108,7 @@ def _record_versions(models: Models, rule, uploads: list) -> np.ndarray:
     batches = []
     for start in range(0, len(uploads), BATCH_ROUND_COUNT):
         batch = uploads[start : start + BATCH_ROUND_COUNT]
-        teachers = (rule.combine_round(decode_uploads(votes, sites)) for sites, votes in batch)
-        codes = np.array([encode_by_finding(labels)[0] for labels in teachers])
+        codes = np.array([encode_by_finding(rule.combine_codes(*each))[0] for each in batch])
         values = codes.astype(np.float32)
         for row, is_published in zip(values, codes != NAN_CODE, strict=True):
             regressors = models.consensus * is_published

@@ -8,7 +8,6 @@ from unittest.mock import patch
 import numpy as np
 from accuracy_suite.baselines import compute_baselines
 from accuracy_suite.trials import Scenario, Trial
-from accuracy_suite.uploads import decode_uploads
 from msgspec.structs import replace
 from scipy.special import expit, logit
 
@@ -34,7 +33,7 @@ def estimate_centers(votes, weights, width, lower_share, spread_gain):
 def compare_spread_term(trial):
     """A symmetric window with a second sum for the spread, against one asymmetric window."""
     aggregator = Aggregator(600, *trial.votes.shape[:0:-1], trial.may_vote, secret=SECRET)
-    aggregator.combine_round(decode_uploads(np.array(trial.votes)))
+    aggregator.combine_codes(list(range(600)), np.array(trial.votes))
     statistics = aggregator.statistics
     codes = np.take_along_axis(statistics.tables, trial.votes, axis=2)
     teachers = {"trimmed mean": compute_baselines(trial.votes, trial.may_vote)["trimmed mean"]}
@@ -67,10 +66,10 @@ def compare_release_gate(trial):
         pool = select_pool_indices(SECRET, votes.shape[2], aggregator.settings)
         images = np.setdiff1d(range(votes.shape[2]), pool)[:100]
         with patch.object(tracking, "choose_parameters", choose):
-            *_, before = (aggregator.combine_round(decode_uploads(votes)) for _ in range(12))
+            *_, before = (aggregator.combine_codes(list(range(600)), votes) for _ in range(12))
             raised = np.minimum(votes[..., images] + 2 * CODES_PER_LOGIT, MAX_CODE)
             votes[..., images] = np.where(votes[..., images] == NAN_CODE, NAN_CODE, raised)
-            *_, after = (aggregator.combine_round(decode_uploads(votes)) for _ in range(48))
+            *_, after = (aggregator.combine_codes(list(range(600)), votes) for _ in range(48))
         shifts = logit(after[images].astype(float)) - logit(before[images].astype(float))
         print(f"  {name}: the labels rose by {shifts.mean():.2f} logits")
 

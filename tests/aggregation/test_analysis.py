@@ -2,7 +2,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from accuracy_suite.uploads import decode_uploads
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
@@ -228,7 +227,7 @@ def combine_sparse_finding(logits, **arguments):
     aggregator = Aggregator(600, logits.shape[1], 1, secret=SECRET, **arguments)
     votes = np.full((600, 1, logits.shape[1]), NAN_CODE, np.uint8)
     votes[: len(logits), 0] = encode_logits(logits)
-    labels = aggregator.combine_round(decode_uploads(votes), include_provisional=True)
+    labels = aggregator.combine_codes(list(range(len(votes))), votes, include_provisional=True)
     return labels[:, 0].astype(float), aggregator.statistics
 
 

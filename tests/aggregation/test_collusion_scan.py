@@ -5,7 +5,6 @@ from unittest.mock import ANY
 
 import numpy as np
 import pytest
-from accuracy_suite.uploads import decode_uploads
 from scipy.special import expit, logit
 
 from petrel.aggregation import Aggregator
@@ -37,7 +36,7 @@ def create_aggregator(site_count=SITE_COUNT, image_count=IMAGE_COUNT, **settings
 
 
 def combine_logits(aggregator, logits):
-    labels = aggregator.combine_round(decode_uploads(encode_logits(logits)[:, None]))
+    labels = aggregator.combine_codes(list(range(len(logits))), encode_logits(logits)[:, None])
     return logit(labels[:, 0].astype(float))
 
 
@@ -217,10 +216,8 @@ def test_replay_with_the_recorded_exclusions_gives_the_same_teachers():
     original, replay, site_indices = create_aggregator(), create_aggregator(), [*range(SITE_COUNT)]
 
     for _ in range(2):
-        expected = original.combine_round(decode_uploads(votes, site_indices))
-        labels = replay.combine_round(
-            decode_uploads(votes, site_indices), exclusions=sorted(COLLUDERS)
-        )
+        expected = original.combine_codes(site_indices, votes)
+        labels = replay.combine_codes(site_indices, votes, exclusions=sorted(COLLUDERS))
         assert labels.tobytes() == expected.tobytes()
 
 

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from accuracy_suite.uploads import decode_uploads
 from scipy.special import logit
 
 from petrel.aggregation import Aggregator, choose_network_settings
@@ -17,7 +16,7 @@ def combine_logits(logits):
     aggregator = Aggregator(
         SITE_COUNT, IMAGE_COUNT, 1, settings={"enable_audit": False}, secret=SECRET
     )
-    labels = aggregator.combine_round(decode_uploads(encode_logits(logits)[:, None]))
+    labels = aggregator.combine_codes(list(range(SITE_COUNT)), encode_logits(logits)[:, None])
     is_in_family = aggregator.statistics.sites["group"][:, 0]
     return logit(labels[:, 0].astype(float)), set(np.flatnonzero(is_in_family))
 
@@ -62,5 +61,5 @@ def test_independent_sites_are_never_a_correlated_group(site_count):
     for _ in range(10):
         deviations = rng.uniform(0.4, 1, (site_count, 1, 1))
         logits = rng.normal(rng.normal(-2, 1.5, (4, 2000)), deviations)
-        aggregator.combine_round(decode_uploads(encode_logits(logits)))
+        aggregator.combine_codes(list(range(site_count)), encode_logits(logits))
         assert set(np.ravel(aggregator.statistics.get_categories())) == {"eligible"}

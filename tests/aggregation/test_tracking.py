@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from accuracy_suite.uploads import decode_uploads
 from scipy.special import expit, logit
 
 from petrel.aggregation import Aggregator, select_pool_indices
@@ -20,7 +19,7 @@ def create_aggregator():
 def combine_logits(aggregator, logits, exclusions=()):
     """Return the teacher in logits, up to a constant."""
     votes = encode_logits(logits)[:, None]
-    labels = aggregator.combine_round(decode_uploads(votes), exclusions=list(exclusions))
+    labels = aggregator.combine_codes(list(range(SITE_COUNT)), votes, exclusions=list(exclusions))
     return encode_by_finding(labels)[0] / CODES_PER_LOGIT
 
 

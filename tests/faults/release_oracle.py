@@ -10,7 +10,6 @@ import numpy as np
 
 from petrel.aggregation import ALGORITHM_VERSION
 from petrel.aggregation.state import convert_version_2_state
-from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, EightBitFormat, FourBitFormat
 from tests.faults.checker.oracle import combine_round, create_aggregator
 from tests.faults.testbed.commands import COMMAND_TIMEOUT_SECONDS
 
@@ -31,12 +30,6 @@ pickle.dump((labels, aggregator._state), sys.stdout.buffer)
 """
 
 
-class _ReplayedEightBitFormat(EightBitFormat):
-    """Adds the methods that only `Aggregator` calls."""
-
-    encode_block, sample_slices = FourBitFormat.encode_block, FourBitFormat.sample_slices
-
-
 def recompute_after_release_0_1(release_python, last_seen_round: int, deployment, teachers):
     """Use the release's `Aggregator` for its versions, and the current one from their state on.
 
@@ -47,13 +40,13 @@ def recompute_after_release_0_1(release_python, last_seen_round: int, deployment
     yield from old_labels
 
     aggregator._state = convert_version_2_state(aggregator._state)
-    aggregator._format = _ReplayedEightBitFormat()
+    current_table_version, aggregator.code_table_version = aggregator.code_table_version, 1
     for teacher in teachers[len(old_labels) :]:
         if teacher.manifest.round > last_seen_round:
             candidate = copy.deepcopy(aggregator)
-            candidate._format = FOUR_BIT_FORMAT
+            candidate.code_table_version = current_table_version
             if combine_round(candidate, teacher).tobytes() == teacher.labels.tobytes():
-                aggregator._format = FOUR_BIT_FORMAT
+                aggregator.code_table_version = current_table_version
         yield combine_round(aggregator, teacher)
 
 

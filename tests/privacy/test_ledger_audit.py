@@ -12,7 +12,6 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
-from accuracy_suite.uploads import decode_uploads
 
 from petrel.aggregation import (
     AggregationSettings,
@@ -68,8 +67,8 @@ def run_history(target_code, target_index, add_noise, is_excluded):
             patch.object(release._Mechanism, "add_noise", add_noise),
             patch.object(keys, "derive_noise_key", return_value=bytes([version]) * 32),
         ):
-            aggregator.combine_round(
-                decode_uploads(votes[:, None]), exclusions=[(site, 0) for site in group]
+            aggregator.combine_codes(
+                list(range(SITE_COUNT)), votes[:, None], exclusions=[(site, 0) for site in group]
             )
         yield aggregator
 

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from accuracy_suite.uploads import decode_uploads
 from scipy.special import expit
 
 from petrel.aggregation import Aggregator
@@ -25,9 +24,7 @@ def measure_leak(noise_sigma_logits):
 
     def publish_version(absent_index=None):
         sites = [index for index in range(SITE_COUNT) if index != absent_index]
-        return encode_by_finding(aggregator.combine_round(decode_uploads(votes[sites], sites)))[
-            0
-        ].astype(float)
+        return encode_by_finding(aggregator.combine_codes(sites, votes[sites]))[0].astype(float)
 
     for _ in range(WARM_UP_ROUND_COUNT):
         publish_version()

@@ -10,7 +10,6 @@ from functools import cache, partial
 
 import numpy as np
 import pytest
-from accuracy_suite.uploads import decode_uploads
 from msgspec.structs import replace
 
 from petrel.aggregation import (
@@ -151,7 +150,7 @@ def combine(votes, settings=SMALL_SHARDS, secret=KEY, round_number=1):
     aggregator = Aggregator(
         SITE_COUNT, IMAGE_COUNT, FINDING_COUNT, settings=settings, secret=secret
     )
-    labels = aggregator.combine_round(decode_uploads(votes), round_number=round_number)
+    labels = aggregator.combine_codes(list(range(SITE_COUNT)), votes, round_number=round_number)
     return aggregator, encode_by_finding(labels).astype(float)
 
 

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import numpy as np
 import pytest
-from accuracy_suite.uploads import decode_uploads
 from load_suite.bodies import RoundPredictions, is_bad_site
 from load_suite.check import GeneratedUploads, RoundReplay
 from load_suite.summary import WorkerReport, parse_records, summarize_records
@@ -96,9 +95,7 @@ def test_reference_equals_the_aggregator_over_many_rounds(tmp_path):
         predictions = RoundPredictions(image_count, finding_count, round_number)
         site_indices = list(range(29 if round_number == 3 else site_count))
         votes = np.stack([get_votes(predictions, index) for index in site_indices])
-        expected = aggregator.combine_round(
-            decode_uploads(votes, site_indices), exclusions=[(1, 0)]
-        )
+        expected = aggregator.combine_codes(site_indices, votes, exclusions=[(1, 0)])
         recorded = RoundInputsReport(settings, site_indices, budgets, [(1, 0)], parent_state_sha256)
         with ThreadPoolExecutor(1) as executor:
             uploads = GeneratedUploads(tmp_path, image_count, finding_count, round_number)

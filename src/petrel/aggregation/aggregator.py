@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Mapping
 from dataclasses import replace
 from numbers import Integral
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -18,11 +19,11 @@ from petrel.aggregation.release import combine_shard
 from petrel.aggregation.state import get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import convert_to_float16, decode_codes
+from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
 from petrel.protocol.errors import ApiError
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
-from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, Indices, SliceSplitter
+from petrel.protocol.vote_formats import VOTE_FORMATS, Indices, SliceSplitter, VoteFormat
 from petrel.protocol.votes import Probabilities, Rows, get_block_image_count, get_rounding_phase
 
 MIN_SECRET_BYTES = 16
@@ -36,11 +37,9 @@ class Aggregator:
     is an AggregationSettings, or overrides such as {"min_contributors": 5}. With a cluster's
     `secret`, settings and uploads, the teachers equal the cluster's bit for bit. The default
     secret is random. `reference_labels` is an array [image, finding] of trusted labels: 0, 1, or
-    NaN for none. The attributes `rosters`, `settings` and `reference_labels` may be reassigned
-    between rounds.
+    NaN for none. `code_table_version` is 2 for 4-bit votes, and 1 for the 8-bit codes of a round
+    that an earlier release opened. These four may be reassigned between rounds.
     """
-
-    _format = FOUR_BIT_FORMAT
 
     def __init__(
         self,
@@ -52,6 +51,7 @@ class Aggregator:
         settings: AggregationSettings | Mapping[str, object] | None = None,
         secret: bytes | None = None,
         reference_labels: ArrayLike | None = None,
+        code_table_version: int = CODE_TABLE_VERSION,
     ) -> None:
         counts = {"site": site_count, "image": image_count, "finding": finding_count}
         for name, count in counts.items():
@@ -62,6 +62,9 @@ class Aggregator:
         self.rosters = _convert_rosters(rosters, (site_count, finding_count))
         self.settings = _convert_settings(settings or {})
         self.reference_labels = reference_labels
+        if code_table_version not in VOTE_FORMATS:
+            raise ValueError(f"code_table_version is {code_table_version!r}; expected 1 or 2")
+        self.code_table_version = code_table_version
         self.rounding_phases: dict[int, int] = {}
         """Overrides by site index. A site that uploads with the SDK of release 0.2.0 has 0."""
         self.version = 0
@@ -138,9 +141,20 @@ class Aggregator:
             self._combine_slices(inputs, slices, exclusions is not None)
         return self.get_labels(include_provisional)
 
+    def combine_codes(self, site_indices: list[int], votes: Codes, **options: Any) -> Probabilities:
+        """Like `combine_round`, for 8-bit codes [site, finding, image]."""
+        if votes.dtype != np.uint8 or len(set(site_indices)) != len(votes):
+            raise ValueError("votes must be a uint8 array with one row for each of site_indices")
+        uploads = zip(site_indices, decode_codes(votes), strict=True)
+        return self.combine_round({index: upload.T for index, upload in uploads}, **options)
+
     def get_labels(self, include_provisional: bool = False) -> NDArray[np.float16]:
         """Return the last teacher [image, finding]."""
         return decode_codes(get_teacher_codes(self._state, include_provisional))
+
+    @property
+    def _format(self) -> VoteFormat:
+        return VOTE_FORMATS[self.code_table_version]
 
     @property
     def _shard_image_count(self) -> int:

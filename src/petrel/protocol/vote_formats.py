@@ -3,6 +3,7 @@
 Slices and samples are arrays [..., finding, byte]. A format reads them as votes and *levels*.
 """
 
+from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -21,8 +22,34 @@ Indices = NDArray[np.int64]
 SAMPLE_HEADER_SIZE = 8
 
 
+class _Format(ABC):
+    def sample_slices(
+        self, slices: Sequence[Rows], step: int, image_indices: Indices, like: Rows | None = None
+    ) -> Rows:
+        """Return the sample of ascending `image_indices` from slices of `step` images."""
+        groups = np.split(
+            image_indices % step, image_indices.searchsorted(step * np.arange(1, len(slices)))
+        )
+        return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
+
+    def encode_block(self, values: Probabilities | Codes, phases: Phases = 0) -> Rows:
+        return self.encode_blocks([values], phases)[0]
+
+    @abstractmethod
+    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
+        """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
+
+    @abstractmethod
+    def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
+        """Return what `build_sample` needs of one slice."""
+
+    @abstractmethod
+    def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
+        """Join the results of `extract_votes`. With `like`, use the levels of that sample."""
+
+
 @dataclass(frozen=True)
-class FourBitFormat:
+class FourBitFormat(_Format):
     """Slices are rows of `petrel.protocol.votes`.
 
     A sample spans many ranges. Its votes are mapped to 255 even levels from the site's lowest to
@@ -43,11 +70,7 @@ class FourBitFormat:
         return SAMPLE_HEADER_SIZE + image_count
 
     def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
-        """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
         return votes.encode_blocks(list(map(_convert_to_probabilities, blocks)), phases, pack_votes)
-
-    def encode_block(self, values: Probabilities | Codes, phases: Phases = 0) -> Rows:
-        return self.encode_blocks([values], phases)[0]
 
     def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
         """Return a C-contiguous part of `rows`."""
@@ -60,12 +83,10 @@ class FourBitFormat:
         return rows[..., RANGE_SIZE:], votes.compute_levels(votes.get_ranges(rows))
 
     def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
-        """Return what `build_sample` needs of one slice."""
         selected = votes.get_votes(rows[..., RANGE_SIZE:], image_indices)
         return np.concatenate([rows[..., :RANGE_SIZE], selected], axis=-1)
 
     def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
-        """Join the results of `extract_votes`. With `like`, use the levels of that sample."""
         ranges = votes.get_ranges(np.stack([part[..., :RANGE_SIZE] for part in parts], axis=-2))
         selected = np.concatenate([part[..., RANGE_SIZE:] for part in parts], axis=-1)
         levels, counts = votes.compute_levels(ranges), [p.shape[-1] - RANGE_SIZE for p in parts]
@@ -78,15 +99,6 @@ class FourBitFormat:
         codes = quantize_logits(logits, *_read_sample_header(like))
         return np.concatenate([like[..., :SAMPLE_HEADER_SIZE], codes], axis=-1)
 
-    def sample_slices(
-        self, slices: Sequence[Rows], step: int, image_indices: Indices, like: Rows | None = None
-    ) -> Rows:
-        """Return the sample of ascending `image_indices` from slices of `step` images."""
-        groups = np.split(
-            image_indices % step, image_indices.searchsorted(step * np.arange(1, len(slices)))
-        )
-        return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
-
     def read_sample(self, rows: Rows) -> tuple[Codes, Floats]:
         """Return one byte per vote, with NAN_CODE for an abstention, and the levels."""
         lowest, steps = _read_sample_header(rows)
@@ -95,7 +107,7 @@ class FourBitFormat:
 
 
 @dataclass(frozen=True)
-class EightBitFormat:
+class EightBitFormat(_Format):
     """One 8-bit logit code per vote, in the rounds that release 0.1.0 opened."""
 
     def get_shard_image_count(
