@@ -10,9 +10,9 @@ from petrel.aggregation import (
     select_pool_indices,
 )
 from petrel.aggregation.inputs import get_trusted_vote_count
-from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT
+from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, decode_codes
 from petrel.protocol.votes import list_range_images
-from tests.aggregation.synthetic_votes import SECRET, generate_logits
+from tests.aggregation.synthetic_votes import SECRET, encode_logits, generate_logits
 
 
 def generate_predictions(site_count, image_count=300):
@@ -184,3 +184,15 @@ def test_votes_that_fail_screening_never_count_toward_the_minimum(kind, site_cou
     vote_counts = sum(~np.isnan(predictions[index]) for index in range(informed_count))
     assert np.isnan(labels[vote_counts < 30]).all()
     assert not np.isnan(labels[vote_counts >= 34]).any()
+
+
+def test_codes_give_the_teacher_of_their_probabilities_in_any_order_of_sites():
+    votes = encode_logits(generate_logits(40, 600)[1]).reshape(40, 2, 300)
+    first, second = (Aggregator(40, 300, 2, secret=SECRET) for _ in range(2))
+
+    labels = first.combine_codes(list(range(40))[::-1], votes[::-1])
+
+    expected = second.combine_round(dict(enumerate(decode_codes(votes).swapaxes(1, 2))))
+    assert labels.tobytes() == expected.tobytes()
+    with pytest.raises(ValueError, match=r"expected uint8 \(39, 2, 300\)"):
+        first.combine_codes([0, *range(39)], votes)

@@ -2,10 +2,9 @@
 
 import hashlib
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from numbers import Integral
-from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -28,6 +27,8 @@ from petrel.protocol.votes import Probabilities, Rows, get_block_image_count, ge
 
 MIN_SECRET_BYTES = 16
 BATCH_CELL_COUNT = 2**22
+Uploads = Iterator[Probabilities | Codes]
+"""[finding, image], by ascending site index."""
 
 
 class Aggregator:
@@ -131,22 +132,28 @@ class Aggregator:
                 "index to array"
             )
         inputs = self._build_inputs(list(predictions), round_number, exclusions)
-        # Small uploads are encoded together, which saves most of the NumPy calls.
-        sites, step = inputs.site_indices, max(BATCH_CELL_COUNT // self._state.size, 1)
-        batches = (sites[start : start + step] for start in range(0, len(sites), step))
-        encoded = (self._encode_slices(predictions, batch) for batch in batches)
-        slices = [np.concatenate(parts) for parts in zip(*encoded, strict=True)]
-        # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
-        with threadpool_limits(1, user_api="blas"):
-            self._combine_slices(inputs, slices, exclusions is not None)
+        shape = self._state.shape
+        uploads = (_convert_predictions(i, predictions[i], shape).T for i in inputs.site_indices)
+        self._combine_uploads(inputs, uploads, exclusions is not None)
         return self.get_labels(include_provisional)
 
-    def combine_codes(self, site_indices: list[int], votes: Codes, **options: Any) -> Probabilities:
+    def combine_codes(
+        self,
+        site_indices: list[int],
+        votes: Codes,
+        *,
+        round_number: int | None = None,
+        exclusions: list[tuple[int, int]] | None = None,
+        include_provisional: bool = False,
+    ) -> NDArray[np.float16]:
         """Like `combine_round`, for 8-bit codes [site, finding, image]."""
-        if votes.dtype != np.uint8 or len(set(site_indices)) != len(votes):
-            raise ValueError("votes must be a uint8 array with one row for each of site_indices")
-        uploads = zip(site_indices, decode_codes(votes), strict=True)
-        return self.combine_round({index: upload.T for index, upload in uploads}, **options)
+        shape = (len(set(site_indices)), *self._state.T.shape)
+        if votes.dtype != np.uint8 or votes.shape != shape or len(site_indices) != len(votes):
+            raise ValueError(f"votes is {votes.dtype} {votes.shape}; expected uint8 {shape}")
+        inputs = self._build_inputs(site_indices, round_number, exclusions)
+        uploads = (votes[row] for row in np.argsort(site_indices))
+        self._combine_uploads(inputs, uploads, exclusions is not None)
+        return self.get_labels(include_provisional)
 
     def get_labels(self, include_provisional: bool = False) -> NDArray[np.float16]:
         """Return the last teacher [image, finding]."""
@@ -160,10 +167,20 @@ class Aggregator:
     def _shard_image_count(self) -> int:
         return self._format.get_shard_image_count(*self._state.shape, self.settings)
 
-    def _encode_slices(self, predictions: Mapping[int, ArrayLike], sites: list[int]) -> list[Rows]:
-        """Return what a cluster stores of the uploads of `sites`, by shard."""
-        image_count, finding_count = shape = self._state.shape
-        values = np.vstack([_convert_predictions(i, predictions[i], shape).T for i in sites])
+    def _combine_uploads(self, inputs: RoundInputs, uploads: Uploads, is_replay: bool) -> None:
+        # Small uploads are encoded together, which saves most of the NumPy calls.
+        sites, step = inputs.site_indices, max(BATCH_CELL_COUNT // self._state.size, 1)
+        batches = (sites[start : start + step] for start in range(0, len(sites), step))
+        encoded = (self._encode_slices(uploads, batch) for batch in batches)
+        slices = [np.concatenate(parts) for parts in zip(*encoded, strict=True)]
+        # The matrices are small; on a busy machine, BLAS threads make a round 40 times slower.
+        with threadpool_limits(1, user_api="blas"):
+            self._combine_slices(inputs, slices, is_replay)
+
+    def _encode_slices(self, uploads: Uploads, sites: list[int]) -> list[Rows]:
+        """Return what a cluster stores of the next `uploads`, those of `sites`, by shard."""
+        image_count, finding_count = self._state.shape
+        values = np.vstack([next(uploads) for _ in sites])
         site_phases = [self.rounding_phases.get(i, get_rounding_phase(i)) for i in sites]
         splitter = SliceSplitter(self._format, image_count, self._shard_image_count)
         step = get_block_image_count(image_count, finding_count)
