@@ -7,7 +7,6 @@ from datetime import timedelta
 import structlog
 
 from petrel.aggregation.levels import Mask
-from petrel.aggregation.upload_screening import screen_uploads
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records, rounds
@@ -18,6 +17,7 @@ from petrel.server.concurrency import run_on_cpu
 from petrel.server.fragments.tiles import TileReader, UploadSet
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
+from petrel.server.scheduling.upload_screening import screen_uploads
 
 NEAR_TIME = timedelta(seconds=3)
 SCREENING_RETRY_SECONDS = 10

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from petrel.aggregation.upload_screening import screen_uploads
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
+from petrel.server.scheduling.upload_screening import screen_uploads
 
 SHAPE = (4, 2000)
 FAULT_BUDGET = 30
