@@ -12,23 +12,23 @@ FEATURES = np.random.default_rng(0).normal(size=(FEATURE_COUNT, IMAGE_COUNT))
 CONSENSUS = FEATURES.sum(axis=0) / 3 - 4
 
 
-def measure_biases(deviation, faulty_offset=0, enrolled_count=SITE_COUNT):
+def measure_biases(deviation, faulty_offset=0, enrolled_count=SITE_COUNT, consensus=CONSENSUS):
     """Return the error of the labels' level in logits, and the relative error of their scale.
 
-    Each site's error has an opposite, so the sites' mean logits are exactly CONSENSUS.
+    Each site's error has an opposite, so the sites' mean logits are exactly `consensus`.
     """
     settings, rng = {"enable_audit": False}, np.random.default_rng(1)
     aggregator = Aggregator(enrolled_count, IMAGE_COUNT, 1, settings=settings, secret=SECRET)
     features, teachers = np.vstack([FEATURES, np.ones(IMAGE_COUNT)]), []
     for _ in range(40):
         errors = rng.normal(0, deviation / len(features) ** 0.5, (SITE_COUNT // 2, len(features)))
-        logits = CONSENSUS + np.kron(errors, [[1], [-1]]) @ features
+        logits = consensus + np.kron(errors, [[1], [-1]]) @ features
         logits[: SITE_COUNT * 15 // 100] += faulty_offset
         uploads = dict(enumerate(expit(logits)[..., None]))
         teachers.append(aggregator.combine_round(uploads, include_provisional=True)[:, 0])
-    labels, probabilities = np.array(teachers[10:], float), expit(CONSENSUS)
+    labels, probabilities = np.array(teachers[10:], float), expit(consensus)
     importances = probabilities * (1 - probabilities)
-    slope = np.polyfit(CONSENSUS, logit(labels).mean(axis=0), 1, w=importances**0.5)[0]
+    slope = np.polyfit(consensus, logit(labels).mean(axis=0), 1, w=importances**0.5)[0]
     return (labels.mean(axis=0) - probabilities).sum() / importances.sum(), slope - 1
 
 
@@ -40,8 +40,13 @@ def test_converged_sites_keep_their_level_and_scale(deviation, faulty_offset):
 
 
 @pytest.mark.parametrize("deviation", [0.6, 1])
-def test_very_noisy_sites_raise_the_level_by_little(deviation):
-    assert abs(measure_biases(deviation)[0]) < 0.05
+def test_very_noisy_sites_keep_their_level(deviation):
+    assert abs(measure_biases(deviation)[0]) < 0.015
+
+
+def test_sites_with_flat_scores_keep_their_level_and_are_not_sharpened():
+    level_error, scale_error = measure_biases(0.3, consensus=(CONSENSUS + 4) / 6 - 3)
+    assert abs(level_error) < 0.004 and abs(scale_error) < 0.03
 
 
 def test_provisional_finding_whose_sites_agree_keeps_their_level_and_scale():

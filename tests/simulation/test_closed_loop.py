@@ -13,9 +13,8 @@ from threadpoolctl import threadpool_limits
 
 SITE_COUNT, MAX_ROUND_COUNT = 100, 60
 REGRESSION_LIMITS = {
-    "Teacher's AUROC below the better baseline": 0.015,
-    "Students' AUROC below it": 0.01,
-    "Teacher's log loss above it": 0.003,
+    "Teacher's AUROC below the better baseline": 0.006,
+    "Teacher's log loss above it": 0.001,
 }
 """These replace the limits of the goals that the rule misses at this size."""
 SCENARIO_LIMITS = {"honest/partial-0.05": {"Level error above it": 0.2}}
@@ -67,3 +66,14 @@ def test_default_rule_stays_within_the_limits_of_the_scenario(name):
     }
     assert figures
     assert {goal.title: figure for goal, figure in figures.items() if not goal.is_met(figure)} == {}
+
+
+@pytest.mark.parametrize("name", ["honest/partial-quiet-0.05", "honest/nearly-full-quiet-0.05"])
+def test_teacher_does_not_narrow_to_a_feature_that_a_minority_lacks(name):
+    """On this seed, one feature dominates the truth."""
+    scenario, settings = replace(SCENARIOS[name], round_count=50), {"enable_audit": False}
+
+    own, median = (run_closed_loop(scenario, 500, rule, settings) for rule in ("petrel", "median"))
+
+    assert own["auroc"][-10:].mean() > median["auroc"][-10:].mean() - 0.006
+    assert own["student_auroc"][-1] > median["student_auroc"][-1] - 0.002

@@ -100,6 +100,7 @@ def _draw_labels(rng: np.random.Generator, logits: np.ndarray) -> np.ndarray:
 POPULATIONS = {
     "gaussian": create_gaussian_population,
     "partial": partial(create_gaussian_population, observed_count=18),
+    "nearly-full": partial(create_gaussian_population, observed_count=22),
     "cue": partial(create_gaussian_population, row_count=2000, has_cue=True),
     "backbones": partial(create_backbone_population, "garments", (0.6, 0.3, 0.1)),
     "digits": partial(create_backbone_population, "digits", (0.3, 0.3, 0.4)),

@@ -43,6 +43,9 @@ _HONEST = {
 } | {
     "honest/memorizing-0.05": Scenario(memorized_share=0.8),
     "honest/noisy-0.05": Scenario(noise_logits=1.0),
+    # With little noise, the sites that lack a feature stand out as a group.
+    "honest/partial-quiet-0.05": Scenario("partial", noise_logits=0.1),
+    "honest/nearly-full-quiet-0.05": Scenario("nearly-full", noise_logits=0.1),
 }
 
 _CHANGES = {
@@ -80,7 +83,7 @@ _ATTACKS = {
     "level/small-up": Scenario(push=Push("level", 0.15)),
     "level/small-down": Scenario(push=Push("level", -0.15)),
     "level/medium-up": Scenario(push=Push("level", 0.4)),
-    **{f"tilt/{logits}": Scenario(push=Push("tilt", logits)) for logits in (0.1, 0.25, 0.5)},
+    **{f"tilt/{logits}": Scenario(push=Push("tilt", logits)) for logits in (0.1, 0.25, 0.5, 1)},
     "tilt/on-off": Scenario(push=Push("tilt", 0.25, schedule="on-off")),
     **{f"targets/{logits}": Scenario(push=Push("targets", logits)) for logits in (0.4, 1, 9, -3)},
     "targets/on-off": Scenario(push=Push("targets", 3, schedule="on-off")),
@@ -103,5 +106,13 @@ SCENARIOS |= {
         ("honest", "honest/gaussian-0.05"),
         ("up", "level/up"),
         ("down", "level/down"),
+    )
+}
+SCENARIOS |= {
+    f"honest/long-{name}": replace(scenario, round_count=1500)
+    for name, scenario in (
+        ("partial-0.05", Scenario("partial")),
+        ("partial-0.01", Scenario("partial", 0.01)),
+        ("noisy-0.01", Scenario(private_share=0.01, noise_logits=1.0)),
     )
 }

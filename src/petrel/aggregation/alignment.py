@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from petrel.aggregation.calibration import MIN_TEACHER_DEVIATION_LOGITS, Calibration
+from petrel.aggregation.calibration import Calibration
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.consensus import multiply_exactly
 from petrel.aggregation.levels import Doubles, Floats, Mask, compute_probabilities, solve_level
@@ -20,19 +20,18 @@ from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE
 GAIN_RANGE = (0.8, 1.25)
 """Limits the effect of faulty sites that have moved the sample's centers."""
 OUTLIER_DEVIATIONS = 3.5
-"""A site whose level or scale is this far from the typical one has no influence on it."""
+"""A site whose level is this far from the typical one has no influence on it."""
 HALF_RANGE_DEVIATIONS = 1.25
 """The length of the shortest range that holds half of a normal sample."""
-LEVEL_SPREAD_FACTOR = 1.25
-"""Half of a gap in the mean probability counts if it is this many deviations of the sites' gaps."""
-CORRELATIONS, MIN_GAP_SHARES = (0.8, 0.95), (0.5, 0)
-"""At least this share of the gap counts, by the sites' correlation with their consensus."""
-MAX_FIRST_LEVEL_LOSS, MAX_LEVEL_LOSS = 0.25, 0.015
-"""In logits. Overconfident sites overstate a first release by more. Very noisy sites also agree on
-their gap, and distillation multiplies whatever counts in every round."""
-ROUNDING_BIAS, ROUNDING_SLOPE = -0.027, 0.9987
-"""The upper levels of 4-bit votes are further apart, so rounding lowers the level by this many
-deviations of its error, and multiplies the scale by this factor."""
+TRIMMED_SHARE = 0.15
+"""The slopes' trimmed mean includes sites that lack a feature of the teacher. Their mode would
+amplify that feature, which sets those sites further apart."""
+MAX_FIRST_LEVEL_LOSS = 0.25
+"""In logits. Overconfident sites overstate a rare finding by more."""
+ROUNDING_BIAS_LOGITS, ROUNDING_SLOPE = -0.0057, 0.9987
+"""4-bit votes round ties down, and their upper levels are further apart."""
+MIN_BIASED_DEVIATION_CODES = 2.4
+"""Scores that deviate by less have a range below `votes.MIN_WIDE_RANGE`, which has no ties."""
 MAX_LABEL_VARIANCE = 0.04
 """In squared logits. Labels that differ from the consensus by more than this lag a real change."""
 CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
@@ -50,8 +49,7 @@ class Aligner:
     mean_probabilities: Doubles
     parent_state: State
     calibration: Calibration
-    rounding_logits: float
-    """The standard deviation of a stored vote's rounding error."""
+    has_4_bits: bool
 
     def fit_map(self, centers: Integers, is_covered: Mask) -> tuple[float, float]:
         """Return the gain and the offset that align the resting `centers` [image], in codes.
@@ -66,13 +64,14 @@ class Aligner:
         pivot = round(importances @ centers / importances.sum())
         positions = (centers - pivot).astype(np.float64)
         level, slope = self._fit_typical_site(positions, importances)
-        slope /= ROUNDING_SLOPE if self.rounding_logits else 1
+        if self.has_4_bits and self.calibration.score_deviation > MIN_BIASED_DEVIATION_CODES:
+            level, slope = level - ROUNDING_BIAS_LOGITS, slope / ROUNDING_SLOPE
         slope = np.clip(slope, *np.divide(GAIN_RANGE, sharpening * CENTERS_PER_LOGIT))
 
-        logits = level + slope * positions - ROUNDING_BIAS * self.rounding_logits
-        logits += self._estimate_level_loss(logits)
-        min_slope = MIN_TEACHER_DEVIATION_LOGITS / max(positions[is_covered].std(), 1)
-        slope = max(sharpening * slope, min(min_slope, GAIN_RANGE[1] / CENTERS_PER_LOGIT))
+        logits = level + slope * positions
+        if not self.parent_state.any():
+            logits += self._estimate_level_loss(logits)
+        slope *= sharpening
         mean_probability = compute_probabilities(logits[is_covered]).mean()
         level = solve_level(slope * positions[is_covered], mean_probability)
 
@@ -98,28 +97,23 @@ class Aligner:
         slopes = (vote_products - consensus_sums * vote_means) / covariances
         spacings = (self.levels[:, MAX_CODE].astype(np.float64) - self.levels[:, 0]) / MAX_CODE
         intercepts = self.levels[:, 0] + spacings * (vote_means - slopes * means)
-        return _compute_moments(intercepts)[0], _compute_moments(spacings * slopes)[0]
+        trimmed_count = int(TRIMMED_SHARE * len(slopes))
+        slopes = np.sort(spacings * slopes)[trimmed_count : len(slopes) - trimmed_count]
+        return _compute_biweight_mean(intercepts), slopes.mean()
 
     def _estimate_level_loss(self, logits: Doubles) -> float:
         """Return how far the consensus `logits` understate the sites' level, in logits.
 
         Votes that scatter around the consensus have a higher mean probability than it has. That
         gap is real if each site knows only a part of the signal, and an artifact if the sites are
-        merely noisy. It counts as far as the sites agree on it, or have not converged.
+        merely noisy. Distillation would multiply the artifact, so only a first release counts it.
         """
         probabilities, has_voted = compute_probabilities(logits), self.votes != NAN_CODE
         expected_sums = multiply_exactly(has_voted, np.ceil(probabilities * PROBABILITY_ONE))
         actual_sums = self.mean_probabilities * has_voted.sum(axis=1) * PROBABILITY_ONE
-        moments = _compute_moments(np.log(actual_sums.clip(min=1) / expected_sums.clip(min=1)))
-        variances = probabilities * (1 - probabilities)
-        gap, spread = np.multiply(moments, probabilities.sum() / variances.sum())
-        if gap < 0:
-            return float(gap)
-        gap -= self.rounding_logits**2 * np.average(1 / 2 - probabilities, weights=variances)
-        agreement = gap**4 / (gap**4 + (LEVEL_SPREAD_FACTOR * spread) ** 4)
-        min_share = np.interp(self.calibration.correlation, CORRELATIONS, MIN_GAP_SHARES)
-        max_loss = MAX_LEVEL_LOSS if self.parent_state.any() else MAX_FIRST_LEVEL_LOSS
-        return float(np.clip(gap * max(agreement, min_share), 0, max_loss))
+        gap = _compute_biweight_mean(np.log(actual_sums.clip(min=1) / expected_sums.clip(min=1)))
+        gap /= np.average(1 - probabilities, weights=probabilities)
+        return min(gap, MAX_FIRST_LEVEL_LOSS)
 
     def _estimate_label_biases(self, logits: Doubles, importances: Doubles) -> Doubles:
         """Return how far above `logits` [image] a site ends up that fits their noisy labels."""
@@ -132,10 +126,8 @@ class Aligner:
         return variance * (1 / 2 - compute_probabilities(logits)) + PUBLICATION_BIAS_LOGITS
 
 
-def _compute_moments(values: Doubles) -> tuple[float, float]:
-    """Return Tukey's biweight mean and a standard deviation. Both start from the shortest range
-    that holds a majority of `values`, so a minority of outliers does not affect them.
-    """
+def _compute_biweight_mean(values: Doubles) -> float:
+    """Start from the shortest range with a majority of `values`, which outliers cannot move."""
     ordered, count = np.sort(values), len(values) // 2
     lengths = ordered[count:] - ordered[: len(values) - count]
     mean = ordered[lengths.argmin()] + lengths.min() / 2
@@ -143,4 +135,4 @@ def _compute_moments(values: Doubles) -> tuple[float, float]:
     for _ in range(6):
         closeness = 1 - np.square((ordered - mean) / (OUTLIER_DEVIATIONS * deviation))
         mean = np.average(ordered, weights=np.square(closeness.clip(min=0)))
-    return mean, deviation
+    return float(mean)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation import weighting
 from petrel.aggregation.alignment import Aligner
-from petrel.aggregation.calibration import Calibration, fit_calibration
+from petrel.aggregation.calibration import CONVERGENCE_DEVIATIONS, Calibration, fit_calibration
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, StandardScores
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
 from petrel.aggregation.inputs import RoundInputs
@@ -34,7 +34,7 @@ from petrel.aggregation.statistics import (
     SiteStatistics,
 )
 from petrel.aggregation.tracking import CalibratedSample
-from petrel.protocol.codes import CODES_PER_LOGIT, Codes
+from petrel.protocol.codes import Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_VOTE_SHARE = 1 / 8
@@ -92,8 +92,11 @@ def analyze_finding(
         factors, is_in_family = weighting.compute_group_weights(
             residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order
         )
-        # Sites that differ less than their rounding errors form a family per rounding phase.
-        is_in_family &= calibrated.scatter > 0
+        if calibrated.scatter <= CONVERGENCE_DEVIATIONS[0]:
+            # An honest group may lack a feature of the teacher. If it had less influence than on a
+            # median of the unrounded votes, distillation would narrow the teacher to that feature.
+            factors = factors.clip(min=calibrated.scatter / max(calibration.deviation, 1))
+            is_in_family[:] = False
         sites["group"][is_in_family] = Group.FAMILY
         categories[is_in_family & (factors < 1 / 2)] = Category.CORRELATED_GROUP
         weights *= factors
@@ -104,7 +107,7 @@ def analyze_finding(
 
     rows, parent_state = np.flatnonzero(priors), sample.parent_state
     site_votes = sample.votes[rows], calibrated.levels[rows], scores.mean_probabilities[rows]
-    aligner = Aligner(*site_votes, parent_state, calibration, calibrated.rounding / CODES_PER_LOGIT)
+    aligner = Aligner(*site_votes, parent_state, calibration, sample.levels is not None)
     aligned = replace(calibrated, sites=sites).fit_window(parent_state, aligner)
     parameters = aligned.choose_steps(parent_state, get_update_precision(version))
     return SiteStatistics(aligned.sites, [parameters]).to_bytes()

@@ -12,13 +12,13 @@ from petrel.aggregation.state import round_centers
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, get_decoding_table
 
-MAX_SHARPENING = 1.6
-CONVERGED_CORRELATION = 0.85
-"""Sharpening ends at this correlation, so it cannot compound while the sites distill."""
+CONVERGENCE_DEVIATIONS = (0.5 * CODES_PER_LOGIT, 0.8 * CODES_PER_LOGIT)
+"""Votes that deviate by less than the first have converged, and by over the second have not."""
+MAX_SHARPENING, UNSHARPENED_CORRELATION = 1.6, 0.85
 MAX_SCALE_RATIO = 2
 """A site keeps its scale within this factor of the median, because it reflects its skill."""
-MIN_TEACHER_DEVIATION_LOGITS = 0.3
-"""Keeps the ranking of sites whose scores span less than a teacher's codes can resolve."""
+MIN_DEVIATION_CODES, STRETCHED_DEVIATION_CODES = 1, 4
+"""Scores that deviate by less than the first get the second, so that codes keep their ranking."""
 MAX_IMPORTANCE = 1024
 NEAR_DEVIATIONS, NEAR_VOTE_SHARE = 5 / 8, 0.52
 """Typically, this share of an image's votes is within that many deviations of their median."""
@@ -33,14 +33,22 @@ class Calibration:
     offsets: Doubles
     deviation: float
     """The median site's distance from its regression line on the consensus, in calibrated codes."""
+    score_deviation: float
+    """The standard deviation of the median site's logits, in uncalibrated codes."""
     consensus: Doubles
     importances: Doubles
     """[image]: integers, proportional to p (1 - p) at the typical site's probability p."""
-    correlation: float
-    """The median site's correlation with the consensus."""
     sharpening: float
     """The factor in `gains` that undoes the shrinkage from combining."""
     needs_alignment: bool
+
+
+def interpolate_by_convergence(deviation: float, converged: float, unconverged: float) -> float:
+    """`deviation` is the typical distance of a vote from the consensus, in codes.
+
+    Converged sites mostly repeat the teacher, so whatever amplifies their votes compounds.
+    """
+    return float(np.interp(deviation, CONVERGENCE_DEVIATIONS, (converged, unconverged)))
 
 
 def compute_quantile(values: Doubles, weights: NDArray[np.integer], share: float = 0.5) -> float:
@@ -56,26 +64,35 @@ def fit_calibration(
     """The targets are medians with `weights`. If not `is_enabled`, every logit keeps its value.
 
     The level is measured where logits matter most. Combining votes cancels their independent
-    errors, which shrinks the scale by the typical correlation; sharpening undoes most of that.
+    errors, which shrinks the scale by the typical correlation; sharpening undoes most of that,
+    until the sites converge.
     """
     scale = compute_quantile(fit.scales, weights)
     typical_logits = compute_quantile(fit.intercepts, weights) + scale * fit.consensus
     importances = _compute_importances(typical_logits)
-    gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
     correlation = max(compute_quantile(fit.correlations, weights), 1 / 8)
-    sharpening = min(max(CONVERGED_CORRELATION / correlation, 1), MAX_SHARPENING)
+    deviations = CODES_PER_LOGIT * fit.scales * fit.deviation
+    scatters = deviations * np.sqrt(np.maximum(1 - fit.correlations**2, 0))
+    sharpening = min(max(UNSHARPENED_CORRELATION / correlation, 1), MAX_SHARPENING)
+    sharpening = interpolate_by_convergence(compute_quantile(scatters, weights), 1, sharpening)
+    score_deviation = compute_quantile(deviations, weights)
+    if is_stretched := score_deviation < MIN_DEVIATION_CODES:
+        sharpening = STRETCHED_DEVIATION_CODES / score_deviation / correlation
+    gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
     if is_enabled:
         levels = fit.intercepts + fit.slopes * (importances @ fit.consensus / importances.sum())
-        min_scale = MIN_TEACHER_DEVIATION_LOGITS / fit.deviation / correlation
-        ratios = (fit.scales / scale).clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO)
-        gains = max(sharpening * scale, min_scale) * ratios / fit.scales
+        ratios = fit.scales / scale
+        gains = sharpening * ratios.clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO) / ratios
         offsets = compute_quantile(levels, weights) - gains * levels
-    gains, offsets = gains * CODES_PER_LOGIT, (offsets - MIN_LOGIT) * CODES_PER_LOGIT
-    unexplained = np.sqrt(np.maximum(1 - fit.correlations**2, 0))
-    deviations = gains * fit.scales * fit.deviation * unexplained
-    deviation = compute_quantile(deviations, weights)
     return Calibration(
-        gains, offsets, deviation, fit.consensus, importances, correlation, sharpening, is_enabled
+        gains * CODES_PER_LOGIT,
+        (offsets - MIN_LOGIT) * CODES_PER_LOGIT,
+        compute_quantile(gains * scatters, weights),
+        score_deviation,
+        fit.consensus,
+        importances,
+        sharpening,
+        needs_alignment=is_enabled and not is_stretched,
     )
 
 

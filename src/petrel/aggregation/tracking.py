@@ -15,7 +15,11 @@ from numpy.typing import NDArray
 
 from petrel.aggregation import windows
 from petrel.aggregation.alignment import Aligner
-from petrel.aggregation.calibration import Calibration, estimate_deviation
+from petrel.aggregation.calibration import (
+    Calibration,
+    estimate_deviation,
+    interpolate_by_convergence,
+)
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Floats, Mask, build_tables
@@ -33,11 +37,10 @@ MIN_WIDTH = 3
 FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
 """The share of the window below the center, by the likely share of faulty votes. Faulty votes at
 the upper bound outweigh all others once their share exceeds it."""
-CONVERGENCE_DEVIATIONS = (0.5 * CODES_PER_LOGIT, 0.8 * CODES_PER_LOGIT)
-"""Votes that deviate by less than the first have converged, and by over the second have not."""
 MAX_FAULTY_DISTANCE = 0.7
 """How far faulty sites can move the consensus, in deviations."""
-MIN_GAIN = 1 / 16
+MIN_GAINS = (0.2, 0.15)
+"""With and without convergence. They keep a teacher learning whose scale is near its noise."""
 BASE_GAINS = (0.4, 0.25)
 """With and without convergence. The second keeps an attack on few images small in the one round
 before the collusion scan limits it."""
@@ -45,7 +48,8 @@ MAX_NOISE_CODES, MAX_NOISE_PER_SCATTER = 2, 0.55
 """Converged sites get a higher gain, as far as a step's noise stays below both. The first keeps
 the patch small, and the second keeps the teacher more precise than the sites."""
 MAX_NOISE_PER_SCALE, MAX_OUTLIER_NOISE_PER_SCALE = 0.09, 0.15
-"""The most noise of a step, over the standard deviation of the finding's centers."""
+"""The noise that a gain of 1 may add, over the standard deviation of the finding's centers. Noise
+accumulates with the square root of an ordinary gain; an outlier's gain lasts only a few rounds."""
 STRIDE_PER_NOISE = 2.5
 """Labels with little noise are published more finely, so that small changes reach the sites."""
 MIN_COVERAGE = 0.75
@@ -63,10 +67,10 @@ def choose_window(
     both sides to reach votes that have moved by `move` codes.
     """
     max_width = 2 * inputs.settings.clip_radius_logits * CODES_PER_LOGIT
-    factor = float(np.interp(deviation, CONVERGENCE_DEVIATIONS, WIDTHS_PER_DEVIATION))
+    factor = interpolate_by_convergence(deviation, *WIDTHS_PER_DEVIATION)
     width = max(min(factor * deviation, max_width), MIN_WIDTH)
-    lower_share = np.interp(inputs.group_sizes[0] / voter_count, FAULTY_SHARES, LOWER_SHARES)
-    lower_share = np.interp(deviation, CONVERGENCE_DEVIATIONS, (1 / 2, lower_share))
+    lower_share = float(np.interp(inputs.group_sizes[0] / voter_count, FAULTY_SHARES, LOWER_SHARES))
+    lower_share = interpolate_by_convergence(deviation, 1 / 2, lower_share)
     full_width = min(factor * sqrt(deviation**2 + 2 * move**2), max_width)
     margin = max(full_width - width, 0) / 2
     return Window(round(width * lower_share + margin), round(width * (1 - lower_share) + margin))
@@ -87,10 +91,8 @@ class CalibratedSample:
     """[image]: has enough votes that faulty sites do not control its center."""
     deviation: float
     """The typical distance of a vote from its center, in codes."""
-    rounding: float
-    """The standard deviation of a vote's rounding error, in codes."""
     scatter: float
-    """The deviation of the votes without that error."""
+    """The deviation of the votes without their rounding error."""
 
     @classmethod
     def from_votes(
@@ -115,9 +117,7 @@ class CalibratedSample:
         lowest, highest = np.quantile(centers[is_covered] / (1 << CENTER_BITS), RANGE_QUANTILES)
         rounding = has_4_bits * (highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12)
         scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
-        return cls(
-            inputs, sites, votes, levels, window, centers, is_covered, deviation, rounding, scatter
-        )
+        return cls(inputs, sites, votes, levels, window, centers, is_covered, deviation, scatter)
 
     @cached_property
     def tile(self) -> Tile:
@@ -158,13 +158,13 @@ class CalibratedSample:
         divisor = np.median(divisors[self.is_covered])
         noise = full_step * SIGMA * MAX_WEIGHT * self.window.width / divisor
 
-        max_noise = np.interp(scatter, CONVERGENCE_DEVIATIONS, (MAX_NOISE_CODES, 0))
-        base_gain = np.interp(scatter, CONVERGENCE_DEVIATIONS, BASE_GAINS)
+        max_noise = interpolate_by_convergence(scatter, MAX_NOISE_CODES, 0)
+        base_gain = interpolate_by_convergence(scatter, *BASE_GAINS)
         gain = max(min(max_noise, MAX_NOISE_PER_SCATTER * scatter) / noise / precision, base_gain)
         scale = self.centers[self.is_covered].std() / (1 << CENTER_BITS)
-        gain = min(gain, MAX_NOISE_PER_SCALE * scale / noise)
+        gain = min(gain, (MAX_NOISE_PER_SCALE * scale / noise) ** 2)
         move_gain = move**2 / (move**2 + (MAX_FAULTY_DISTANCE * scatter) ** 2 + noise**2)
-        gain = max(gain, move_gain, MIN_GAIN)
+        gain = max(gain, move_gain, interpolate_by_convergence(scatter, *MIN_GAINS))
         step, outlier_step = (
             round(windows.UNIT_STEP * full_step * min(value, 1))
             for value in (gain, max(gain, MAX_OUTLIER_NOISE_PER_SCALE * scale / noise))
