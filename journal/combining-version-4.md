@@ -1,5 +1,7 @@
 # Version 4 of the combining rule
 
+This page ends at commit b810450. [Later changes](lock-in.md) replaced its lift of the level and closed most of its gap with partial features.
+
 Figures are development measurements with 200 sites, on seeds 0 to 3 and without the collusion scan, unless they say otherwise. [The accuracy page](../docs/accuracy.md) has those on held-out seeds. *Level* is the mean label over the prevalence, *scale* is the deviation of the logits over the true one, and e is the private labels' share of a site's loss. Open-loop gaps are `AUROC / average precision` below the oracle, in thousandths, as a mean over six populations of 600 sites; differences below 1 / 3 are noise.
 
 ## The problem
