@@ -63,7 +63,8 @@ def lower_noise_for_one_round(network):
 
 
 def close_rounds_early(network):
-    for _ in range(8):
+    """The first releases, which every restore charges again, cost as much as 18 updates."""
+    for _ in range(24):
         network.publish_round()
 
 

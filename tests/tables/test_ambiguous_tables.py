@@ -150,7 +150,7 @@ def test_random_ids_are_images(read):
         "name\nst-marys\nriverside\nlakeside\nNur für den internen Gebrauch\n",
         "name\nSt Mary\nMercy General\nCharité\nStand: März\n",
         "name\nSt Mary\nMercy General\nCharité\nListe vom 3.3.\nGeprüft 2026\n",
-        "name,city\nSt Mary,Leeds\nMercy General,\nCharité,Berlin\n* pending contract,\n",
+        "name,city\nSt Mary,Leeds\nMercy General,\nCharité,Berlin\nContracts: pending,\n",
         "name\nNorth\nSouth\nExported on 3 March\n",
     ],
 )
