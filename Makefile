@@ -1,7 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/installed
-PYTEST := $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfile
+# The extra process uses the time in which tests wait for their clusters.
+PYTEST := $(BIN)/pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
 # Excluded from `make test`, which must take under 10 minutes on 2 cores.
 SLOW_TESTS := \
 	tests/admin/test_backup.py \
@@ -16,6 +17,7 @@ SLOW_TESTS := \
 	tests/admin/test_proxy_set_update.py \
 	tests/agent/test_agents.py \
 	tests/agent/test_example.py \
+	tests/aggregation/test_tracking.py \
 	tests/client/test_site_installation.py \
 	tests/dashboard \
 	tests/history/test_pages.py \
