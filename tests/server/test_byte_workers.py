@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import subprocess
 from contextlib import ExitStack
 
 import numpy as np
@@ -9,6 +10,7 @@ import psutil
 import pytest
 
 from petrel.protocol.upload_body import CODES_MEDIA_TYPE, build_codes_body
+from petrel.simulation import local_cluster
 from petrel.simulation.local_cluster import LocalCluster
 from tests.server.byte_workers import find_serving_worker, list_byte_workers, set_core_count
 from tests.server.raw_http import RawConnection, format_digest
@@ -18,6 +20,21 @@ BODY = build_codes_body(
     np.random.default_rng(0).integers(0, 255, (FINDING_COUNT, IMAGE_COUNT), np.uint8)
 )
 SITE_NUMBERS = itertools.count()
+NODE_WITHOUT_SCRUBBING = """
+import asyncio, sys
+from pathlib import Path
+from petrel.server import node
+from petrel.server.blobs.reconciler import BlobReconciler
+
+BlobReconciler.scrub_blobs = lambda self: asyncio.Event().wait()
+node.run_node(Path(sys.argv[1]), Path(sys.argv[1], "data"))
+"""
+
+
+def start_node_without_scrubbing(node_path, log, python):
+    """The periodic scrub reads every blob, which would count among a node's transferred bytes."""
+    command = [python, "-c", NODE_WITHOUT_SCRUBBING, node_path]
+    return subprocess.Popen(command, stdout=log, stderr=log)
 
 
 @pytest.fixture(scope="module")
@@ -26,7 +43,10 @@ def cluster(tmp_path_factory):
     path, settings = tmp_path_factory.mktemp("bytes") / "cluster", {"round.window_seconds": 3600}
     cluster = LocalCluster(path, 2, IMAGE_COUNT, FINDING_COUNT, settings)
     set_core_count(cluster, WORKER_COUNT)
-    with cluster:
+    with ExitStack() as stack:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(local_cluster, "start_node_process", start_node_without_scrubbing)
+            stack.enter_context(cluster)
         cluster.add_sites(["idle"])
         yield cluster
 
