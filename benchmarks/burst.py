@@ -1,7 +1,8 @@
 """Time bursts of uploads on a local cluster, and split their CPU time by kind of process.
 
 Unlike round.py, it publishes nothing, and its sites share one body and send the SDK's requests
-from plain threads. So a few cores can saturate nodes that have many.
+from plain threads. So a few cores can saturate nodes that have many. With --spread-seconds, the
+CPU time is that of evenly spaced uploads, and of the caching that follows the last one.
 """
 
 import base64
@@ -25,7 +26,7 @@ from types import SimpleNamespace
 import click
 import numpy as np
 from load_suite.resources import list_node_processes, measure_worker_memory
-from round import POSITIVE, PinnedCluster, parse_cores
+from round import POSITIVE, SECONDS, PinnedCluster, parse_cores
 
 from petrel.client.upload_transfer import INITIAL_CHUNK_BYTES
 from petrel.protocol.upload_body import VOTES_MEDIA_TYPE, build_votes_body
@@ -38,6 +39,7 @@ SETTINGS = {
     "aggregation.enable_screening": False,
 }
 START_DELAY_SECONDS = 0.5
+CACHING_SECONDS = 6
 
 
 @cache
@@ -50,9 +52,10 @@ def build_body(body_format: str) -> tuple[memoryview, str]:
     return memoryview(body), f"sha-256=:{base64.b64encode(hashlib.sha256(body).digest()).decode()}:"
 
 
-def upload_body(body_format: str, context: ssl.SSLContext, site: tuple[int, str]) -> float:
+def upload_body(body_format: str, context: ssl.SSLContext, site: tuple[int, str, float]) -> float:
     """Return the time of the receipt. A refusal ends the benchmark."""
-    (port, token), (body, digest) = site, build_body(body_format)
+    (port, token, start_time), (body, digest) = site, build_body(body_format)
+    time.sleep(max(0, start_time - time.time()))
     connection = http.client.HTTPSConnection("127.0.0.1", port, context=context)
 
     def send_request(method: str, path: str, headers: dict, content=None) -> dict:
@@ -81,9 +84,8 @@ def upload_body(body_format: str, context: ssl.SSLContext, site: tuple[int, str]
     return time.time()
 
 
-def upload_bodies(body_format: str, authority: str, start_time: float, sites: list) -> list[float]:
+def upload_bodies(body_format: str, authority: str, sites: list) -> list[float]:
     upload = partial(upload_body, body_format, ssl.create_default_context(cadata=authority))
-    time.sleep(max(0, start_time - time.time()))
     with ThreadPoolExecutor(len(sites)) as executor:
         return list(executor.map(upload, sites))
 
@@ -98,16 +100,22 @@ def measure_cpu_seconds(nodes: list[list]) -> Counter:
 
 def time_burst(cluster: PinnedCluster, pool, options: SimpleNamespace, burst_index: int) -> dict:
     names = [f"site-{burst_index}-{index}" for index in range(options.sites)]
-    sites = [
-        (cluster.addresses[index % options.nodes].public_port, credentials.token)
-        for index, credentials in enumerate(cluster.add_sites(names))
-    ]
+    tokens = [credentials.token for credentials in cluster.add_sites(names)]
     nodes = [list_node_processes(cluster.get_process_id(i)) for i in range(options.nodes)]
     start_time, initial_seconds = time.time() + START_DELAY_SECONDS, measure_cpu_seconds(nodes)
+    sites = [
+        (
+            cluster.addresses[index % options.nodes].public_port,
+            token,
+            start_time + options.spread_seconds * index / options.sites,
+        )
+        for index, token in enumerate(tokens)
+    ]
     authority = cluster.admin_credentials.ca_certificate
     groups = [sites[index :: options.processes] for index in range(options.processes)]
-    results = pool.map(partial(upload_bodies, options.body, authority, start_time), groups, 1)
+    results = pool.map(partial(upload_bodies, options.body, authority), groups, 1)
     receipt_seconds = [received_at - start_time for group in results for received_at in group]
+    time.sleep(CACHING_SECONDS if options.spread_seconds else 0)
     cpu_seconds = measure_cpu_seconds(nodes) - initial_seconds
     worker_bytes = measure_worker_memory(nodes[0])
     memory_bytes = sum(worker_bytes.get(each.pid) or each.memory_info().rss for each in nodes[0])
@@ -124,6 +132,7 @@ def time_burst(cluster: PinnedCluster, pool, options: SimpleNamespace, burst_ind
 @click.option("--nodes", default=3, type=POSITIVE)
 @click.option("--sites", default=600, type=POSITIVE)
 @click.option("--bursts", default=1, type=POSITIVE)
+@click.option("--spread-seconds", default=0.0, type=SECONDS, help="Spread the arrivals.")
 @click.option("--body", default="votes", type=click.Choice(["votes", "float16"]))
 @click.option("--node-cores", callback=parse_cores, help="Such as 0-5. Each node gets a part.")
 @click.option("--processes", default=8, type=POSITIVE, help="For sites, on the other cores.")
