@@ -131,6 +131,7 @@ def time_burst(cluster: PinnedCluster, pool, options: SimpleNamespace, burst_ind
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--nodes", default=3, type=POSITIVE)
 @click.option("--sites", default=600, type=POSITIVE)
+@click.option("--idle-sites", default=1, type=POSITIVE, help="They keep the round open.")
 @click.option("--bursts", default=1, type=POSITIVE)
 @click.option("--spread-seconds", default=0.0, type=SECONDS, help="Spread the arrivals.")
 @click.option("--body", default="votes", type=click.Choice(["votes", "float16"]))
@@ -150,7 +151,7 @@ def main(**values) -> None:
         cluster = PinnedCluster(path, options.nodes, *SHAPE, SETTINGS, python=options.python)
         cluster.cores = tuple(sorted(options.node_cores or ()))
         with cluster:
-            cluster.add_sites(["idle"])  # It keeps the round open.
+            cluster.add_sites([f"idle-{index}" for index in range(options.idle_sites)])
             for burst_index in range(options.bursts):
                 click.echo(json.dumps(time_burst(cluster, pool, options, burst_index)))
 
