@@ -1,12 +1,16 @@
-"""Scrubbing on a node that reaches no peer, with a real blob store."""
+"""Scanning and scrubbing on a node that reaches no peer, with a real blob store."""
+
+from types import SimpleNamespace
 
 import pytest
 from structlog.testing import capture_logs
 
 from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
+from petrel.metadata.publication import ROUNDS_PER_ARCHIVE_PAGE, get_page_index
 from petrel.placement.membership import create_first_membership
-from petrel.server.blobs.archive import Archive
+from petrel.server.blobs import reconciler
+from petrel.server.blobs.archive import CACHED_PAGE_COUNT, Archive
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.epoch import StorageEpoch
@@ -60,3 +64,61 @@ async def test_unrecoverable_blob_does_not_stop_the_scrub_of_the_others(node, tm
     node.blob_store.write_blob("statistics", 1, b"content")
     await node.reconciler.reconcile_blobs()
     assert node.reconciler.repair_backlog == 1
+
+
+async def test_scans_decode_only_changed_pages_and_still_apply_the_retention(node, monkeypatch):
+    read_rounds, sha256 = [], "0" * 64
+
+    async def read_page(archive, pointer):
+        read_rounds.append(number := pointer.last_round)
+        manifest = SimpleNamespace(
+            version=number,
+            round=number,
+            codes_sha256=sha256,
+            patch_sha256=None,
+            provisional_sha256=None,
+        )
+        archived = SimpleNamespace(round=SimpleNamespace(number=number), receipts_sha256=sha256)
+        version = SimpleNamespace(manifest=manifest, has_codes=True)
+        return records.ArchivePage(records.FORMAT_VERSION, [archived], [], [version])
+
+    async def put_record(*arguments):
+        await node.store.run_transaction(Transaction.put, *arguments)
+
+    async def put_pointer(number):
+        pointer = records.ArchivePointer(number, number, sha256)
+        await put_record(records.ARCHIVE, get_page_index(number), pointer)
+
+    async def list_round_numbers(kind):
+        names = await node.reconciler.list_referenced_blobs(await node.store.read_snapshot())
+        return sorted(name.round_number for name in names if name.kind == kind)
+
+    monkeypatch.setattr(Archive, "read_page", read_page)
+    numbers = [1 + index * ROUNDS_PER_ARCHIVE_PAGE for index in range(2 * CACHED_PAGE_COUNT)]
+    for number in numbers:
+        await put_pointer(number)
+    assert await list_round_numbers("codes") == numbers
+    await put_pointer(numbers[-1] + 1)
+    await put_record(records.FIRST_KEPT_VERSION, "", numbers[2])
+    assert await list_round_numbers("codes") == [*numbers[2:-1], numbers[-1] + 1]
+    assert await list_round_numbers("receipts") == [*numbers[:-1], numbers[-1] + 1]
+    assert read_rounds == [*numbers, numbers[-1] + 1]
+
+
+@pytest.mark.parametrize(("seconds_per_blob", "expected_seconds"), [(1, 60), (100, 200)])
+async def test_periodic_scan_finds_a_deleted_blob(
+    node, monkeypatch, seconds_per_blob, expected_seconds
+):
+    async def scan_at(now):
+        monkeypatch.setattr(reconciler, "time", SimpleNamespace(monotonic=lambda: now))
+        await node.reconciler.reconcile_blobs()
+        return node.reconciler.repair_backlog
+
+    monkeypatch.setattr(reconciler, "SCAN_INTERVAL_SECONDS_PER_BLOB", seconds_per_blob)
+    names = [node.blob_store.write_blob("statistics", number, b"content") for number in (1, 2)]
+    for name in names:
+        await node.add_reference(name)
+    assert await scan_at(0) == 0
+    node.blob_store.delete_blob(names[0])
+    assert await scan_at(expected_seconds - 1) == 0
+    assert await scan_at(expected_seconds) == 1

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from contextlib import suppress
+from typing import NamedTuple
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
@@ -12,9 +13,10 @@ from petrel.metadata.publication import (
     get_first_kept_version,
     get_latest_teacher,
     get_latest_version,
+    get_page_index,
     list_versions,
 )
-from petrel.metadata.records import Version
+from petrel.metadata.records import ArchivePointer, Version
 from petrel.protocol.errors import ApiError
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
 from petrel.server.blobs.key_index import get_run_name
@@ -25,7 +27,9 @@ from petrel.server.epoch import StorageEpoch
 from petrel.server.proxy_sets import list_proxy_set_blobs
 from petrel.storage.blob_store import BlobName
 
-RECONCILE_INTERVAL_SECONDS = 60
+MIN_SCAN_INTERVAL_SECONDS = 60
+# A scan lists every blob, so a fixed interval would cost more CPU time as the history grows.
+SCAN_INTERVAL_SECONDS_PER_BLOB = 0.02
 # A year of hourly versions, 40 GB, takes about six hours.
 SCRUB_BYTES_PER_SECOND = 2 * 2**20
 MIN_SCRUB_PAUSE_SECONDS = 0.05
@@ -37,6 +41,14 @@ def get_history_name(file: HistoryFile) -> BlobName:
 
 def list_version_blobs(version: Version) -> list[BlobName]:
     return list(filter(None, [*list_stored_blobs(version), get_state_name(version)]))
+
+
+class PageBlobs(NamedTuple):
+    """The blobs that one archive page refers to."""
+
+    pointer: ArchivePointer
+    receipts: list[BlobName]
+    by_version: dict[int, list[BlobName]]
 
 
 class BlobReconciler:
@@ -55,6 +67,9 @@ class BlobReconciler:
         self._corrupt: set[BlobName] = set()
         """Blobs that a scrub could neither verify nor replace."""
         self._reconciled_state: object = None
+        self._next_scan_at = 0.0
+        self._page_blobs: dict[int, PageBlobs] = {}
+        """By page index. Without it, each scan would decode the whole archive."""
 
     @property
     def has_repairs(self) -> bool:
@@ -79,9 +94,9 @@ class BlobReconciler:
             get_first_kept_version(snapshot),
             get_latest_version(snapshot),
             self._epoch.value,
-            time.monotonic() // RECONCILE_INTERVAL_SECONDS,
         )
-        if state == self._reconciled_state and not self._corrupt:
+        is_scan_due = time.monotonic() >= self._next_scan_at
+        if state == self._reconciled_state and not is_scan_due and not self.has_repairs:
             return
         snapshot = await self._store.read_snapshot()
         pointers = list_pointers(snapshot)
@@ -106,6 +121,9 @@ class BlobReconciler:
                 self.repair_backlog -= 1
         if self.repair_backlog == 0:
             self._reconciled_state = state
+            self._next_scan_at = time.monotonic() + max(
+                MIN_SCAN_INTERVAL_SECONDS, SCAN_INTERVAL_SECONDS_PER_BLOB * len(self._referenced)
+            )
 
     async def ensure_referenced_blobs(self, snapshot: Snapshot) -> None:
         """Return once each has a verified local copy. Raises ApiError."""
@@ -143,11 +161,24 @@ class BlobReconciler:
             if version.manifest.version >= first_kept_version:
                 names += list_version_blobs(version)
         for pointer in list_pointers(snapshot):
-            page = await self._archive.read_page(pointer)
-            names += [get_page_name(pointer), *map(get_receipts_name, page.rounds)]
-            for version in page.versions:
-                if version.manifest.version >= first_kept_version:
-                    names += list_stored_blobs(version)
+            page = await self._read_page_blobs(pointer)
+            names += [get_page_name(pointer), *page.receipts]
+            for number, version_names in page.by_version.items():
+                if number >= first_kept_version:
+                    names += version_names
         if lost_names := snapshot.get_all(records.LOST_FILES):
             names = [name for name in names if str(name) not in lost_names]
         return sorted(names, key=lambda name: -name.round_number)
+
+    async def _read_page_blobs(self, pointer: ArchivePointer) -> PageBlobs:
+        if self._blobs.is_lost(get_page_name(pointer)):
+            return PageBlobs(pointer, [], {})
+        index = get_page_index(pointer.last_round)
+        if (cached := self._page_blobs.get(index)) is None or cached.pointer != pointer:
+            page = await self._archive.read_page(pointer)
+            cached = self._page_blobs[index] = PageBlobs(
+                pointer,
+                [get_receipts_name(archived) for archived in page.rounds],
+                {version.manifest.version: list_stored_blobs(version) for version in page.versions},
+            )
+        return cached
