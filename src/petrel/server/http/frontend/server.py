@@ -93,12 +93,21 @@ class Frontend:
     async def send_range(
         self, request_id: int, head: Response, file: FileRange, idle_timeout_seconds: float
     ) -> None:
-        """The node supplies each block once, however many clients download it."""
+        """The node supplies each block once, however many clients download it.
+
+        It reads the next block while this process sends the current one.
+        """
 
         async def load_block(block_index: int) -> bytes:
             return await self._node.read_file_block(file.key, block_index)
 
-        read_block = partial(self._file_blocks.read_block, file.key, FILE_BLOCK_BYTES, load_block)
+        read_cached = partial(self._file_blocks.read_block, file.key, FILE_BLOCK_BYTES, load_block)
+
+        async def read_block(offset: int) -> memoryview:
+            if offset % FILE_BLOCK_BYTES == 0 and offset + FILE_BLOCK_BYTES < file.stop:
+                spawn_task(read_cached(offset + FILE_BLOCK_BYTES))
+            return await read_cached(offset)
+
         await self._get_request(request_id).stream_range(
             head, file, read_block, idle_timeout_seconds
         )
