@@ -1,14 +1,13 @@
 """Run `benchmarks/round.py`, and print each kind of process's CPU time and memory for each round.
 
-    PYTHONPATH=benchmarks python journal/experiments/cost_per_round.py local --sites 100 \
-        --images 20000 --sdk --distilling --rounds 200
+    PYTHONPATH=benchmarks python journal/experiments/cost_per_round.py local --sites 40 \
+        --images 10000 --body votes --download patch --distilling --rounds 600 --processes 1
 
 journal/cost-per-round.md has the results. The load generator does the same work in every round,
 so its CPU time shows the changes of the machine's speed.
 """
 
 import json
-import os
 import sys
 import time
 from collections import Counter
@@ -20,8 +19,9 @@ from load_suite.resources import ProcessMonitor, list_node_processes
 
 
 class ProcessKindMonitor(ProcessMonitor):
-    previous_cpu_seconds = Counter()
-    previous_time = time.monotonic()
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self.previous_cpu_seconds, self.previous_time = Counter(), time.monotonic()
 
     def finish_measurement(self):
         usage = super().finish_measurement()
@@ -48,6 +48,6 @@ class ProcessKindMonitor(ProcessMonitor):
 
 
 if __name__ == "__main__":
-    worker.PREPARATION_SECONDS = float(os.environ.get("PREPARATION_SECONDS", 1))
+    worker.PREPARATION_SECONDS = 0.2
     round_benchmark.ProcessMonitor = ProcessKindMonitor
     round_benchmark.main()
