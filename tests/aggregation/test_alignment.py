@@ -53,6 +53,17 @@ def test_provisional_finding_whose_sites_agree_keeps_their_level_and_scale():
     assert measure_biases(0.3, enrolled_count=600) == pytest.approx((0, 0), abs=0.008)
 
 
+def test_faulty_sites_hardly_change_the_scale_while_many_honest_sites_are_absent():
+    settings, rng = {"enable_audit": False}, np.random.default_rng(1)
+    aggregator = Aggregator(200, IMAGE_COUNT, 1, settings=settings, secret=SECRET)
+    logits = rng.normal(CONSENSUS, 0.3, (SITE_COUNT, IMAGE_COUNT))
+    logits[:30] = 3 * (logits[:30] + 4) - 4
+
+    labels = aggregator.combine_round(dict(enumerate(expit(logits)[..., None])))
+
+    assert np.polyfit(CONSENSUS, logit(labels[:, 0].astype(float)), 1)[0] < 1.03
+
+
 def test_level_is_biased_without_the_alignment(monkeypatch):
     monkeypatch.setattr("petrel.aggregation.alignment.Aligner.fit_map", lambda *_: (1, 0))
     assert measure_biases(0.3, faulty_offset=-1)[0] < -0.012

@@ -418,6 +418,17 @@ def test_scores_between_0_500_and_0_504_keep_their_ranking(narrow_count):
     assert spearmanr(labels[:, 0], signal).statistic > 0.85
 
 
+@pytest.mark.parametrize("deviation", [0.01, 0.08, 0.12])
+def test_fixed_sites_with_narrow_scores_keep_their_ranking_over_the_rounds(deviation):
+    signal, logits = generate_logits(100, 2000)
+    uploads = dict(enumerate(expit(logits / 1.5 * deviation - 2)[..., None]))
+    aggregator = Aggregator(100, 2000, 1, settings={"enable_audit": False}, secret=SECRET)
+
+    *_, labels = (aggregator.combine_round(uploads) for _ in range(20))
+
+    assert np.corrcoef(logit(labels[:, 0].astype(float)), signal)[0, 1] > 0.97
+
+
 def test_calibration_gives_the_sites_one_level_and_limits_their_scales():
     _, logits = generate_logits(100, 2000)
     logits[0], logits[1] = logits[0] / 8, 3 * logits[1] + 4

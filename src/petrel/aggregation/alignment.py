@@ -23,9 +23,6 @@ OUTLIER_DEVIATIONS = 3.5
 """A site whose level is this far from the typical one has no influence on it."""
 HALF_RANGE_DEVIATIONS = 1.25
 """The length of the shortest range that holds half of a normal sample."""
-TRIMMED_SHARE = 0.15
-"""The slopes' trimmed mean includes sites that lack a feature of the teacher. Their mode would
-amplify that feature, which sets those sites further apart."""
 MAX_FIRST_LEVEL_LOSS = 0.25
 """In logits. Overconfident sites overstate a rare finding by more."""
 ROUNDING_BIAS_LOGITS, ROUNDING_SLOPE = -0.0057, 0.9987
@@ -50,6 +47,7 @@ class Aligner:
     parent_state: State
     calibration: Calibration
     has_4_bits: bool
+    fault_budget: int
 
     def fit_map(self, centers: Integers, is_covered: Mask) -> tuple[float, float]:
         """Return the gain and the offset that align the resting `centers` [image], in codes.
@@ -85,7 +83,8 @@ class Aligner:
         """Regress each site's logits on `positions`; return the typical intercept and slope.
 
         The consensus is the instrument, so that a few centers that faulty sites have moved far
-        have no leverage on the slope.
+        have no leverage on the slope. The slopes get a trimmed mean: their mode would amplify a
+        feature that some sites lack, which sets those sites further apart.
         """
         has_voted = self.votes != NAN_CODE
         weights = np.stack([importances, importances * self.calibration.consensus], axis=1)
@@ -97,7 +96,7 @@ class Aligner:
         slopes = (vote_products - consensus_sums * vote_means) / covariances
         spacings = (self.levels[:, MAX_CODE].astype(np.float64) - self.levels[:, 0]) / MAX_CODE
         intercepts = self.levels[:, 0] + spacings * (vote_means - slopes * means)
-        trimmed_count = int(TRIMMED_SHARE * len(slopes))
+        trimmed_count = min(self.fault_budget, (len(slopes) - 1) // 2)
         slopes = np.sort(spacings * slopes)[trimmed_count : len(slopes) - trimmed_count]
         return _compute_biweight_mean(intercepts), slopes.mean()
 

@@ -107,7 +107,8 @@ def analyze_finding(
 
     rows, parent_state = np.flatnonzero(priors), sample.parent_state
     site_votes = sample.votes[rows], calibrated.levels[rows], scores.mean_probabilities[rows]
-    aligner = Aligner(*site_votes, parent_state, calibration, sample.levels is not None)
+    has_4_bits = sample.levels is not None
+    aligner = Aligner(*site_votes, parent_state, calibration, has_4_bits, inputs.fault_budgets[0])
     aligned = replace(calibrated, sites=sites).fit_window(parent_state, aligner)
     parameters = aligned.choose_steps(parent_state, get_update_precision(version))
     return SiteStatistics(aligned.sites, [parameters]).to_bytes()
@@ -207,7 +208,7 @@ def _calibrate_sites(
     if not (priors * scores.vote_shares).any():
         return None
     is_enabled = inputs.settings.enable_calibration
-    calibration = fit_calibration(fit, priors, is_enabled)
+    calibration = fit_calibration(fit, priors, sample.parent_state, is_enabled)
     if not is_enabled or np.count_nonzero(priors) >= inputs.trusted_vote_counts[0]:
         return calibration
     return shrink_calibration(

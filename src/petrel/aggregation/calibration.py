@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.consensus import ConsensusFit
 from petrel.aggregation.levels import Doubles, compute_probabilities
-from petrel.aggregation.state import round_centers
+from petrel.aggregation.state import CENTER_BITS, State, get_centers, round_centers
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, get_decoding_table
 
@@ -17,8 +17,9 @@ CONVERGENCE_DEVIATIONS = (0.5 * CODES_PER_LOGIT, 0.8 * CODES_PER_LOGIT)
 MAX_SHARPENING, UNSHARPENED_CORRELATION = 1.6, 0.85
 MAX_SCALE_RATIO = 2
 """A site keeps its scale within this factor of the median, because it reflects its skill."""
-MIN_DEVIATION_CODES, STRETCHED_DEVIATION_CODES = 1, 4
-"""Scores that deviate by less than the first get the second, so that codes keep their ranking."""
+MIN_DEVIATION_CODES = 4
+"""Narrower scores are stretched, so that codes keep their ranking. Sites that have over half of
+the parent's deviation may be distilling, and a stretch would compound."""
 MAX_IMPORTANCE = 1024
 NEAR_DEVIATIONS, NEAR_VOTE_SHARE = 5 / 8, 0.52
 """Typically, this share of an image's votes is within that many deviations of their median."""
@@ -59,7 +60,7 @@ def compute_quantile(values: Doubles, weights: NDArray[np.integer], share: float
 
 
 def fit_calibration(
-    fit: ConsensusFit, weights: NDArray[np.integer], is_enabled: bool
+    fit: ConsensusFit, weights: NDArray[np.integer], parent_state: State, is_enabled: bool
 ) -> Calibration:
     """The targets are medians with `weights`. If not `is_enabled`, every logit keeps its value.
 
@@ -76,8 +77,10 @@ def fit_calibration(
     sharpening = min(max(UNSHARPENED_CORRELATION / correlation, 1), MAX_SHARPENING)
     sharpening = interpolate_by_convergence(compute_quantile(scatters, weights), 1, sharpening)
     score_deviation = compute_quantile(deviations, weights)
-    if is_stretched := score_deviation < MIN_DEVIATION_CODES:
-        sharpening = STRETCHED_DEVIATION_CODES / score_deviation / correlation
+    parent_codes = get_centers(parent_state[parent_state != 0]) / (1 << CENTER_BITS)
+    parent_deviation = parent_codes.std() if len(parent_codes) else np.inf
+    if is_stretched := bool(score_deviation < min(MIN_DEVIATION_CODES, parent_deviation / 2)):
+        sharpening = MIN_DEVIATION_CODES / score_deviation / correlation
     gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
     if is_enabled:
         levels = fit.intercepts + fit.slopes * (importances @ fit.consensus / importances.sum())

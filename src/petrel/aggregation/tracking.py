@@ -39,8 +39,9 @@ FAULTY_SHARES, LOWER_SHARES = (0.2, 0.3), (0.3, 0.5)
 the upper bound outweigh all others once their share exceeds it."""
 MAX_FAULTY_DISTANCE = 0.7
 """How far faulty sites can move the consensus, in deviations."""
-MIN_GAINS = (0.2, 0.15)
-"""With and without convergence. They keep a teacher learning whose scale is near its noise."""
+MIN_GAIN, LEARNING_GAINS = 1 / 16, (0.2, 0.15)
+"""With and without convergence, up to these gains only one step's noise must be small, not its
+accumulation. They keep a flat teacher learning."""
 BASE_GAINS = (0.4, 0.25)
 """With and without convergence. The second keeps an attack on few images small in the one round
 before the collusion scan limits it."""
@@ -162,9 +163,11 @@ class CalibratedSample:
         base_gain = interpolate_by_convergence(scatter, *BASE_GAINS)
         gain = max(min(max_noise, MAX_NOISE_PER_SCATTER * scatter) / noise / precision, base_gain)
         scale = self.centers[self.is_covered].std() / (1 << CENTER_BITS)
-        gain = min(gain, (MAX_NOISE_PER_SCALE * scale / noise) ** 2)
+        max_gain = MAX_NOISE_PER_SCALE * scale / noise
+        learning_gain = min(max_gain, interpolate_by_convergence(scatter, *LEARNING_GAINS))
+        gain = max(min(gain, max_gain**2), learning_gain)
         move_gain = move**2 / (move**2 + (MAX_FAULTY_DISTANCE * scatter) ** 2 + noise**2)
-        gain = max(gain, move_gain, interpolate_by_convergence(scatter, *MIN_GAINS))
+        gain = max(gain, move_gain, MIN_GAIN)
         step, outlier_step = (
             round(windows.UNIT_STEP * full_step * min(value, 1))
             for value in (gain, max(gain, MAX_OUTLIER_NOISE_PER_SCALE * scale / noise))
