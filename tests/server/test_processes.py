@@ -235,6 +235,35 @@ async def test_pause_of_the_node_kills_no_worker(pool, launcher, monkeypatch):
     assert launcher.process.children() == workers and len(workers) == 2
 
 
+class OverloadedService:
+    def __init__(self, channel):
+        self._channel = channel
+
+    async def handle_requests(self, request_count):
+        """All requests run in one iteration of the event loop, which reads no ping meanwhile."""
+
+        async def handle_request(index):
+            time.sleep(0.1)
+            await self._channel.call(Service.record_event, index)
+
+        await asyncio.gather(*map(handle_request, range(request_count)))
+
+
+async def test_overloaded_worker_that_still_calls_its_node_is_not_killed(launcher, monkeypatch):
+    monkeypatch.setattr(supervisor, "PING_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(supervisor, "ANSWER_INTERVAL_SECONDS", 0.3)
+    service = Service()
+    worker = supervisor.WorkerProcess(launcher, "bytes", OverloadedService, service)
+    task = asyncio.create_task(worker.run())
+    try:
+        channel = await worker.wait_for_channel()
+        await channel.call(OverloadedService.handle_requests, 25)
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+    assert service.events == list(range(25))
+
+
 async def test_end_of_the_launcher_ends_the_node(launcher):
     launcher.process.kill()
     with pytest.raises(PetrelError, match="launcher"):

@@ -60,6 +60,7 @@ class Channel:
 
     def __init__(self, connection: socket.socket, service: object = None) -> None:
         self.service = service
+        self.received_byte_count = 0
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._closed = asyncio.Event()
@@ -207,6 +208,7 @@ class Channel:
             self.close()
             return
         self._input += data
+        self.received_byte_count += len(data)
         while not self.is_closed and (frame := self._pop_frame()) is not None:
             try:
                 handler, *args = _Unpickler(frame, self._input_descriptors).load()

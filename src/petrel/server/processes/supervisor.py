@@ -82,12 +82,13 @@ class WorkerProcess:
         try:
             with worker_connection:
                 self._launcher.start_worker(self._name, worker_connection)
-            is_answered = await _wait_for_answer(self._start_service(channel))
+            is_answered = await _wait_for_answer(channel, self._start_service(channel))
             while is_answered:
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(channel.wait_until_used(), MAX_UNUSED_SECONDS)
+                    async with asyncio.timeout(MAX_UNUSED_SECONDS):
+                        await channel.wait_until_used()
                 await _wait_for_close(channel, PING_INTERVAL_SECONDS)
-                is_answered = await _wait_for_answer(channel.call(_answer_ping))
+                is_answered = await _wait_for_answer(channel, channel.call(_answer_ping))
             self.kill_process()
             await _wait_for_close(channel, EXIT_TIMEOUT_SECONDS)
             return "it stopped answering"
@@ -106,15 +107,21 @@ class WorkerProcess:
         self._has_started.set()
 
 
-async def _wait_for_answer(call: Awaitable[None]) -> bool:
-    """Return whether `call` has finished in time, or raise its error."""
-    task = asyncio.ensure_future(call)
+async def _wait_for_answer(channel: Channel, call: Awaitable[None]) -> bool:
+    """Return True once `call` has finished, or raise its error. Return False if the worker hangs.
+
+    A worker that still sends other messages is only overloaded, and a kill would lose its uploads.
+    """
+    task, silent_interval_count = asyncio.ensure_future(call), 0
     try:
-        for _ in range(MAX_UNANSWERED_INTERVAL_COUNT):
+        while silent_interval_count < MAX_UNANSWERED_INTERVAL_COUNT:
+            byte_count = channel.received_byte_count
             await asyncio.wait([task], timeout=ANSWER_INTERVAL_SECONDS)
             if task.done():
                 task.result()
                 return True
+            is_silent = channel.received_byte_count == byte_count
+            silent_interval_count = silent_interval_count + 1 if is_silent else 0
         return False
     finally:
         task.cancel()
@@ -122,7 +129,9 @@ async def _wait_for_answer(call: Awaitable[None]) -> bool:
 
 async def _wait_for_close(channel: Channel, timeout_seconds: float) -> None:
     with suppress(TimeoutError):
-        await asyncio.wait_for(channel.wait_until_closed(), timeout_seconds)
+        # On Python 3.11, `wait_for` would lose a cancellation that coincides with the close.
+        async with asyncio.timeout(timeout_seconds):
+            await channel.wait_until_closed()
 
 
 async def _create_service(channel: Channel, create_service: Callable[[Channel], object]) -> int:
