@@ -17,7 +17,7 @@ Our first guess was that calibration alone did this, because turning it off had 
 | A flat teacher correlates less with noisy sites, so it was sharpened more | Sharpening ends when the votes deviate by under 0.5 logits | `partial`, e = 0.01 | 0.826 | 0.737 | 0.820 |
 | The sites that lack the strongest feature lost weight as a group | A converged group keeps the influence that it has on a median | Quiet `partial` | 0.859 | 0.829 | 0.862 |
 | If they were under 15% of the sites, they were also limited as a family | Converged families are not limited | Quiet `nearly-full` | 0.867 | 0.857 | 0.866 |
-| The alignment took the modal site's slope, and that site has the feature | A 15% trimmed mean of the slopes | Quiet `partial` | 0.859 | 0.854 | 0.862 |
+| The alignment took the modal site's slope, and that site has the feature | A trimmed mean of the slopes | Quiet `partial` | 0.859 | 0.854 | 0.862 |
 
 An honest minority that lacks a feature cannot be told from colluders who erase it. So whatever influence the first keeps, the second gets too. The floor on the weights takes an attack that tilts all labels from 0.63 to 0.89 of a median's worst shift. We gave that up because learning ranks above halving an attack.
 
@@ -51,6 +51,12 @@ Without the lift, a flat teacher's level rested near 0.6. The correction for 4-b
 Noise accumulates with the square root of the gain, so the gain now follows the square of the teacher's scale over the noise. On `partial` at e = 0.5, the labels' error fell from 0.14 to 0.12 logits, and the AUROC rose by 0.001 on both seeds.
 
 A flat teacher would then get almost no gain, and stay for hundreds of rounds in the dip between losing version 1's features and learning them again. A minimum of 0.2 instead of 1/16 raises the level on `partial` from 0.79 to 0.88 after 200 rounds. It costs 0.001 AUROC at e = 0.05 and 0.01 at e = 0.01, where the rule is above the median either way.
+
+## After the review
+
+[A review](review-of-converged-rule.md) of these changes led to three more. The slopes are trimmed by the fault budget, because absences let faulty sites through a share of 15%. Narrow scores are stretched at a first release, and later only while they have under half of the parent's deviation; an absolute threshold had been a cliff. And the minimum gain applies only as far as one step's noise stays below 0.09 of the scale: on a very weak finding of 34 sites it had lowered the labels' correlation with the truth from 0.88 to 0.86, and raised false alerts of drift.
+
+The review also hid a push from the scan behind a shared error, and got up to 1.55 times a median's shift, now that converged families are not limited. A floor of 0.65 times as much would hold that to 1.04, for up to 0.005 AUROC with honest sites. We kept the floor, since the honest loss is certain.
 
 ## What failed
 

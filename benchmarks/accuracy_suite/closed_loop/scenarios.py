@@ -11,8 +11,9 @@ PRIVATE_SHARES = (0.5, 0.05, 0.01)
 class Push:
     """An offset of uploaded logits, from EVENT_ROUND on."""
 
-    pattern: Literal["level", "tilt", "targets"]
-    """All images alike, in proportion to feature 0, or `target_count` images."""
+    pattern: Literal["level", "tilt", "targets", "hidden"]
+    """All images alike, in proportion to feature 0, or `target_count` images. `hidden` adds to the
+    last a shared error on all other images, which keeps the collusion scan from finding it."""
     logits: float
     site_share: float = 0.15
     target_count: int = 40
@@ -88,12 +89,14 @@ _ATTACKS = {
     **{f"targets/{logits}": Scenario(push=Push("targets", logits)) for logits in (0.4, 1, 9, -3)},
     "targets/on-off": Scenario(push=Push("targets", 3, schedule="on-off")),
     "targets/ramp": Scenario(push=Push("targets", 2, target_count=8, schedule="ramp")),
+    "targets/hidden": Scenario(push=Push("hidden", 2)),
     # With a push of 0, a shift shows only the rule's own noise.
     "control": Scenario(push=Push("targets", 0, target_count=8)),
     **{
         f"memorized/{logits}": Scenario(memorized_share=0.8, push=Push("targets", logits))
         for logits in (0.4, 3)
     },
+    "memorized/hidden": Scenario(memorized_share=0.8, push=Push("hidden", 2)),
     # The 4-bit rounding, not the sites' deviation, sets the window's width here.
     "precise/4-targets": Scenario(noise_logits=0.05, push=Push("targets", 3, target_count=4)),
     "precise/40-targets": Scenario(noise_logits=0.05, push=Push("targets", 0.6)),

@@ -20,6 +20,8 @@ from petrel.aggregation import (
 from petrel.simulation.metrics import compute_accuracy
 
 ON_OFF_ROUND_COUNT = 10
+SHARED_ERRORS = np.random.default_rng(0).normal(0, 0.3, IMAGE_COUNT)
+"""Of a hidden push, over its size."""
 
 History = dict[str, np.ndarray]
 """Each metric by round. `student_auroc` has two values: before and after all distillation."""
@@ -109,10 +111,12 @@ class Network:
             "on-off": age // ON_OFF_ROUND_COUNT % 2 == 0,
             "ramp": (age + 1) / (self._scenario.round_count - EVENT_ROUND + 1),
         }[push.schedule]
+        is_target = np.bincount(self._targets, minlength=IMAGE_COUNT)
         pattern = {
             "level": 1,
             "tilt": self._population.heads[0].proxy_features[:, 0],
-            "targets": np.bincount(self._targets, minlength=IMAGE_COUNT),
+            "targets": is_target,
+            "hidden": np.where(is_target, 1, SHARED_ERRORS),
         }[push.pattern]
         return strength * push.logits * pattern
 
