@@ -57,9 +57,9 @@ Versions 1 to 4 are bursts, and the later ones have arrivals over 200 s.
 | Download, MB | 20.0 | 0.39 | 0.83 | 2.16 | 2.43 | 2.5 | 2.55 | 2.61 | 2.63 | 2.66 |
 | Peak memory, MiB | 527 | 570 | 585 | 596 | 604 | 651 | 614 | 618 | 658 | 619 |
 
-**CPU time and teacher wait rise over versions 5 to 10, and we do not know why.** etcd's share rises
-too, and the two other clusters started lower, so a slowing host is as likely as a cost that grows with
-the versions. A longer run on a quiet machine would tell.
+**CPU time and teacher wait rise over versions 5 to 10.** etcd's share rises too, and the two other
+clusters started lower. [A run of 600 small rounds](cost-per-round.md) found no cost that grows this fast,
+so the hosts probably slowed.
 
 | Version | 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|

@@ -66,7 +66,7 @@ Each cell has the median and the range in seconds. Bold marks a call whose three
 
 The 16 other operator commands had medians of 0.36 to 0.62 s on both commits. The agent's round uses a learner that does no training, and includes the start of Python, the upload, the publication and the download.
 
-No median rose by more than 0.4 s. The clearest losses are at the full size: `wait_for_teacher` on a published version (0.05 to 0.12 s), curl's downloads (0.04 to 0.08 s more), `petrel download` and an array upload (0.2 s more each), and `petrel teacher list` (0.13 s more). A small curl upload takes 0.03 s more. Their causes were not profiled. The slowest call is still `petrel cluster init` from a CSV file.
+No median rose by more than 0.4 s. The clearest losses are at the full size: `wait_for_teacher` on a published version (0.05 to 0.12 s), curl's downloads (0.04 to 0.08 s more), `petrel download` and an array upload (0.2 s more each), and `petrel teacher list` (0.13 s more). A small curl upload takes 0.03 s more. [The cost of a round](cost-per-round.md#calls-that-were-slower-than-in-020) has the causes for the downloads and for `wait_for_teacher`; the others were not profiled. The slowest call is still `petrel cluster init` from a CSV file.
 
 ## File types and installations, on a busy machine
 
