@@ -101,6 +101,7 @@ POPULATIONS = {
     "gaussian": create_gaussian_population,
     "partial": partial(create_gaussian_population, observed_count=18),
     "nearly-full": partial(create_gaussian_population, observed_count=22),
+    "half": partial(create_gaussian_population, observed_count=12),
     "cue": partial(create_gaussian_population, row_count=2000, has_cue=True),
     "backbones": partial(create_backbone_population, "garments", (0.6, 0.3, 0.1)),
     "digits": partial(create_backbone_population, "digits", (0.3, 0.3, 0.4)),

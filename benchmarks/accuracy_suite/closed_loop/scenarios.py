@@ -39,7 +39,7 @@ class Scenario:
 
 _HONEST = {
     f"honest/{name}-{share}": Scenario(name, share)
-    for name in ("gaussian", "partial", "backbones", "digits")
+    for name in ("gaussian", "partial", "half", "backbones", "digits")
     for share in PRIVATE_SHARES
 } | {
     "honest/memorizing-0.05": Scenario(memorized_share=0.8),
