@@ -83,7 +83,8 @@ def fit_calibration(
         sharpening = MIN_DEVIATION_CODES / score_deviation / correlation
     gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
     if is_enabled:
-        levels = fit.intercepts + fit.slopes * (importances @ fit.consensus / importances.sum())
+        pivot = importances @ fit.consensus / importances.sum()
+        levels = fit.intercepts + fit.scales * fit.correlations * pivot
         ratios = fit.scales / scale
         gains = sharpening * ratios.clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO) / ratios
         offsets = compute_quantile(levels, weights) - gains * levels

@@ -39,7 +39,7 @@ MIN_Z_SCORE = 3
 
 @dataclass(frozen=True)
 class ConsensusFit:
-    """Site i's logit on image j is about intercepts[i] + slopes[i] * consensus[j]."""
+    """A site's logits are about intercept + scale * correlation * consensus."""
 
     consensus: Doubles
     intercepts: Doubles
@@ -48,10 +48,6 @@ class ConsensusFit:
     """A site's standard deviation divided by that of the consensus, on the images it voted on."""
     deviation: float
     """That of the consensus, on the images that the typical site voted on."""
-
-    @property
-    def slopes(self) -> Doubles:
-        return self.scales * self.correlations
 
 
 class StandardScores:

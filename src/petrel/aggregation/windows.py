@@ -23,7 +23,6 @@ BISECTION_STRIDES = (60, 34, 19, 11, 6, 3)
 """In codes. Each is over half the previous one, so that a wrong turn near the median is undone."""
 REFINEMENT_STEPS = (128, 104, 80, 56)
 """The steps shorten, to average the noise of several passes."""
-SEARCH_PASS_COUNT = len(BISECTION_STRIDES) + len(REFINEMENT_STEPS)
 
 
 class Window(NamedTuple):
