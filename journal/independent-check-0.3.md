@@ -130,3 +130,44 @@ Of three further observations, the first two have since been fixed. A successful
 but cannot reach a quorum", which is only the state before the recovery. An agent keeps its
 checkpoints from the versions of a lost history, because no retraction covers them. And after a restore,
 an agent can wait up to a minute for the teacher of a lost round.
+
+## The repeat on 8cfc5af
+
+A model that wrote none of the code, and no person, repeated part of the check after the fixes that
+followed 7caaf71. It had 4 cores of a heavily loaded machine. Eight recorded runs had 53,819 requests,
+273 versions, 2,101 receipts and 6,874 verified downloads. They killed 7 nodes, paused 2, erased 22
+disks, rolled back 11, made 10 partitions, and killed 86 workers and stopped 41.
+
+| Run | Result |
+|---|---|
+| Random commands and faults | Held |
+| Every old version after damaged blobs, the loss of each disk, pruning and a restore | Held |
+| A rollback past a key rotation | Held |
+| Three of five nodes cut off, all with data from before `node add` | They refused sites with `stale_node`, and rejoined without an operator |
+| New: files of 2.4 and 4.8 MB, which the workers read ahead, during worker, node and disk faults | Held. All 384 range responses had the expected bytes |
+| New: a healthy cluster adds and removes nodes through partitions, a pause, old disks, a rotation and a restore, while a site presents genuine endpoint lists to every node | No fork in 3,420 requests. Nodes with an older list answered 299 of them, each with 503 |
+| New: the same for a node that has a quorum but cannot store the newer list | No fork. It answered 200 all 29 times |
+| New: the noise is lowered 20-fold, the period 3-fold, and both are set back. Then a restore, a restore with `--lost-setting` and no `privacy-events/`, or a rollback with `--declare`. No site presents a manifest | Each time, the next version's privacy loss covered the lost history. See below for the rollback |
+| Not recorded: four agents through kills, a retraction, a restore and two rollbacks | No best model kept a lost version |
+
+The checker reported two violations, both for one version. Three seconds before `--declare`, the
+rolled-back cluster reused a version number, and it did so although the lost history had paused the
+rounds. That is the documented limit of a rollback of every disk without a witness. In one rollback the
+agents also dropped two versions that the cluster had kept; the cause was not examined.
+
+The revised combining rule ran only with calibration, screening and the collusion scan off. Early closes
+before a restore, the reconciler's interval above 60 s, an overloaded worker and the full-size runs were
+not repeated.
+
+Outside `tests/aggregation` and `tests/simulation`, no test or assertion was deleted since 7caaf71. Two
+changes narrow what a test covers:
+
+- Two tests of `faults/test_rollback.py` now state the last lost version, so their exact assertions no
+  longer test the default estimate. That estimate is now larger on purpose. At a period of 0, its tests
+  there and in `admin/test_lost_privacy.py` have only a lower bound, so they would miss an excessive charge.
+- `server/test_byte_workers.py` starts its nodes without the scrubber, and not through `petrel node run`.
+  Its assertions are unchanged.
+
+`server/test_node_process.py`, `admin/test_round_commands.py` and `faults/test_disks_before_growth.py`
+became stricter. The searches for plaintext skip only blocks of zeros, and `server/test_receipts.py`
+raises a rate limit that `server/test_attempt_budget.py` tests.
