@@ -89,14 +89,15 @@ def analyze_finding(
             codes, round_centers(calibrated.centers), calibrated.window, calibration.importances
         )
         order = draw_integers(secret, "blocks", inputs.round_number, len(priors))
+        # An honest group may lack a feature of the teacher. If it had less influence than on a
+        # median of the unrounded votes, distillation would narrow the teacher to that feature.
+        is_converged = calibrated.scatter <= CONVERGENCE_DEVIATIONS[0]
+        max_family_size = 0 if is_converged else inputs.fault_budgets[0]
         factors, is_in_family = weighting.compute_group_weights(
-            residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order
+            residuals, priors, inputs.group_sizes[0], max_family_size, order
         )
-        if calibrated.scatter <= CONVERGENCE_DEVIATIONS[0]:
-            # An honest group may lack a feature of the teacher. If it had less influence than on a
-            # median of the unrounded votes, distillation would narrow the teacher to that feature.
+        if is_converged:
             factors = factors.clip(min=calibrated.scatter / max(calibration.deviation, 1))
-            is_in_family[:] = False
         sites["group"][is_in_family] = Group.FAMILY
         categories[is_in_family & (factors < 1 / 2)] = Category.CORRELATED_GROUP
         weights *= factors

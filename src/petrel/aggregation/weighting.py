@@ -70,7 +70,7 @@ def compute_group_weights(
     residuals: Residuals,
     priors: NDArray[np.int64],
     group_size: int,
-    fault_budget: int,
+    max_family_size: int,
     order: NDArray[np.uint64],
 ) -> tuple[Doubles, Mask]:
     """Return each site's factor, and whether it is a member of a family.
@@ -91,7 +91,7 @@ def compute_group_weights(
             wide_cosines = residuals.compute_cosines(block, wide_window)
             cosines = residuals.compute_cosines(block, residuals.window) + wide_cosines
             factors[block] = compute_group_factors(cosines / 2, block_group_size)
-            max_size = min(-(-fault_budget * len(block) // len(rows)), len(block) // 3)
+            max_size = min(-(-max_family_size * len(block) // len(rows)), len(block) // 3)
             if max_size >= MIN_FAMILY_SIZE:
                 is_in_family[block] = find_family_members(wide_cosines, max_size)
     cap = max(compute_quantile(factors, priors, 1 - FULL_GROUP_SHARE), MIN_GROUP_CAP)
