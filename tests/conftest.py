@@ -16,9 +16,12 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
-    """CI installs every optional program, so a skip there means that a test was lost."""
+    """CI installs every optional program, so a skip there means that a test was lost.
+
+    pytest also reports an expected failure as skipped, and marks it with `wasxfail`.
+    """
     report = yield
-    if os.environ.get("CI") and report.skipped:
+    if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
         report.outcome, report.longrepr = "failed", f"unexpected skip: {report.longrepr}"
     return report
 

@@ -36,7 +36,8 @@ def pytest_pyfunc_call(pyfuncitem):
     find_etcd_binary(None)
     output_directory = pyfuncitem.funcargs["tmp_path"]
     command = [sys.executable, "-m", "pytest", "--quiet", "--capture=no", "-p", "no:cacheprovider"]
-    command += ["--basetemp", output_directory / "run", pyfuncitem.nodeid]
+    # Only this process applies an `xfail` mark, so the child must report the failure.
+    command += ["--runxfail", "--basetemp", output_directory / "run", pyfuncitem.nodeid]
     result = subprocess.run(build_isolated_command(command), cwd=pyfuncitem.config.rootpath)
     if result.returncode != 0:
         pytest.fail(f"see the captured output, and the logs in {output_directory}", pytrace=False)
