@@ -10,18 +10,20 @@ import pytest
 
 
 @pytest.mark.parametrize(
-    ("mark", "body", "expected_exit_code"),
+    ("mark", "body", "expected_outcome"),
     [
-        ("xfail(strict=True)", "assert False", 0),
-        ("xfail(strict=True)", "assert True", 1),
-        ("xfail(strict=True)", "pytest.skip('a program is missing')", 1),
-        ("skip", "assert True", 1),
+        ("xfail(strict=True)", "assert False", "1 xfailed"),
+        ("xfail(strict=True)", "assert True", "1 failed"),
+        ("xfail(strict=True)", "pytest.skip('a program is missing')", "1 failed"),
+        ("skip", "assert True", "1 error"),
     ],
 )
-def test_exit_code_in_ci(tmp_path, mark, body, expected_exit_code):
+def test_outcome_in_ci(tmp_path, mark, body, expected_outcome):
     shutil.copy(Path(__file__).with_name("conftest.py"), tmp_path)
     source = f"import pytest\n@pytest.mark.{mark}\ndef test_case(): {body}\n"
     (tmp_path / "test_case.py").write_text(source)
     environment = os.environ | {"CI": "true", "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
-    result = subprocess.run([sys.executable, "-m", "pytest"], cwd=tmp_path, env=environment)
-    assert result.returncode == expected_exit_code
+    command = [sys.executable, "-m", "pytest", "--quiet"]
+    result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert result.stdout.splitlines()[-1].startswith(expected_outcome)
+    assert (result.returncode == 0) == (expected_outcome == "1 xfailed")
