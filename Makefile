@@ -3,7 +3,7 @@ BIN := .venv/bin
 INSTALLED := .venv/installed
 # The extra process uses the time in which tests wait for their clusters.
 PYTEST := $(BIN)/pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
-# Excluded from `make test`, which must take under 10 minutes on 2 cores.
+# `make test` must take under 10 minutes on 2 cores, so it omits these and the tests marked `slow`.
 SLOW_TESTS := \
 	tests/admin/test_backup.py \
 	tests/admin/test_containers.py \
@@ -39,7 +39,7 @@ SLOW_TESTS := \
 	tests/test_tutorial.py \
 	tests/upgrade
 
-.PHONY: install demo demo-on-conda-forge test test-slow faults lint clean
+.PHONY: install demo demo-on-conda-forge test test-slow test-slow-files test-marked-slow faults lint clean
 
 install: $(INSTALLED)
 
@@ -58,10 +58,15 @@ demo-on-conda-forge: install
 
 # In the order of collection, the files that share a cluster run one after another.
 test: install
-	$(PYTEST) --no-loadscope-reorder $(addprefix --ignore=,tests/faults $(SLOW_TESTS))
+	$(PYTEST) --no-loadscope-reorder -m "not slow" $(addprefix --ignore=,tests/faults $(SLOW_TESTS))
 
-test-slow: install
+test-slow: test-marked-slow test-slow-files
+
+test-slow-files: install
 	$(PYTEST) $(SLOW_TESTS)
+
+test-marked-slow: install
+	$(PYTEST) -m slow $(addprefix --ignore=,tests/faults $(SLOW_TESTS))
 
 # Each test runs a cluster, which needs about two cores.
 faults: install

@@ -6,7 +6,7 @@ import sys
 import sysconfig
 from pathlib import Path
 
-RELEASE_0_1, RELEASE_0_2 = "039d992", "2249c7a"
+RELEASE_0_1, RELEASE_0_2, RELEASE_0_3 = "039d992", "2249c7a", "900b096"
 REPOSITORY_DIRECTORY = Path(__file__).parents[1]
 
 

@@ -216,7 +216,7 @@ def test_release_refuses_migrated_data_and_leaves_it_whole(tmp_path, release_pyt
 
         def find_refusal():
             logs = (cluster.get_log_path(index).read_text() for index in range(cluster.node_count))
-            return any("etcd holds Cluster(format_version=3" in log for log in logs)
+            return any("etcd holds Cluster(format_version=4" in log for log in logs)
 
         wait_until(lambda: find_refusal() or not any(map(cluster.is_running, range(NODE_COUNT))))
         with pytest.raises(ClusterStartError):

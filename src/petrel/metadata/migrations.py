@@ -2,8 +2,8 @@
 
 Each is idempotent. No node serves, or takes any other step, until `finish_migration` commits.
 
-Format 1 (release 0.1.0) needs the conversions of this module. The records of format 2 (0.2.0) are
-valid in format 3, which adds records that 0.2.0 would ignore, such as LOST_FILES.
+Format 1 (release 0.1.0) needs the conversions of this module. The records of formats 2 (0.2.0) and
+3 (0.3.0) are valid in format 4, which adds records and fields that those releases would ignore.
 """
 
 from collections.abc import Callable
@@ -135,7 +135,8 @@ def finish_migration(transaction: Transaction, rule: RoundRule, now: datetime) -
     cluster = transaction.get(records.CLUSTER)
     if cluster is not None and cluster.format_version < records.FORMAT_VERSION:
         transaction.delete_all(KEY_HISTORIES)
-        transaction.put(records.FIRST_START, "", now)
+        if transaction.get(records.FIRST_START) is None:
+            transaction.put(records.FIRST_START, "", now)
         # Between two windows, format 1 has no open round.
         if not get_newest_round(transaction.snapshot).is_open:
             open_next_round(transaction, rule, now)

@@ -14,7 +14,7 @@ from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.settings import Settings
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 
 UNRECORDED_MEMBERSHIP = Membership(0, ())
 """What a round of format 1 has until its migration."""
