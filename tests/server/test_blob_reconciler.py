@@ -122,3 +122,22 @@ async def test_periodic_scan_finds_a_deleted_blob(
     node.blob_store.delete_blob(names[0])
     assert await scan_at(expected_seconds - 1) == 0
     assert await scan_at(expected_seconds) == 1
+
+
+async def test_undeletable_blob_stops_neither_other_deletions_nor_the_scan(
+    node, tmp_path, monkeypatch
+):
+    async def list_no_blobs(_):
+        return []
+
+    monkeypatch.setattr(node.reconciler, "list_referenced_blobs", list_no_blobs)
+    pointer = records.ArchivePointer(9, 9, "0" * 64)
+    await node.store.run_transaction(Transaction.put, records.ARCHIVE, 0, pointer)
+    for number in range(1, 10):
+        node.blob_store.write_blob("statistics", number, b"content")
+    undeletable = BlobName("statistics", 5, "0" * 64)
+    (tmp_path / "blobs" / str(undeletable)).mkdir()
+
+    await node.reconciler.reconcile_blobs()
+    assert node.blob_store.list_blobs() == {undeletable}
+    assert node.reconciler.repair_backlog == 0

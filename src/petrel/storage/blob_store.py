@@ -9,14 +9,21 @@ import hashlib
 import os
 import re
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple, cast, get_args
 
 import xxhash
 
+from petrel.files.atomic_writes import TEMPORARY_SUFFIX
 from petrel.files.directories import create_directory, open_descriptor, sync_directory
 from petrel.protocol.errors import UnavailableError
-from petrel.storage.disk import raise_if_exhausted, translate_disk_errors
+from petrel.storage.disk import (
+    create_reader,
+    delete_paths,
+    raise_if_exhausted,
+    translate_disk_errors,
+)
 
 BLOCK_SIZE = 2**18
 WRITEBACK_BYTES = 2**20
@@ -86,7 +93,9 @@ class BlobWriter:
         self._writeback_offset = 0
         with translate_disk_errors():
             create_directory(directory)
-            self.file = tempfile.NamedTemporaryFile(dir=directory)  # noqa: SIM115
+            self.file = tempfile.NamedTemporaryFile(  # noqa: SIM115
+                dir=directory, suffix=TEMPORARY_SUFFIX
+            )
 
     def append(self, data: bytes | memoryview) -> None:
         with translate_disk_errors():
@@ -122,7 +131,7 @@ class BlobStore:
             file.flush()
             os.fdatasync(file.fileno())
             create_directory(self._directory)
-            link = Path(f"{file.name}.link")
+            link = Path(f"{file.name}.link{TEMPORARY_SUFFIX}")
             link.hardlink_to(file.name)
             link.replace(self._get_path(name))
             sync_directory(self._directory)
@@ -141,12 +150,13 @@ class BlobStore:
         digests = self._verified.get(name)
         return None if digests is None else digests.size
 
-    def verify_blob(self, name: BlobName) -> BlobDigests:
+    def verify_blob(self, name: BlobName, bypass_cache: bool = False) -> BlobDigests:
         """Hash the whole file; raise BlobMissingError unless it matches its name."""
         digests = BlobDigests()
         try:
-            with self._get_path(name).open("rb") as file:
-                while block := file.read(BLOCK_SIZE):
+            with open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
+                read_range = create_reader(descriptor, bypass_cache)
+                while block := read_range(BLOCK_SIZE, digests.size):
                     digests.update(block)
         except OSError as error:
             raise_if_exhausted(error)
@@ -155,6 +165,20 @@ class BlobStore:
             raise self._report_missing(name)
         self._mark_verified(name, digests)
         return digests
+
+    def scrub_blob(self, name: BlobName) -> bool:
+        """Verify the copy on the disk; return whether it was rewritten from the page cache.
+
+        Raises BlobMissingError if neither is intact, and ApiError if the write fails.
+        """
+        with suppress(BlobMissingError):
+            self.verify_blob(name, bypass_cache=True)
+            return False
+        size, writer = self.verify_blob(name).size, self.create_writer()
+        for start in range(0, size, BLOCK_SIZE):
+            writer.append(self.read_range(name, start, start + BLOCK_SIZE))
+        self.commit(writer, name.kind, name.round_number)
+        return True
 
     def read_range(self, name: BlobName, start: int, stop: int) -> bytes:
         """Return verified bytes, fewer at the end of the blob; raise BlobMissingError."""
@@ -178,8 +202,7 @@ class BlobStore:
 
     def delete_blob(self, name: BlobName) -> None:
         self._verified.pop(name, None)
-        with translate_disk_errors():
-            self._get_path(name).unlink(missing_ok=True)
+        delete_paths([self._get_path(name)])
 
     def _mark_verified(self, name: BlobName, digests: BlobDigests) -> None:
         self._verified[name] = digests

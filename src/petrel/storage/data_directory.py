@@ -1,26 +1,40 @@
 """The data directory of a node: its lock, its format version and its stores."""
 
 import os
-import shutil
+import re
+from contextlib import suppress
 from pathlib import Path
 
+from petrel.files.atomic_writes import TEMPORARY_SUFFIX
 from petrel.files.directories import create_directory, sync_directory
 from petrel.files.locks import try_lock
-from petrel.protocol.errors import PetrelError
+from petrel.protocol.errors import ApiError, PetrelError
 from petrel.storage.blob_store import BlobStore
+from petrel.storage.disk import delete_paths
 from petrel.storage.fragment_store import FragmentStore
 
 # The version is a file name, so that no corrupt or torn content can make a node refuse to start.
 FORMAT_MARKER = "format-1"
+RESERVED_NAMES = ("blobs", "branches", "etcd", "fragments", "restore-plan", "tmp")
+MEMBER_FILES = ("etcd/voter.json", "etcd/history.json", "etcd/nodes.json")
+"""These identify a node's directory that has lost its FORMAT_MARKER."""
+RESTORE_MARKER_PATTERN = re.compile("restored-[0-9a-f]{16,}")
 
 
 class DataDirectoryError(PetrelError):
-    """The data directory is in use, inaccessible, or from a later release."""
+    """The data directory is in use, inaccessible, another program's, or from a later release."""
 
 
 def has_started(path: Path) -> bool:
     """Return whether a node has ever run on the data directory."""
     return (path / "etcd").exists()
+
+
+def _has_content(path: Path) -> bool:
+    """An empty directory, or the mount point of an empty file system, has none."""
+    if path.is_dir():
+        return any(entry.name != "lost+found" for entry in path.iterdir())
+    return path.exists()
 
 
 class DataDirectory:
@@ -42,22 +56,48 @@ class DataDirectory:
                 raise DataDirectoryError(
                     f"{path} has {min(markers)}; this release reads {FORMAT_MARKER}"
                 )
-            (path / FORMAT_MARKER).touch()
+            self._claim_directory()
             self._check_history(restore_id)
-            shutil.rmtree(self.temporary_path, ignore_errors=True)
             create_directory(self.temporary_path)
             self.fragments = FragmentStore(path / "fragments")
             self.blobs = BlobStore(path / "blobs", self.temporary_path)
             self.computed_blobs = BlobStore(self.temporary_path / "blobs", self.temporary_path)
+            self._delete_temporary_files()
         except OSError as error:
             raise DataDirectoryError(f"cannot use the data directory {path}: {error}") from error
 
     def close(self) -> None:
         os.close(self._lock_descriptor)
 
+    def _claim_directory(self) -> None:
+        """Write the marker, unless another program uses a name under which a node deletes files."""
+        path = self.path
+        if (path / FORMAT_MARKER).exists():
+            return
+        if not any((path / name).exists() for name in MEMBER_FILES):
+            for entry in [*(path / name for name in RESERVED_NAMES), *self._list_restore_markers()]:
+                if _has_content(entry):
+                    raise DataDirectoryError(
+                        f"{entry} exists, but {path} is not a node's data directory. Use an "
+                        f"empty or new directory, such as {path / 'petrel'}"
+                    )
+        (path / FORMAT_MARKER).touch()
+        sync_directory(path)
+
+    def _delete_temporary_files(self) -> None:
+        """Delete only names that a node generates. A file that remains costs only its space."""
+        paths = [self.temporary_path / "blobs" / str(n) for n in self.computed_blobs.list_blobs()]
+        with suppress(ApiError):
+            delete_paths([*paths, *self.temporary_path.glob(f"*{TEMPORARY_SUFFIX}")])
+        with suppress(ApiError):
+            self.fragments.discard_replacement()
+
+    def _list_restore_markers(self) -> set[Path]:
+        return {path for path in self.path.iterdir() if RESTORE_MARKER_PATTERN.fullmatch(path.name)}
+
     def _check_history(self, restore_id: str | None) -> None:
         """Keep the disks of two histories from meeting in one cluster."""
-        markers = set(self.path.glob("restored-*"))
+        markers = self._list_restore_markers()
         expected = {self.path / f"restored-{restore_id}"} if restore_id else set()
         if markers == expected:
             return

@@ -1,9 +1,14 @@
-"""Disk errors and free space, as the stores report them."""
+"""Disk errors, free space, uncached reads and deletion, as the stores need them."""
 
 import errno
+import fcntl
+import math
+import mmap
+import os
 import shutil
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from petrel.protocol.errors import EXHAUSTION_ERRNOS, StorageFullError, UnavailableError
@@ -11,6 +16,9 @@ from petrel.protocol.errors import EXHAUSTION_ERRNOS, StorageFullError, Unavaila
 MAX_RESERVE_BYTES = 2**30
 NEARLY_FULL_RESERVE_COUNT = 3
 """A node takes longer to write two reserves of uploads than to notice and delete other files."""
+
+RangeReader = Callable[[int, int], bytes]
+"""Takes a size and an offset, like `os.pread`."""
 
 
 def raise_if_exhausted(error: OSError) -> None:
@@ -29,6 +37,39 @@ def translate_disk_errors() -> Iterator[None]:
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             raise StorageFullError(f"a node's disk is full: {error.strerror}") from error
         raise UnavailableError(f"a node's disk failed: {error.strerror}") from error
+
+
+def create_reader(descriptor: int, bypass_cache: bool) -> RangeReader:
+    """With `bypass_cache`, reads show the disk's content and leave the page cache as it is.
+
+    Evicting the pages instead could discard the only intact copy.
+    """
+    if bypass_cache:
+        with suppress(OSError):  # A file system without a disk, such as tmpfs, may lack O_DIRECT.
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            return partial(_read_aligned, descriptor)
+    return partial(os.pread, descriptor)
+
+
+def _read_aligned(descriptor: int, size: int, offset: int) -> bytes:
+    """O_DIRECT requires an aligned offset, size and buffer."""
+    alignment = math.lcm(os.fstat(descriptor).st_blksize, mmap.PAGESIZE)
+    start = offset % alignment
+    with mmap.mmap(-1, math.ceil((start + size) / alignment) * alignment) as buffer:
+        byte_count = os.preadv(descriptor, [buffer], offset - start)
+        return buffer[start : min(start + size, byte_count)]
+
+
+def delete_paths(paths: Iterable[Path]) -> None:
+    """Try every path, and then raise UnavailableError if one of them remains."""
+    failures = []
+    for path in paths:
+        try:
+            path.unlink(missing_ok=True)
+        except OSError as error:
+            failures.append(f"cannot delete {path}: {error.strerror}")
+    if failures:
+        raise UnavailableError(min(failures))
 
 
 def get_usable_bytes(path: Path) -> int:

@@ -10,6 +10,7 @@ import resource
 import struct
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +18,9 @@ import xxhash
 
 from petrel.files.directories import create_directory, open_descriptor, sync_directory
 from petrel.storage.disk import (
+    RangeReader,
+    create_reader,
+    delete_paths,
     get_usable_bytes,
     is_nearly_full,
     raise_if_exhausted,
@@ -48,6 +52,7 @@ FragmentWrite = tuple[AttemptKey, int, bytes | memoryview]
 class FragmentStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._replacement_path = directory / "replacement"
         create_directory(directory)
 
     def is_nearly_full(self) -> bool:
@@ -58,11 +63,32 @@ class FragmentStore:
     def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
         """Write without syncing, and adjacent records in one system call. Raises ApiError."""
         with translate_disk_errors():
-            create_directory(self._directory)
-            if get_usable_bytes(self._directory) == 0:
-                raise OSError(errno.ENOSPC, "only the reserve is free")
+            self._require_space()
             for name, offset, buffers in _join_records(writes):
-                self._write_records(name, offset, buffers)
+                _write_records(self._get_path(name), offset, buffers)
+
+    def write_replacement(self, writes: Iterable[FragmentWrite]) -> None:
+        """Like `write_fragments`, but to the store's one replacement file.
+
+        A repair in place would fail for ever on a sector that the disk cannot read or remap.
+        """
+        with translate_disk_errors():
+            self._require_space()
+            for _, offset, buffers in _join_records(writes):
+                _write_records(str(self._replacement_path), offset, buffers)
+
+    def commit_replacement(self, name: AttemptKey, extents: list[Extent]) -> None:
+        """Rename the replacement file to `name` once it is complete and synced. Raises ApiError."""
+        path = Path(self._get_path(name))
+        with translate_disk_errors():
+            if _sync_and_verify(self._replacement_path, name, extents, bypass_cache=True):
+                raise OSError(errno.EIO, "a rebuilt fragment file cannot be read back")
+            create_directory(path.parent)
+            self._replacement_path.replace(path)
+
+    def discard_replacement(self) -> None:
+        """Raises ApiError."""
+        delete_paths([self._replacement_path])
 
     def read_fragment(self, name: AttemptKey, extent: Extent) -> memoryview | None:
         """Return None if the fragment is missing, unreadable or corrupt.
@@ -71,7 +97,7 @@ class FragmentStore:
         """
         try:
             with open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
-                return _read_record(descriptor, name, extent)
+                return _read_record(partial(os.pread, descriptor), name, extent)
         except OSError as error:
             raise_if_exhausted(error)
             return None
@@ -92,78 +118,106 @@ class FragmentStore:
                     self._start_reading(*later_fragment)
             yield self.read_fragment(*fragment)
 
-    def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
-        """Return the extents that are missing or corrupt; if none is, they are now durable.
+    def sync_file(
+        self, name: AttemptKey, extents: list[Extent], bypass_cache: bool = True
+    ) -> list[Extent]:
+        """Return the extents that are missing, unreadable or corrupt; if none is, all are durable.
 
-        Reading them back catches a file that was lost or replaced since the writes.
+        Reading them back catches a file that was lost or replaced since the writes. A failed sync
+        marks its pages clean, and the next one falsely succeeds, so only a file's first sync may
+        omit `bypass_cache`. No error deletes the file. Raises ApiError.
         """
         path = Path(self._get_path(name))
         with translate_disk_errors():
+            if missing := _sync_and_verify(path, name, extents, bypass_cache):
+                return missing
             try:
-                with open_descriptor(path, os.O_RDONLY) as descriptor:
-                    missing = [e for e in extents if _read_record(descriptor, name, e) is None]
-                    if missing:
-                        return missing
-                    os.fdatasync(descriptor)
                 sync_directory(path.parent)
                 sync_directory(self._directory)
             except FileNotFoundError:
                 return extents
-            except OSError as error:
-                raise_if_exhausted(error)
-                # A failed sync marks its pages clean, so a second sync would falsely succeed.
-                path.unlink(missing_ok=True)
-                raise
         return []
 
     def list_files(self) -> set[AttemptKey]:
+        """Omit the files of a directory that is unreadable, or was removed meanwhile."""
         names = set()
         with translate_disk_errors():
-            for directory in self._directory.glob("*"):
-                if directory.name.isdigit():
-                    # `delete_files` may have removed the directory since.
-                    with suppress(FileNotFoundError, NotADirectoryError):
-                        number = int(directory.name)
-                        attempt_ids = os.listdir(directory)  # noqa: PTH208 (paths cost more)
-                        names |= {AttemptKey(number, attempt_id) for attempt_id in attempt_ids}
+            for number, directory in self._list_directories():
+                try:
+                    attempt_ids = os.listdir(directory)  # noqa: PTH208 (paths cost more)
+                    names |= {AttemptKey(number, attempt_id) for attempt_id in attempt_ids}
+                except OSError as error:
+                    raise_if_exhausted(error)
         return names
 
     def delete_files(self, names: Iterable[AttemptKey], open_round: int) -> None:
-        """Delete `names`, and the empty directories of the rounds before `open_round`."""
+        """Delete `names`, and the empty directories of the rounds before `open_round`.
+
+        Raises ApiError, after all other deletions, if a file cannot be deleted.
+        """
         with translate_disk_errors():
-            for name in names:
-                Path(self._get_path(name)).unlink(missing_ok=True)
-            for directory in self._directory.glob("*"):
-                if directory.name.isdigit() and int(directory.name) < open_round:
-                    with suppress(OSError):
-                        directory.rmdir()
+            try:
+                delete_paths(Path(self._get_path(name)) for name in names)
+            finally:
+                for number, directory in self._list_directories():
+                    if number < open_round:
+                        with suppress(OSError):
+                            directory.rmdir()
+
+    def _list_directories(self) -> list[tuple[int, Path]]:
+        """Return each round's number and directory."""
+        paths = self._directory.glob("*")
+        return [(int(path.name), path) for path in paths if path.name.isdecimal()]
+
+    def _require_space(self) -> None:
+        create_directory(self._directory)
+        if get_usable_bytes(self._directory) == 0:
+            raise OSError(errno.ENOSPC, "only the reserve is free")
 
     def _start_reading(self, name: AttemptKey, extent: Extent) -> None:
         with suppress(OSError), open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
             size = RECORD_HEADER_SIZE + extent.size
             os.posix_fadvise(descriptor, extent.offset, size, os.POSIX_FADV_WILLNEED)
 
-    def _write_records(
-        self, name: AttemptKey, offset: int, buffers: list[bytes | memoryview]
-    ) -> None:
-        path = self._get_path(name)
-        try:
-            descriptor = os.open(path, os.O_WRONLY, 0o600)
-        except FileNotFoundError:
-            Path(path).parent.mkdir(mode=0o700, exist_ok=True)
-            try:
-                descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-            except FileNotFoundError:
-                # `delete_files` removed the directory. Only this file's sync may fail for that.
-                return
-        try:
-            if os.pwritev(descriptor, buffers, offset) < sum(map(len, buffers)):
-                raise OSError(errno.ENOSPC, "short write")
-        finally:
-            os.close(descriptor)
-
     def _get_path(self, name: AttemptKey) -> str:
         return f"{self._directory}/{name.round_number}/{name.attempt_id}"
+
+
+def _write_records(path: str, offset: int, buffers: list[bytes | memoryview]) -> None:
+    try:
+        descriptor = os.open(path, os.O_WRONLY, 0o600)
+    except FileNotFoundError:
+        Path(path).parent.mkdir(mode=0o700, exist_ok=True)
+        try:
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+        except FileNotFoundError:
+            # `delete_files` removed the directory. Only this file's sync may fail for that.
+            return
+    try:
+        if os.pwritev(descriptor, buffers, offset) < sum(map(len, buffers)):
+            raise OSError(errno.ENOSPC, "short write")
+    finally:
+        os.close(descriptor)
+
+
+def _sync_and_verify(
+    path: Path, name: AttemptKey, extents: list[Extent], bypass_cache: bool
+) -> list[Extent]:
+    """Return the extents that are not intact. Raises OSError only if the sync fails."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY)
+    except OSError as error:
+        raise_if_exhausted(error)
+        return extents
+    try:
+        # An uncached read first writes dirty pages, and the sync then reports their errors.
+        read_range = create_reader(descriptor, bypass_cache)
+        if missing := [e for e in extents if _read_record(read_range, name, e) is None]:
+            return missing
+        os.fdatasync(descriptor)
+    finally:
+        os.close(descriptor)
+    return []
 
 
 def _get_read_block_count() -> int:
@@ -192,7 +246,11 @@ def _build_header(name: AttemptKey, offset: int, fragment: bytes | memoryview) -
     return RECORD_HEADER.pack(FORMAT_VERSION, xxhash.xxh3_64_intdigest(fragment, seed))
 
 
-def _read_record(descriptor: int, name: AttemptKey, extent: Extent) -> memoryview | None:
-    record = os.pread(descriptor, RECORD_HEADER_SIZE + extent.size, extent.offset)
+def _read_record(read_range: RangeReader, name: AttemptKey, extent: Extent) -> memoryview | None:
+    try:
+        record = read_range(RECORD_HEADER_SIZE + extent.size, extent.offset)
+    except OSError as error:
+        raise_if_exhausted(error)
+        return None
     fragment = memoryview(record)[RECORD_HEADER_SIZE:]
     return fragment if record.startswith(_build_header(name, extent.offset, fragment)) else None

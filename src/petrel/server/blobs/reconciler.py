@@ -5,6 +5,8 @@ import time
 from contextlib import suppress
 from typing import NamedTuple
 
+import structlog
+
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
@@ -33,6 +35,8 @@ SCAN_INTERVAL_SECONDS_PER_BLOB = 0.02
 # A year of hourly versions, 40 GB, takes about six hours.
 SCRUB_BYTES_PER_SECOND = 2 * 2**20
 MIN_SCRUB_PAUSE_SECONDS = 0.05
+
+logger = structlog.get_logger()
 
 
 def get_history_name(file: HistoryFile) -> BlobName:
@@ -66,6 +70,7 @@ class BlobReconciler:
         self._referenced: dict[BlobName, None] = {}
         self._corrupt: set[BlobName] = set()
         """Blobs that a scrub could neither verify nor replace."""
+        self._undeletable: set[BlobName] = set()
         self._reconciled_state: object = None
         self._next_scan_at = 0.0
         self._page_blobs: dict[int, PageBlobs] = {}
@@ -99,17 +104,9 @@ class BlobReconciler:
         if state == self._reconciled_state and not is_scan_due and not self.has_repairs:
             return
         snapshot = await self._store.read_snapshot()
-        pointers = list_pointers(snapshot)
         self._referenced = dict.fromkeys(await self.list_referenced_blobs(snapshot))
         present = await run_on_disk(self._blobs.store.list_blobs)
-        # Only a transaction on a round that is still in etcd can add a reference to its blobs.
-        last_archived_round = pointers[-1].last_round if pointers else 0
-        for name in present.difference(self._referenced):
-            round_ = snapshot.get(records.ROUNDS, name.round_number)
-            # The scan before version 1 leaves statistics that are never recorded.
-            is_unused = name.kind == "statistics" and round_ is not None and round_.is_finished
-            if is_unused or name.round_number <= last_archived_round:
-                await run_on_disk(self._blobs.store.delete_blob, name)
+        await self._delete_dispensable(snapshot, present.difference(self._referenced))
         self._corrupt.intersection_update(self._referenced)
         intact = present - self._corrupt
         missing = [name for name in self._referenced if name not in intact]
@@ -124,6 +121,26 @@ class BlobReconciler:
             self._next_scan_at = time.monotonic() + max(
                 MIN_SCAN_INTERVAL_SECONDS, SCAN_INTERVAL_SECONDS_PER_BLOB * len(self._referenced)
             )
+
+    async def _delete_dispensable(self, snapshot: Snapshot, unreferenced: set[BlobName]) -> None:
+        """The next scan repeats a deletion that fails."""
+        pointers = list_pointers(snapshot)
+        # Only a transaction on a round that is still in etcd can add a reference to its blobs.
+        last_archived_round = pointers[-1].last_round if pointers else 0
+        for name in unreferenced:
+            if self._blobs.is_lost(name):
+                continue  # It may be the only copy.
+            round_ = snapshot.get(records.ROUNDS, name.round_number)
+            # The scan before version 1 leaves statistics that are never recorded.
+            is_unused = name.kind == "statistics" and round_ is not None and round_.is_finished
+            if is_unused or name.round_number <= last_archived_round:
+                try:
+                    await run_on_disk(self._blobs.store.delete_blob, name)
+                except ApiError as error:
+                    if name not in self._undeletable:
+                        logger.warning("blob not deleted", reason=error.detail)
+                    self._undeletable.add(name)
+        self._undeletable &= unreferenced
 
     async def ensure_referenced_blobs(self, snapshot: Snapshot) -> None:
         """Return once each has a verified local copy. Raises ApiError."""

@@ -8,6 +8,8 @@ from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
+import structlog
+
 from petrel.metadata.epochs import Acknowledgements
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError
@@ -28,6 +30,8 @@ from petrel.storage.blob_store import (
 
 TRANSFER_CHUNK_SIZE = 2**21
 LOCAL_WRITE_TIMEOUT_SECONDS = 1.0
+
+logger = structlog.get_logger()
 
 
 class LostFileError(ApiError):
@@ -122,9 +126,10 @@ class ReplicatedBlobs:
         return await self.read_range(name, offset, (offset // BLOCK_SIZE + 1) * BLOCK_SIZE)
 
     async def scrub_blob(self, name: BlobName) -> None:
-        """Hash the local copy again, and fetch the blob if that copy is absent or corrupt."""
+        """Hash the copy on the disk, and replace it if it is absent or corrupt."""
         with suppress(BlobMissingError), self._report_loss(name):
-            await run_on_disk(self.store.verify_blob, name)
+            if await run_on_disk(self.store.scrub_blob, name):
+                logger.warning("damaged blob rewritten", blob=str(name))
         await self.ensure_blob(name)
 
     @contextmanager

@@ -83,16 +83,19 @@ class ByteWorkerPool:
             lambda channel: channel.call(ByteWorker.serve_fragment_socket, descriptor, keys),
         )
 
-    async def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
+    async def sync_file(
+        self, name: AttemptKey, extents: list[Extent], bypass_cache: bool
+    ) -> list[Extent]:
         """Run `FragmentFiles.sync_file` in a worker, and in a second one if that ends."""
 
         async def sync_in_worker(channel: Channel) -> list[Extent]:
             return await cast(FragmentFiles, RemoteObject(channel, "files")).sync_file(
-                name, extents
+                name, extents, bypass_cache
             )
 
         with suppress(WorkerLostError):
             return await self._syncs.run_jobs(self._syncs.assign_job(), sync_in_worker)
+        bypass_cache = True  # The lost worker's sync may have failed.
         return await self._syncs.run_jobs(self._syncs.assign_job(), sync_in_worker)
 
     async def _connect_worker(self, channel: Channel) -> None:

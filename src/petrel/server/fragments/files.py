@@ -26,8 +26,10 @@ class FragmentFiles:
     async def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
         await self._write_executor.submit_step(partial(self._store.write_fragments, writes))
 
-    async def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
-        return await run_with_fsync(self._store.sync_file, name, extents)
+    async def sync_file(
+        self, name: AttemptKey, extents: list[Extent], bypass_cache: bool
+    ) -> list[Extent]:
+        return await run_with_fsync(self._store.sync_file, name, extents, bypass_cache)
 
     async def handle_write(
         self, fragments: methods.FragmentList, payload: memoryview

@@ -1,13 +1,13 @@
 """The fragments on this node's disk and what is known about them."""
 
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterable, Awaitable, Callable, Iterable
 
-from petrel.protocol.errors import NotFoundError
+from petrel.protocol.errors import ApiError, NotFoundError
 from petrel.server import methods
-from petrel.server.concurrency import SingleFlight, run_on_disk
+from petrel.server.concurrency import SingleFlight, run_on_disk, run_with_fsync
 from petrel.server.epoch import StorageEpoch
 from petrel.server.fragments.files import FragmentFiles
-from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore
+from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore, FragmentWrite
 
 
 class LocalFragments:
@@ -21,7 +21,7 @@ class LocalFragments:
         self,
         store: FragmentStore,
         epoch: StorageEpoch,
-        verify_and_sync: Callable[[AttemptKey, list[Extent]], Awaitable[list[Extent]]],
+        verify_and_sync: Callable[[AttemptKey, list[Extent], bool], Awaitable[list[Extent]]],
     ) -> None:
         self.files = FragmentFiles(store, self)
         self._verify_and_sync = verify_and_sync
@@ -29,6 +29,8 @@ class LocalFragments:
         self._epoch = epoch
         self._complete_files: set[AttemptKey] = set()
         self._lost_files: set[AttemptKey] = set()
+        self._synced_files: set[AttemptKey] = set()
+        """Those whose sync has begun, with any result."""
         self._syncs = SingleFlight[AttemptKey, list[Extent]]()
 
     def get_complete_files(self) -> frozenset[AttemptKey]:
@@ -42,10 +44,11 @@ class LocalFragments:
 
     async def list_files(self) -> set[AttemptKey]:
         """A complete file that has vanished is recorded as lost."""
-        complete_files = self.get_complete_files()
+        complete_files, synced_files = self.get_complete_files(), set(self._synced_files)
         names = await run_on_disk(self._store.list_files)
         for name in complete_files - names:
             self._record_loss(name)
+        self._synced_files -= synced_files - names
         return names
 
     async def is_nearly_full(self) -> bool:
@@ -55,11 +58,33 @@ class LocalFragments:
         self._complete_files -= names
         await run_on_disk(self._store.delete_files, names, open_round)
 
-    async def sync_file(self, name: AttemptKey, extents: list[Extent]) -> list[Extent]:
-        """Verify and sync all of this node's extents of a file; return the missing ones."""
+    async def replace_file(
+        self,
+        name: AttemptKey,
+        extents: list[Extent],
+        batches: AsyncIterable[Iterable[FragmentWrite]],
+    ) -> None:
+        """Keep the old file unless `batches` has every extent. Calls must not overlap."""
+        try:
+            async for writes in batches:
+                await run_on_disk(self._store.write_replacement, writes)
+            await run_with_fsync(self._store.commit_replacement, name, extents)
+        except ApiError:
+            await run_on_disk(self._store.discard_replacement)
+            raise
+
+    async def sync_file(
+        self, name: AttemptKey, extents: list[Extent], is_new: bool = False
+    ) -> list[Extent]:
+        """Verify and sync all of this node's extents of a file; return the missing ones.
+
+        Only the first sync of a file that `is_new` reads the page cache instead of the disk.
+        """
 
         async def verify_and_sync() -> list[Extent]:
-            missing = await self._verify_and_sync(name, extents)
+            bypass_cache = not is_new or name in self._synced_files
+            self._synced_files.add(name)
+            missing = await self._verify_and_sync(name, extents, bypass_cache)
             if missing:
                 self._record_loss(name)
             else:
@@ -74,7 +99,7 @@ class LocalFragments:
 
     async def handle_sync(self, request: methods.SyncRequest) -> int:
         epoch = self._epoch.get_value()
-        if missing := await self.sync_file(request.name, request.extents):
+        if missing := await self.sync_file(request.name, request.extents, is_new=True):
             raise NotFoundError(
                 f"{len(missing)} of {len(request.extents)} fragments of an upload of round "
                 f"{request.name.round_number} were lost or deleted before their sync",

@@ -1,7 +1,7 @@
 """Keeping this node's fragments equal to what the metadata requires: repair and deletion."""
 
 import time
-from collections.abc import Set
+from collections.abc import AsyncIterator, Iterable, Set
 
 import structlog
 
@@ -10,12 +10,13 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.attempts import list_needed_attempts
 from petrel.metadata.rounds import get_newest_round, list_rounds
-from petrel.protocol.errors import ApiError
+from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.server.epoch import StorageEpoch
 from petrel.server.fragments.local import LocalFragments
 from petrel.server.fragments.reader import READ_BATCH_FRAGMENT_COUNT, FragmentRead, FragmentReader
 from petrel.server.round_plans import RoundPlanner, StoredUpload
-from petrel.storage.fragment_store import AttemptKey
+from petrel.storage.fragment_store import AttemptKey, FragmentWrite
+from petrel.storage.layout import Stripe
 
 SCRUB_INTERVAL_SECONDS = 300
 
@@ -72,7 +73,7 @@ class FragmentReconciler:
         pending_names = {upload.name for upload in uploads} - complete_files
         self.repair_backlog = len(pending_names)
         last_error = None
-        for upload in uploads:
+        for upload in sorted(uploads, key=lambda upload: upload.name in complete_files):
             round_ = self._store.snapshot.get(records.ROUNDS, upload.name.round_number)
             try:
                 if round_ is not None and not round_.is_finished:
@@ -105,21 +106,25 @@ class FragmentReconciler:
         missing = await self._local.sync_file(upload.name, list(stripes))
         if not missing:
             return
-        for start in range(0, len(missing), READ_BATCH_FRAGMENT_COUNT):
+        # The missing extents come first, so that a repair without a source fails early.
+        extents = list(dict.fromkeys([*missing, *stripes]))
+        batches = self._read_fragments(upload.name, [stripes[extent] for extent in extents])
+        await self._local.replace_file(upload.name, extents, batches)
+        if await self._local.sync_file(upload.name, extents):
+            raise UnavailableError(f"a rebuilt file of round {upload.name.round_number} is damaged")
+        logger.info("fragments rebuilt", round=upload.name.round_number, count=len(missing))
+
+    async def _read_fragments(
+        self, name: AttemptKey, stripes: list[Stripe]
+    ) -> AsyncIterator[Iterable[FragmentWrite]]:
+        """This node is a source too: its page cache may have what its disk has lost."""
+        for start in range(0, len(stripes), READ_BATCH_FRAGMENT_COUNT):
             reads = [
-                FragmentRead(
-                    upload.name,
-                    stripes[extent],
-                    stripes[extent].nodes.index(self._node_index),
-                    failed_nodes={self._node_index},
-                )
-                for extent in missing[start : start + READ_BATCH_FRAGMENT_COUNT]
+                FragmentRead(name, stripe, stripe.nodes.index(self._node_index))
+                for stripe in stripes[start : start + READ_BATCH_FRAGMENT_COUNT]
             ]
             await self._reader.complete_reads(reads)
-            writes = ((r.name, r.stripe.extent.offset, r.get_fragment()) for r in reads)
-            await self._local.files.write_fragments(writes)
-        await self._local.sync_file(upload.name, list(stripes))
-        logger.info("fragments rebuilt", round=upload.name.round_number, count=len(missing))
+            yield ((name, read.stripe.extent.offset, read.get_fragment()) for read in reads)
 
 
 def _select_needed_files(snapshot: Snapshot, names: Set[AttemptKey]) -> set[AttemptKey]:
