@@ -50,6 +50,8 @@ def create_backup(client: OperatorClient, directory: Path, repair: bool) -> Outp
             f"\nReplaced {len(repaired_names):,} missing or damaged files, such as "
             f"{repaired_names[0]}. Check the backup's disk."
         )
+    for error in update.deletion_errors[:MAX_LISTED_LOSS_COUNT]:
+        click.echo(f"Cannot delete a superseded file: {error}", err=True)
     return document, text
 
 

@@ -6,10 +6,12 @@
     checks.json   when each file was last hashed; it only saves work
 
 Invariant: the index is replaced only after all its files are synced, and files are deleted only
-after that. So an interruption leaves the previous backup whole.
+after that. So an interruption leaves the previous backup whole. Only files with generated names
+are deleted, and never one that the cluster has lost.
 """
 
 import hashlib
+import re
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -21,10 +23,15 @@ import msgspec
 from petrel.client.download import download_file
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.transport import Transport
-from petrel.files.atomic_writes import replace_private_file
+from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_private_file
 from petrel.files.directories import create_directory
 from petrel.files.locks import lock_file
-from petrel.protocol.backups import BackupCompletion, BackupIndex, get_file_sha256
+from petrel.protocol.backups import (
+    FILE_NAME_PATTERN,
+    BackupCompletion,
+    BackupIndex,
+    get_file_sha256,
+)
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import Manifest
 
@@ -32,6 +39,9 @@ INDEX_FILE = "index.json"
 FILES_DIRECTORY = "files"
 COPIES_DIRECTORY = "copies"
 CHECKS_FILE = "checks.json"
+LOCK_FILE = ".lock"
+FILE_SYSTEM_ENTRIES = ("lost+found", "@eaDir", "#recycle", ".snapshot", ".zfs", ".DS_Store")
+"""File systems and file servers create these in otherwise empty directories."""
 COPIED_KINDS = ("index-", "image-ids-", "image-keys-")
 MAX_FILE_BYTES = 2**32
 ROUTINE_CHECK_BYTES = 2**32
@@ -47,11 +57,15 @@ class BackupError(PetrelError):
 
 @dataclass(frozen=True)
 class BackupUpdate:
-    """`repaired_names` are the files of the previous backup that were missing or damaged."""
+    """`repaired_names` are the files of the previous backup that were missing or damaged.
+
+    `deletion_errors` has one message for each superseded file that could not be deleted.
+    """
 
     index: BackupIndex
     copied_byte_count: int
     repaired_names: list[str]
+    deletion_errors: list[str]
 
 
 class _Check(msgspec.Struct, array_like=True):
@@ -128,26 +142,72 @@ class BackupDirectory:
     ) -> BackupUpdate:
         """Create, extend and repair the backup."""
         with self._translate_errors():
-            if not (self.path / FILES_DIRECTORY).is_dir() and any(self.path.glob("*")):
-                raise BackupError(f"{self.path} is neither empty nor a backup")
+            if not self._find_index() and (foreign_paths := self._list_foreign_paths()):
+                raise BackupError(
+                    f"{self.path} is neither empty nor a backup: it has {foreign_paths[0]}, "
+                    f"and no {INDEX_FILE}"
+                )
             create_directory(self.path / FILES_DIRECTORY)
-            with lock_file(self.path / ".lock", lambda: None):
-                previous_names = set()
-                if any(path.exists() for path in self._list_index_paths()):
-                    previous_names = set(self.read_index().files)
+            with lock_file(self.path / LOCK_FILE, lambda: None):
+                previous = self._find_index()
+                previous_names = set(previous.files if previous else [])
                 # Hashing comes first, because the cluster soon deletes some files of an index.
                 checks = self._check_files(should_check_all)
-                index = _fetch_index(transport)
-                if any(path.exists() for path in self._list_index_paths()):
-                    self._check_history(transport, index)
+                index = self._fetch_index(transport)
                 damaged_names = previous_names - checks.keys()
                 index, byte_count = self._copy_files(transport, index, checks, on_progress)
                 self._commit_index(index, checks)
+                deletion_errors = self._delete_superseded_files(index)
         # Nodes of release 0.2.0 lack this route, and the backup is complete in any case.
         with suppress(ProblemError, TransportError):
             completion = BackupCompletion(index.created_at)
             transport.send_request("POST", "/v1/backup/completion", json=completion)
-        return BackupUpdate(index, byte_count, sorted(damaged_names.intersection(index.files)))
+        repaired_names = sorted(damaged_names.intersection(index.files))
+        return BackupUpdate(index, byte_count, repaired_names, deletion_errors)
+
+    def _find_index(self) -> BackupIndex | None:
+        has_index = any(path.exists() for path in self._list_index_paths())
+        return self.read_index() if has_index else None
+
+    def _list_foreign_paths(self) -> list[Path]:
+        """Return the entries that an interrupted first backup cannot have left."""
+        paths: list[Path] = []
+        for path in self.path.glob("*"):
+            if path.name in (FILES_DIRECTORY, COPIES_DIRECTORY) and path.is_dir():
+                paths += [child for child in path.iterdir() if not _is_generated_file(child)]
+            elif path.name != LOCK_FILE and path.suffix != TEMPORARY_SUFFIX:
+                paths.append(path)
+        return sorted(path for path in paths if path.name not in FILE_SYSTEM_ENTRIES)
+
+    def _fetch_index(self, transport: Transport) -> BackupIndex:
+        """Return the cluster's index, if it may replace that of the directory."""
+        index = transport.send_request("POST", "/v1/backup").decode(BackupIndex)
+        if previous := self._find_index():
+            self._check_history(transport, previous, index)
+        if names := self._list_irreplaceable_files(previous, index):
+            raise BackupError(
+                f"{self.path} has {len(names):,} intact files that the cluster has lost, such as "
+                f"{names[0]}. Keep it, and back up to another directory. If `petrel backup "
+                "verify` accepts it, a restore from it recovers those files"
+            )
+        return index
+
+    def _list_irreplaceable_files(
+        self, previous: BackupIndex | None, index: BackupIndex
+    ) -> list[str]:
+        """Return the intact files that the cluster has lost.
+
+        It cannot name the files of a lost archive page. Their receipts reveal them, because a
+        cluster never deletes the receipts of a round.
+        """
+        stems = {name.rpartition("-")[0] for name in index.files}
+        names = {
+            name
+            for name in (previous.files if previous else [])
+            if name.startswith("receipts-") and name.rpartition("-")[0] not in stems
+        }
+        names.update(index.lost_files)
+        return sorted(name for name in names if any(map(_is_intact, self._list_paths(name))))
 
     def _check_files(self, should_check_all: bool) -> dict[str, _Check]:
         """Return the checks of the files that are taken to be intact, by name."""
@@ -156,7 +216,7 @@ class BackupDirectory:
             content = (self.path / CHECKS_FILE).read_bytes()
             previous = msgspec.json.decode(content, type=dict[str, _Check])
         checks, hashed_bytes, unchecked = {}, 0, _Check(-1, 0, 0)
-        paths = (self.path / FILES_DIRECTORY).iterdir()
+        paths = filter(_is_generated_file, (self.path / FILES_DIRECTORY).iterdir())
         for path in sorted(paths, key=lambda path: previous.get(path.name, unchecked).checked_at):
             check, current = previous.get(path.name, unchecked), _create_check(path)
             is_due = should_check_all or hashed_bytes < ROUTINE_CHECK_BYTES
@@ -181,17 +241,25 @@ class BackupDirectory:
         digest = hashlib.sha256(document).hexdigest().encode()
         for path in self._list_index_paths():
             replace_private_file(path, b"%s\n%s\n" % (document, digest))
-        kept_names = {INDEX_FILE, *index.files}
-        for directory in (FILES_DIRECTORY, COPIES_DIRECTORY):
-            for path in (self.path / directory).iterdir():
-                if path.name not in kept_names:
-                    path.unlink()
         kept_checks = {name: checks[name] for name in index.files}
         replace_private_file(self.path / CHECKS_FILE, msgspec.json.encode(kept_checks))
 
-    def _check_history(self, transport: Transport, index: BackupIndex) -> None:
+    def _delete_superseded_files(self, index: BackupIndex) -> list[str]:
+        """Return the error messages. A lost file stays, since its read error may be transient."""
+        kept_names, errors = {*index.files, *index.lost_files}, []
+        for directory in (FILES_DIRECTORY, COPIES_DIRECTORY):
+            for path in (self.path / directory).iterdir():
+                try:
+                    if path.name not in kept_names and _is_generated_file(path):
+                        path.unlink()
+                except OSError as error:
+                    errors.append(str(error))
+        return errors
+
+    def _check_history(
+        self, transport: Transport, previous: BackupIndex, index: BackupIndex
+    ) -> None:
         """A cluster that went back must not overwrite the backup of what it lost."""
-        previous = self.read_index()
         if previous.cluster_id != index.cluster_id:
             raise BackupError(f"{self.path} is the backup of another cluster")
         if previous.latest_version is None:
@@ -226,7 +294,7 @@ class BackupDirectory:
                     on_progress(count, len(missing_names))
                 return index, byte_count
             except ProblemError:
-                if name in (index := _fetch_index(transport)).files:
+                if name in (index := self._fetch_index(transport)).files:
                     raise
 
     def _copy_file(self, transport: Transport, name: str) -> int:
@@ -278,5 +346,6 @@ def _create_check(path: Path) -> _Check:
     return _Check(status.st_size, status.st_mtime_ns, time.time())
 
 
-def _fetch_index(transport: Transport) -> BackupIndex:
-    return transport.send_request("POST", "/v1/backup").decode(BackupIndex)
+def _is_generated_file(path: Path) -> bool:
+    is_generated = re.fullmatch(FILE_NAME_PATTERN, path.name) or path.suffix == TEMPORARY_SUFFIX
+    return bool(is_generated) and path.is_file()

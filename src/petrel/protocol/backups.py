@@ -5,12 +5,16 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-FileName = Annotated[str, Meta(pattern=r"^[a-z-]+-[0-9]+-[0-9a-f]{64}$")]
+FILE_NAME_PATTERN = r"^[a-z-]+-[0-9]+-[0-9a-f]{64}$"
+FileName = Annotated[str, Meta(pattern=FILE_NAME_PATTERN)]
 """A blob's kind, round and SHA-256."""
 
 
 class BackupIndex(Struct, frozen=True):
-    """One linearizable view of a cluster. `sealed_metadata` is encrypted under its secret."""
+    """One linearizable view of a cluster. `sealed_metadata` is encrypted under its secret.
+
+    `lost_files` were missing or damaged in the backup from which the cluster was restored.
+    """
 
     format_version: Literal[1]
     cluster_id: str
@@ -19,6 +23,7 @@ class BackupIndex(Struct, frozen=True):
     latest_signature: str | None
     files: list[FileName]
     sealed_metadata: bytes
+    lost_files: list[FileName] = []
 
 
 class BackupCompletion(Struct, frozen=True):

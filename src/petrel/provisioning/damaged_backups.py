@@ -35,7 +35,10 @@ OTHER_LOSSES = {
     "receipts": "the receipts of round {}",
     "statistics": "the site categories of round {}",
     "history": "a part of the history of versions or sites, up to round {}",
-    "index": "the manifests, receipts and audit records of up to 128 rounds, ending with round {}",
+    "index": (
+        "the labels, manifests, receipts and audit records of up to 128 rounds, ending with "
+        "round {}"
+    ),
     "image-ids": "the image IDs of a proxy set",
     "image-keys": "the image order of an earlier proxy set",
 }
@@ -85,7 +88,6 @@ def salvage_backup(
             salvage.rebuilt_files[str(name)] = content
         elif name.kind != "keys":
             _require_dispensable(backup, snapshot, name)
-            changes.put(records.LOST_FILES, str(name), True)
             salvage.losses[str(name)] = _describe_loss(name, number)
     runs, previous_round = [], 0
     for run in snapshot.get(records.KEY_INDEX) or []:
@@ -100,6 +102,9 @@ def salvage_backup(
     changes.put(records.KEY_INDEX, "", runs)
     _record_lost_pages(changes, salvage)
     _describe_broken_chains(versions, salvage)
+    stored_names = {*map(str, intact_names), *salvage.rebuilt_files}
+    for file_name in salvage.losses.keys() - stored_names:
+        changes.put(records.LOST_FILES, file_name, True)
     return salvage
 
 

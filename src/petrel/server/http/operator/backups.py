@@ -50,6 +50,7 @@ class BackupHandlers:
             latest_signature=latest.manifest.signature if latest else None,
             files=names,
             sealed_metadata=self.keyring.seal(BACKUP_PURPOSE, metadata),
+            lost_files=sorted(snapshot.get_all(records.LOST_FILES)),
         )
 
     @route("POST", "/v1/backup/completion", OBSERVERS)
