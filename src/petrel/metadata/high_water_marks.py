@@ -66,10 +66,16 @@ def add_lost_privacy(
 
 
 def find_lost_history(snapshot: Snapshot, version: int) -> LostHistory | None:
-    for lost in snapshot.get_all(records.LOST_HISTORIES).values():
-        if lost.first_version <= version <= lost.last_version:
-            return lost
-    return None
+    """Prefer a history to the record of a lost archive page, which has no `last_round`."""
+    histories = snapshot.get_all(records.LOST_HISTORIES).values()
+    matches = [lost for lost in histories if lost.first_version <= version <= lost.last_version]
+    return max(matches, key=lambda lost: lost.last_round > 0, default=None)
+
+
+def is_in_lost_page(snapshot: Snapshot, version: int) -> bool:
+    """Whether the version is of this history, but a restore has lost its archived record."""
+    lost = find_lost_history(snapshot, version)
+    return lost is not None and lost.last_round == 0
 
 
 def is_key_in_use(snapshot: Snapshot, public_key: str) -> bool:

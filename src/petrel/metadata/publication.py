@@ -185,12 +185,25 @@ def archive_round(
 
 
 def prune_versions(transaction: Transaction, first_kept_version: int) -> int:
-    """Release the files of earlier versions, never the latest; return the first kept version."""
+    """Release the files of earlier versions, never the latest; return the first kept version.
+
+    Raises CONFLICT while the next round builds on an earlier version.
+    """
     current = transaction.get(records.FIRST_KEPT_VERSION) or 1
     target = min(first_kept_version, get_latest_version(transaction.snapshot))
     if target > current:
+        _require_latest_codes(transaction.snapshot)
         transaction.put(records.FIRST_KEPT_VERSION, "", target)
     return max(current, target)
+
+
+def _require_latest_codes(snapshot: Snapshot) -> None:
+    latest = snapshot.get_all(records.VERSIONS)[str(get_latest_version(snapshot))].manifest
+    if snapshot.get(records.LOST_FILES, f"codes-{latest.round}-{latest.codes_sha256}"):
+        raise ConflictError(
+            f"a restore has lost the labels of version {latest.version}, so the next version "
+            "builds on an earlier one; prune once it is published"
+        )
 
 
 def _require_parent(transaction: Transaction, parent_version: int) -> None:

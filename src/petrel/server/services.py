@@ -160,7 +160,7 @@ class Services:
         self.preparer = SlicePreparer(peers, store, planner, tiles, cache, load)
         self.resume_router = ResumeRouter(peers, self.gateway, keyring)
         self.workspaces = workspaces = Workspaces(store, planner, tiles, keyring, budget)
-        self.parents = parents = ParentStateCache(store, blobs, codes, proxy_sets, load)
+        self.parents = parents = ParentStateCache(store, archive, blobs, codes, proxy_sets, load)
         self.round_tasks = RoundTasks(peers, store, workspaces, parents, epoch, blobs, keyring)
         self.scan_worker = ScanWorker(peers, store, workspaces, blobs, keyring, load)
         files = HistoryFiles(store, blobs, keyring)

@@ -16,7 +16,7 @@ from petrel.metadata.forks import (
     record_lost_version,
     record_unconfirmed_evidence,
 )
-from petrel.metadata.high_water_marks import find_lost_history
+from petrel.metadata.high_water_marks import find_lost_history, is_in_lost_page
 from petrel.metadata.rounds import RoundRule, get_newest_round
 from petrel.protocol.admin_messages import Fork
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
@@ -68,6 +68,8 @@ class SeenVersionHandlers:
         generations = self.store.snapshot.get(records.KEYS)
         states = self.keys.classify_public_keys(get_newest_round(snapshot).number)
         signer = next((key for key in states if _is_signed_by(body, key)), None)
+        if signer is not None and is_in_lost_page(snapshot, manifest.version):
+            return SeenVersion(manifest.version, is_lost=False)
         fork = Fork(manifest, caller.name, self.get_time())
         if signer is None or states[signer] == "retired":
             # This is no proof, so it must not raise the privacy loss of a known lost history.

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -10,12 +11,13 @@ import numpy as np
 from petrel.aggregation.state import State, convert_version_2_state, estimate_state
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
-from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.publication import get_first_kept_version, get_latest_teacher
 from petrel.metadata.records import ProxySet, Version
 from petrel.metadata.rounds import list_rounds
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.teacher_files import apply_patch
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
 from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import SingleFlight, run_on_cpu
@@ -41,6 +43,7 @@ class ParentStateCache:
     def __init__(
         self,
         store: MetadataStore,
+        archive: Archive,
         blobs: ReplicatedBlobs,
         codes: TeacherCodes,
         proxy_sets: ProxySets,
@@ -48,6 +51,7 @@ class ParentStateCache:
     ) -> None:
         self._load = load
         self._store = store
+        self._archive = archive
         self._blobs = blobs
         self._codes = codes
         self._proxy_sets = proxy_sets
@@ -111,11 +115,18 @@ class ParentStateCache:
         return await run_on_cpu(decode_state, all_codes, await read(residuals))
 
     async def _read_ancestor_state(self, version: Version, proxy_set: ProxySet) -> ParentState:
-        """Replace the state of a version whose codes a restore has lost."""
-        number = version.state_parent_version or 0
-        if self._store.snapshot.get(records.VERSIONS, number) is None:
-            number = 0
-        return replace(await self.load_state(number, proxy_set.number), is_converted=True)
+        """Return the state of the newest ancestor that is neither lost nor pruned, or of none."""
+        snapshot, number = self._store.snapshot, version.state_parent_version or 0
+        while number >= get_first_kept_version(snapshot) and (
+            ancestor := await self._archive.find_version(snapshot, number)
+        ):
+            if ancestor.state_sha256 and snapshot.get(records.VERSIONS, number):
+                return await self.load_state(number, proxy_set.number)
+            with suppress(LostFileError):
+                cells = await self._estimate_cells(ancestor)
+                return await self._create_state(cells, ancestor, proxy_set)
+            number = ancestor.state_parent_version or 0
+        return await self.load_state(0, proxy_set.number)
 
     async def _arrange_cells(self, cells: State, version: Version, target: ProxySet) -> State:
         """Return the flat `cells` of `version` as [image, finding] of `target`."""
@@ -131,7 +142,7 @@ class ParentStateCache:
         if name is None:
             raise ConflictError(f"version {version.manifest.version} has no smoothing state")
         if not self._has_codes(version):
-            state = await self._read_ancestor_state(version, proxy_set)
+            state = replace(await self._read_ancestor_state(version, proxy_set), is_converted=True)
             self._states = {_get_key(version, proxy_set): state}
             return state
         if any(map(self._blobs.is_lost, [name, teacher_blobs.get("provisional", name)])):
@@ -140,12 +151,17 @@ class ParentStateCache:
             cells = await run_on_cpu(_convert_state, await self._blobs.read_range(name))
         else:
             cells = await self._decode_cells(teacher_blobs, name)
+        state = await self._create_state(cells, version, proxy_set)
+        self._states = {_get_key(version, proxy_set): state}
+        return state
+
+    async def _create_state(
+        self, cells: State, version: Version, proxy_set: ProxySet
+    ) -> ParentState:
         cells = await self._arrange_cells(cells, version, proxy_set)
         cells.flags.writeable = False
         sha256 = await run_on_cpu(lambda: hashlib.sha256(cells.data).hexdigest())
-        state = ParentState(cells, sha256, version.manifest.proxy_set != proxy_set.id)
-        self._states = {_get_key(version, proxy_set): state}
-        return state
+        return ParentState(cells, sha256, version.manifest.proxy_set != proxy_set.id)
 
 
 def _get_key(version: Version, proxy_set: ProxySet) -> tuple[str | None, ...]:

@@ -103,6 +103,13 @@ class Retractor:
         number: int | None = first_version
         while number is not None:
             if (version := await self._archive.find_version(snapshot, number)) is None:
+                if high_water_marks.is_in_lost_page(snapshot, number):
+                    if first_version == 1:
+                        return None
+                    raise ConflictError(
+                        f"a restore has lost the record of version {number}; retract a later "
+                        "version, or version 1 to withhold every label"
+                    )
                 raise ApiError(ErrorCode.NO_TEACHER, f"version {number} is not published")
             if number < first_version and latest.find_retraction(number) is None:
                 if number < (first_kept := publication.get_first_kept_version(snapshot)):

@@ -1,0 +1,71 @@
+"""A cluster that a restore has left without some files still publishes, prunes and retracts."""
+
+import numpy as np
+import pytest
+
+from petrel.protocol.messages import SeenVersion
+from tests.admin.operator_support import wait_until
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
+from tests.admin.small_network import start_small_network
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def network(tmp_path):
+    """Of versions 1 to 4, the first two are archived."""
+    with start_small_network(tmp_path, 1, {"storage.kept_state_count": 2}) as network:
+        for _ in range(4):
+            network.publish_round()
+        wait_until(lambda: network.operator.get_round(3).enrolled_count is None)
+        yield network
+
+
+def publish_and_get_parent_digest(network):
+    number = network.upload_round()[0].round
+    network.operator.close_round(number)
+    wait_until(lambda: network.operator.get_round(number).teacher_version, 60)
+    with network.create_client() as client:
+        assert not np.isnan(client.get_latest_teacher().labels).any()
+    return network.operator.get_round(number).inputs.parent_state_sha256
+
+
+def test_round_starts_from_no_state_if_the_latest_version_is_lost_and_the_others_pruned(network):
+    network.operator.prune_teachers(4)
+    create_backup(network, "files/codes-4-*")
+    restore_backup(network)
+
+    assert publish_and_get_parent_digest(network) is None
+
+
+def test_prune_keeps_the_version_on_which_the_next_round_builds(network):
+    create_backup(network, "files/codes-4-*", "files/patch-4-*")
+    restore_backup(network)
+
+    prune = ["teacher", "prune", "--keep=1"]
+    assert "builds on an earlier one" in run_operator_command(network, *prune, exit_code=1)
+
+    assert publish_and_get_parent_digest(network) is not None
+    run_operator_command(network, *prune)
+
+
+def test_round_builds_on_the_newest_intact_version_also_if_it_is_archived(network):
+    create_backup(network, "files/codes-[34]-*", "files/patch-*")
+    restore_backup(network)
+
+    assert publish_and_get_parent_digest(network) is not None
+
+
+def test_version_of_a_lost_archive_page_is_no_lost_history_and_can_be_retracted(network):
+    first = network.operator.list_teachers()[0]
+    create_backup(network, "*/index-*")
+    [loss] = restore_backup(network)["lost_files"].values()
+
+    with network.create_client() as client:
+        response = client.transport.send_request("POST", "/v1/teachers/seen", json=first)
+        assert not response.decode(SeenVersion).is_lost
+        retraction = ["teacher", "retract", "--reason=test"]
+        assert "has lost the record" in run_operator_command(network, *retraction, 3, exit_code=1)
+        run_operator_command(network, *retraction, 1)
+        assert np.isnan(client.get_latest_teacher().labels).all()
+    assert "labels" in loss
