@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from petrel.protocol.codes import MAX_CODE, NAN_CODE
-from petrel.server.scheduling.upload_screening import screen_uploads
+from petrel.server.scheduling.upload_screening import screen_finding
 
 SHAPE = (4, 2000)
 FAULT_BUDGET = 30
@@ -18,7 +18,8 @@ def create_honest_votes(site_count, generator, noise_deviation=20):
 
 def screen(samples, may_vote=None):
     may_vote = np.ones(samples.shape[:2], np.bool_) if may_vote is None else may_vote
-    return screen_uploads(samples, may_vote, [FAULT_BUDGET] * SHAPE[0])
+    votes = np.where(may_vote[..., None], samples, NAN_CODE).astype(np.uint8)
+    return np.any([screen_finding(codes, FAULT_BUDGET) for codes in votes.swapaxes(0, 1)], axis=0)
 
 
 FAULTY_VOTES = {
@@ -47,3 +48,27 @@ def test_site_that_scores_half_the_images_of_one_finding_passes_only_if_approved
     assert screen(samples, may_vote).all()
     may_vote[0, -1] = False
     assert screen(samples, may_vote).tolist() == [False] + [True] * 63
+
+
+@pytest.mark.parametrize("image_count", [100, 500, 1000])
+def test_random_uploads_fail_on_a_small_sample(image_count):
+    for seed in range(5):
+        generator = np.random.default_rng(seed)
+        honest = create_honest_votes(60, generator, noise_deviation=12)
+        samples = np.concatenate([honest, FAULTY_VOTES["random"](generator)])[..., :image_count]
+        assert screen(samples).tolist() == [True] * 60 + [False] * FAULT_BUDGET
+
+
+def test_shuffled_uploads_fail_on_rare_findings():
+    for seed in range(5):
+        generator = np.random.default_rng(seed)
+        truth = 60 + 100 * (generator.random((20, SHAPE[1])) < 0.005)
+        samples = (truth + generator.normal(0, 4, (90, *truth.shape))).astype(np.uint8)
+        samples[60:] = generator.permuted(samples[60:], axis=2)
+        assert screen(samples).tolist() == [True] * 60 + [False] * FAULT_BUDGET
+
+
+def test_site_that_the_combining_rule_counts_as_abstaining_fails():
+    samples = create_honest_votes(64, np.random.default_rng(1), noise_deviation=3)
+    samples[0, :, SHAPE[1] // 10 :] = NAN_CODE
+    assert screen(samples).tolist() == [False] + [True] * 63

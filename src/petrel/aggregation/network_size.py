@@ -1,10 +1,31 @@
-"""Settings for a network that is too small for the defaults."""
+"""The uploads that a network's quorum needs, and settings for a small network."""
 
+from functools import lru_cache
+
+import numpy as np
+
+from petrel.aggregation.inputs import (
+    compute_fault_budgets,
+    get_min_vote_count,
+    get_trusted_vote_count,
+)
 from petrel.protocol.aggregation_settings import AggregationSettings
 
 CONTRIBUTOR_SHARE = 0.4
 MIN_CONTRIBUTORS = 3
 SITES_FOR_DEFAULT_NOISE = 100
+
+
+@lru_cache(maxsize=8)
+def compute_default_min_uploads(site_count: int, settings: AggregationSettings) -> int:
+    """Return the fewest uploads that are the quorum of a finding without a roster.
+
+    If not even all `site_count` sites are one, return the fewest that outvote the fault budget.
+    """
+    [budget] = compute_fault_budgets(np.ones((site_count, 1), np.bool_), settings)
+    min_count = get_min_vote_count(budget, settings)
+    counts = range(min_count, site_count + 1)
+    return next((n for n in counts if n >= get_trusted_vote_count(n, budget, settings)), min_count)
 
 
 def choose_network_settings(site_count: int) -> dict[str, int | float]:

@@ -8,7 +8,11 @@ from pathlib import Path
 
 import click
 
-from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_settings
+from petrel.aggregation.network_size import (
+    MIN_CONTRIBUTORS,
+    choose_network_settings,
+    compute_default_min_uploads,
+)
 from petrel.aggregation.secret_weights import MASKING_SITE_COUNT
 from petrel.cli.assignments import parse_assignments
 from petrel.cli.column_options import finding_names_option, pass_column_options
@@ -137,6 +141,13 @@ def initialize_cluster(
     chosen = choose_network_settings(site_count) if site_count else {}
     overrides = {f"aggregation.{name}": value for name, value in chosen.items()}
     settings = override_settings(Settings(), overrides | parse_assignments(assignments))
+    if site_count:
+        quorum = compute_default_min_uploads(site_count, settings.aggregation)
+        if (min_uploads := settings.round.min_uploads or quorum) > site_count:
+            raise click.UsageError(
+                f"--sites is {site_count}, but with these settings no round closes with fewer "
+                f"than {min_uploads} uploads"
+            )
     if proxy_set_path:
         proxy_set = proxy_sets.read_proxy_set(proxy_set_path, column_options, finding_names)
     else:

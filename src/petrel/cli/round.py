@@ -38,11 +38,22 @@ def show_round(client: OperatorClient, round_number: int | None) -> Output:
 
 @round_group.command("close")
 @optional_round_argument
+@click.option(
+    "--allow-empty",
+    is_flag=True,
+    help="Close even if a version without trusted labels would replace one that has some.",
+)
 @pass_operator_client
-def close_round(client: OperatorClient, round_number: int | None) -> Output:
+def close_round(client: OperatorClient, round_number: int | None, allow_empty: bool) -> Output:
     """Close the open round now, even before its window, if it has round.min_uploads uploads."""
     if round_number is None:
         round_number = client.get_current_round().round
+    if not allow_empty and client.forecast_round(round_number).loses_all_labels:
+        raise click.ClickException(
+            f"round {round_number} stays open: on no finding does a quorum of its uploads pass "
+            "screening, so a version without trusted labels would replace the latest one. Wait "
+            "for the sites that `petrel round show` lists, or pass --allow-empty"
+        )
     report = client.close_round(round_number)
     return report, format_round(report)
 

@@ -41,14 +41,14 @@ def show_status(client: OperatorClient, wait_seconds: int | None) -> Output:
         )
     diverged = [node.index for node in status.nodes if node.is_diverged or node.branch_directory]
     full = [node.index for node in status.nodes if node.is_disk_full]
+    if (diverged or full or status.fork) and click.get_current_context().params["as_json"]:
+        print_json(status)
     if diverged or full:
-        if click.get_current_context().params["as_json"]:
-            print_json(status)
         cause = "hold commits that the cluster lacks" if diverged else "have a full disk"
         raise click.ClickException(
             f"nodes {diverged or full} {cause}\n{_format_nodes_and_problems(status)}"
         )
-    if status.fork and not click.get_current_context().params["as_json"]:
+    if status.fork:
         raise click.ClickException(f"publication has stopped\n{_format_nodes_and_problems(status)}")
     sections = [
         _format_nodes(status.nodes),

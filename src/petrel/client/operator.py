@@ -258,6 +258,9 @@ class OperatorClient:
     def get_round(self, round_number: int) -> messages.RoundReport:
         return self._get(f"rounds/{round_number}", messages.RoundReport)
 
+    def forecast_round(self, round_number: int) -> messages.RoundForecast:
+        return self._get(f"rounds/{round_number}/forecast", messages.RoundForecast)
+
     def close_round(self, round_number: int) -> messages.RoundReport:
         """A close before the round's window needs the cluster key."""
         path = f"/v1/admin/rounds/{round_number}/close"

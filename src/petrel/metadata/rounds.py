@@ -133,13 +133,34 @@ def is_backlog_full(snapshot: Snapshot) -> bool:
     return len(list_backlog(snapshot)) >= get_newest_round(snapshot).settings.round.max_backlog
 
 
+def get_sites_revision(snapshot: Snapshot) -> int:
+    """Return the revision of the last change of any site. No site is ever deleted."""
+    return snapshot.derive_value(records.SITES, _find_sites_revision)
+
+
+def _find_sites_revision(snapshot: Snapshot) -> int:
+    names = snapshot.get_all(records.SITES)
+    return max((snapshot.get_revision(records.SITES, name) for name in names), default=0)
+
+
 def has_screened_uploads(snapshot: Snapshot, round_: Round, min_uploads: int) -> bool:
-    """Whether `min_uploads` uploads of the open round are known to pass screening."""
+    """Whether `min_uploads` uploads of the open round pass screening with the current sites."""
     screening = snapshot.get(records.SCREENING)
     return (
         screening is not None
         and screening.round_number == round_.number
         and screening.min_uploads >= min_uploads
+        and not has_outdated_screening(snapshot, round_.number)
+    )
+
+
+def has_outdated_screening(snapshot: Snapshot, round_number: int) -> bool:
+    """Whether the round passed screening before the last change of a site."""
+    screening = snapshot.get(records.SCREENING)
+    return (
+        screening is not None
+        and screening.round_number == round_number
+        and snapshot.get_revision(records.SCREENING) <= get_sites_revision(snapshot)
     )
 
 
@@ -195,22 +216,32 @@ def advance_schedule(transaction: Transaction, rule: RoundRule, observation: Obs
         _write_closure(transaction, round_, rule, now)
 
 
-def record_screening(transaction: Transaction, screening: Screening, now: datetime) -> None:
-    """Record that enough uploads pass. Idempotent.
+def record_screening(
+    transaction: Transaction, screening: Screening, sites_revision: int, now: datetime
+) -> None:
+    """Record that enough uploads pass, unless a site changed after `sites_revision`. Idempotent.
 
     After the deadline that begins another window, so that the first sites to arrive late do not
-    close the round on the others.
+    close the round on the others. Confirming an outdated result begins none.
     """
-    round_ = transaction.get(records.ROUNDS, screening.round_number)
+    snapshot, round_ = transaction.snapshot, transaction.get(records.ROUNDS, screening.round_number)
     transaction.require_unchanged(records.SCREENING)
-    if round_ is None or not round_.is_open:
+    transaction.require_no_puts(records.SITES)
+    if round_ is None or not round_.is_open or get_sites_revision(snapshot) != sites_revision:
         return
-    if has_screened_uploads(transaction.snapshot, round_, screening.min_uploads):
+    if has_screened_uploads(snapshot, round_, screening.min_uploads):
         return
     transaction.put(records.SCREENING, "", screening)
-    if now >= round_.deadline:
+    if now >= round_.deadline and not has_outdated_screening(snapshot, round_.number):
         deadline = now + schedule.get_window(round_.settings.round)
         transaction.put(records.ROUNDS, round_.number, replace(round_, deadline=deadline))
+
+
+def delete_outdated_screening(transaction: Transaction, round_number: int) -> None:
+    """Record that the uploads no longer pass, so that late ones get their window. Idempotent."""
+    transaction.require_unchanged(records.SCREENING)
+    if has_outdated_screening(transaction.snapshot, round_number):
+        transaction.delete(records.SCREENING, "")
 
 
 def close_round(

@@ -247,6 +247,15 @@ class RoundReport(Struct, frozen=True):
     suspended_upload_count: int | None = None
 
 
+class RoundForecast(Struct, frozen=True):
+    """`loses_all_labels`: the latest version has trusted labels, and a close now would have none.
+
+    It is false unless the round is open and has `round.min_uploads` uploads.
+    """
+
+    loses_all_labels: bool
+
+
 class LimitedGroupReport(Struct, frozen=True):
     """Sites whose joint pull on a finding is limited, which is no verdict on them.
 

@@ -9,7 +9,7 @@ from cachetools import LRUCache
 from numpy.typing import NDArray
 
 from petrel import aggregation
-from petrel.aggregation.inputs import get_min_vote_count
+from petrel.aggregation.network_size import compute_default_min_uploads
 from petrel.metadata.records import Attempt, ProxySet, Round, SavedUpload
 from petrel.metadata.rounds import RoundRule
 from petrel.placement.geometry import Geometry
@@ -56,7 +56,7 @@ class RoundPlanner:
         """`find_encrypted_labels` looks up a record of REFERENCE_LABELS."""
         self.rule = RoundRule(
             aggregation.ALGORITHM_VERSION,
-            _compute_default_min_uploads,
+            compute_default_min_uploads,
             aggregation.compute_fault_budgets,
         )
         self._proxy_sets = proxy_sets
@@ -157,9 +157,3 @@ class RoundPlanner:
         if (encrypted := self._find_encrypted_labels(labels_id)) is None:
             raise ConflictError("the round is archived, and its reference labels are deleted")
         return ReferenceLabels.from_bytes(self._keyring.unseal(REFERENCE_LABELS_PURPOSE, encrypted))
-
-
-@lru_cache(maxsize=8)
-def _compute_default_min_uploads(site_count: int, settings: AggregationSettings) -> int:
-    [fault_budget] = aggregation.compute_fault_budgets(np.ones((site_count, 1), np.bool_), settings)
-    return get_min_vote_count(fault_budget, settings)

@@ -91,6 +91,7 @@ def _create_handlers(services: Services) -> list[object]:
             publications,
             services.site_recorder,
             EnrolmentReader(proxy_sets, rule),
+            services.scheduler.screener,
             actions,
             get_time,
         ),

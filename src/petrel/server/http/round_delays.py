@@ -1,5 +1,7 @@
 """Why a round has no teacher yet: the remedy for operators, and the wait for sites."""
 
+import json
+from collections.abc import Mapping
 from datetime import datetime
 
 from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_settings
@@ -8,10 +10,21 @@ from petrel.metadata import incidents, records, rounds
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol.messages import ROUND_STATE_HEADER, ROUND_WAIT_HEADER
+from petrel.protocol.settings import override_settings
+from petrel.server.scheduling.screener import ScreeningResult, permits_close
 
 
-def find_remedy(snapshot: Snapshot, round_: Round, rule: RoundRule, now: datetime) -> str | None:
-    """Return None unless the round cannot close or be published without an operator or a site."""
+def find_remedy(
+    snapshot: Snapshot,
+    round_: Round,
+    rule: RoundRule,
+    screening: ScreeningResult | None,
+    now: datetime,
+) -> str | None:
+    """Return None unless the round cannot close or be published without an operator or a site.
+
+    `screening` is the current result for an overdue round, unless this node could not compute it.
+    """
     if round_.is_finished:
         return None
     if snapshot.get(records.PAUSE):
@@ -22,39 +35,105 @@ def find_remedy(snapshot: Snapshot, round_: Round, rule: RoundRule, now: datetim
         return None
     number, min_uploads = round_.number, rounds.get_min_uploads(snapshot, round_, rule)
     missing_count = min_uploads - rounds.count_voting_uploads(snapshot, number)
-    site_count = len(rounds.get_expected_sites(snapshot, number))
-    if missing_count > 0 and site_count < min_uploads:
-        return (
-            f"The round needs {min_uploads} uploads, but has {site_count} active sites. Enrol more "
-            f"with `petrel site add`.{_suggest_settings(round_, site_count)}"
-        )
+    uploads = snapshot.get_all(records.UPLOADS.select_round(number))
+    shortfall = missing_count - len(rounds.get_expected_sites(snapshot, number) - uploads.keys())
+    if shortfall > 0:
+        return _find_shortfall_remedy(snapshot, round_, rule, min_uploads, shortfall)
     if now < round_.deadline:
         return None
+    remedy = _find_overdue_remedy(snapshot, round_, screening, min_uploads, missing_count)
+    if remedy and (names := _list_resumable_sites(snapshot, number) & uploads.keys()):
+        remedy += (
+            f" The uploads of suspended sites ({len(names)}) count again after "
+            "`petrel site resume`."
+        )
+    return remedy
+
+
+def _list_resumable_sites(snapshot: Snapshot, round_number: int) -> set[str]:
+    sites = rounds.get_enrolled_sites(snapshot, round_number)
+    return {name for name, site in sites.items() if site.is_suspended and not site.is_revoked}
+
+
+def _find_overdue_remedy(
+    snapshot: Snapshot,
+    round_: Round,
+    screening: ScreeningResult | None,
+    min_uploads: int,
+    missing_count: int,
+) -> str | None:
+    listing = f"`petrel round show {round_.number}` lists them."
     if missing_count > 0:
         return (
             f"The round stays open until {missing_count} more of the missing sites upload; "
-            f"`petrel round show {number}` lists them."
+            f"{listing}"
         )
-    if not rounds.has_screened_uploads(snapshot, round_, min_uploads):
+    if rounds.has_screened_uploads(snapshot, round_, min_uploads):
+        return None
+    if screening is None or permits_close(snapshot, round_, screening):
         return (
-            f"Fewer than {min_uploads} uploads agree with each other. Wait for the missing sites, "
-            "or publish what passes screening with `petrel round close`; `petrel site categories` "
-            "then names the sites at fault."
+            "The cluster has not finished screening the uploads. If that lasts, start every "
+            "missing node, or else read the nodes' logs."
         )
-    return None
+    if not screening.has_quorum:
+        return (
+            "On no finding does a quorum of the uploads agree, so a version would have no trusted "
+            f"label. Ask the missing sites to upload; {listing}"
+        )
+    return (
+        f"Fewer than {min_uploads} uploads agree with each other. Wait for the missing sites, "
+        "or publish what passes screening with `petrel round close`; `petrel site categories` "
+        "then names the sites at fault."
+    )
 
 
-def _suggest_settings(round_: Round, site_count: int) -> str:
+def _find_shortfall_remedy(
+    snapshot: Snapshot, round_: Round, rule: RoundRule, min_uploads: int, shortfall: int
+) -> str:
+    """Even if every active site uploads, `shortfall` uploads are lacking."""
+    cause = (
+        f"The round needs {min_uploads} uploads, but has {min_uploads - shortfall} active sites."
+    )
+    resumable_count = len(_list_resumable_sites(snapshot, round_.number))
+    if resumable_count >= shortfall:
+        return (
+            f"{cause} Resume at least {shortfall} of the {resumable_count} suspended sites with "
+            "`petrel site resume`; their saved uploads then count."
+        )
+    action = "Resume the suspended ones with `petrel site resume`, and enrol"
+    return (
+        f"{cause} {action if resumable_count else 'Enrol'} more with `petrel site add`."
+        f"{_suggest_settings(snapshot, round_, rule)}"
+    )
+
+
+def _suggest_settings(snapshot: Snapshot, round_: Round, rule: RoundRule) -> str:
+    """Describe the smallest change with which the next round can close, if there is one."""
+    site_count = len(rounds.get_enrolled_sites(snapshot, round_.number + 1))
     if site_count < MIN_CONTRIBUTORS:
         return ""
-    values = {f"aggregation.{n}": v for n, v in choose_network_settings(site_count).items()}
-    assignments = [f"{name}={value}" for name, value in values.items()]
-    if round_.settings.round.min_uploads:
-        assignments.append("round.min_uploads=null")
-    return (
-        f" Or accept less privacy: run `petrel config set {' '.join(assignments)}`, and then "
-        f"`petrel round abandon {round_.number}`, because a round keeps its settings."
-    )
+    settings = rounds.get_settings(snapshot)
+    reset = {"round.min_uploads": None} if (settings.round.min_uploads or 0) > site_count else {}
+    lowered = {
+        f"aggregation.{name}": value
+        for name, value in choose_network_settings(site_count).items()
+        if value < getattr(settings.aggregation, name)
+    }
+    candidates: list[Mapping[str, float | None]] = [{}, reset, lowered | reset]
+    for values in candidates:
+        changed = override_settings(settings, dict(values))
+        quorum = rule.compute_default_min_uploads(site_count, changed.aggregation)
+        if (changed.round.min_uploads or quorum) <= site_count:
+            break
+    else:
+        return ""
+    steps = f"`petrel round abandon {round_.number}`, because a round keeps its settings"
+    if values:
+        assignments = " ".join(f"{name}={json.dumps(value)}" for name, value in values.items())
+        steps = f"`petrel config set {assignments}`, and then {steps}"
+    if upload_count := snapshot.count_records(records.UPLOADS.select_round(round_.number)):
+        steps += f". That discards its saved uploads ({upload_count})"
+    return f" Or {'accept less privacy: ' if lowered.keys() & values.keys() else ''}run {steps}."
 
 
 def describe_round(

@@ -1,5 +1,6 @@
 """The operator API for the cluster's status and its rounds."""
 
+import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from petrel.metadata import records, rounds
 from petrel.metadata.history import list_alerts
 from petrel.metadata.incidents import find_suspended_votes
 from petrel.metadata.nodes import get_fault_tolerance
+from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.admin_messages import Ordinal, RoundReport
@@ -32,6 +34,9 @@ from petrel.server.http.round_delays import find_remedy
 from petrel.server.node_reports import NodeReporter
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.site_categories import NO_UPLOAD, list_uploader_indices
+from petrel.server.scheduling.screener import Screener
+
+SCREENING_TIMEOUT_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -45,6 +50,7 @@ class StatusHandlers:
     publications: PublicationReader
     site_recorder: SiteRecorder
     enrolments: EnrolmentReader
+    screener: Screener
     actions: OperatorActions
     get_time: Callable[[], datetime]
 
@@ -65,7 +71,7 @@ class StatusHandlers:
             fault_tolerance=get_fault_tolerance(snapshot),
             pending_node_steps=list_pending_steps(snapshot),
             nodes=nodes,
-            round=self._describe_round(snapshot, newest),
+            round=await self._describe_round(snapshot, newest),
             next_round_opens_at=None if newest.has_window_begun(now) else newest.window_start,
             unpublished_rounds=[round_.number for round_ in backlog],
             latest_version=publication.manifest.version if publication else None,
@@ -93,7 +99,7 @@ class StatusHandlers:
             if archived := await self.archive.find_round(snapshot, round):
                 return reports.describe_archived_round(*archived)
             raise NotFoundError(f"round {round} has not opened")
-        report = self._describe_round(snapshot, round_)
+        report = await self._describe_round(snapshot, round_)
         if (closure := snapshot.get(records.CLOSURES, round)) is None:
             return report
         inputs = messages.RoundInputsReport(
@@ -104,6 +110,19 @@ class StatusHandlers:
             round_.parent_state_sha256,
         )
         return replace(report, inputs=inputs)
+
+    @operator_route("GET", "rounds/{round}/forecast")
+    async def forecast_round(self, round: Ordinal) -> messages.RoundForecast:
+        """Whether a close now would replace the trusted labels with none."""
+        snapshot = await self.store.read_snapshot()
+        round_, latest = snapshot.get(records.ROUNDS, round), get_latest_teacher(snapshot)
+        if not (round_ and round_.is_open and latest and any(latest.manifest.coverage)):
+            return messages.RoundForecast(False)
+        min_uploads = rounds.get_min_uploads(snapshot, round_, self.rule)
+        return messages.RoundForecast(
+            rounds.count_voting_uploads(snapshot, round) >= min_uploads
+            and not (await self.screener.screen_round(snapshot, round_)).has_quorum
+        )
 
     @operator_route("POST", "rounds/{round}/close")
     async def close_round(self, caller: Caller, round: Ordinal) -> RoundReport:
@@ -139,6 +158,11 @@ class StatusHandlers:
                     categories[site.name] = [span.category for span in site.spans]
         return categories
 
-    def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:
-        remedy = find_remedy(snapshot, round_, self.rule, self.get_time())
-        return replace(reports.describe_round(snapshot, round_, self.rule), remedy=remedy)
+    async def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:
+        report, now = reports.describe_round(snapshot, round_, self.rule), self.get_time()
+        screening = None
+        if report.awaits_screening and now >= round_.deadline:
+            with suppress(ApiError, TimeoutError):
+                async with asyncio.timeout(SCREENING_TIMEOUT_SECONDS):
+                    screening = await self.screener.screen_round(snapshot, round_)
+        return replace(report, remedy=find_remedy(snapshot, round_, self.rule, screening, now))

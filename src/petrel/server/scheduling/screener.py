@@ -1,0 +1,125 @@
+"""Screens the open round's uploads on any node, and keeps the last result in memory."""
+
+import asyncio
+from typing import NamedTuple
+
+import numpy as np
+
+from petrel.aggregation.inputs import get_trusted_vote_count
+from petrel.aggregation.levels import Mask
+from petrel.etcd.transaction import Snapshot
+from petrel.metadata import records, rounds
+from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.records import Round
+from petrel.placement.geometry import Geometry
+from petrel.protocol.votes import Rows
+from petrel.server.concurrency import SingleFlight, run_on_cpu
+from petrel.server.fragments.tiles import TileReader, UploadSet
+from petrel.server.round_plans import RoundPlanner
+from petrel.server.scheduling.upload_screening import screen_finding
+
+
+class ScreeningInputs(NamedTuple):
+    """Uploads only accumulate, so their count identifies them."""
+
+    round_number: int
+    upload_count: int
+    sites_revision: int
+
+
+class ScreeningResult(NamedTuple):
+    has_min_uploads: bool
+    """Whether `round.min_uploads` uploads pass."""
+    has_quorum: bool
+    """Whether a quorum passes on at least one finding, which every trusted label needs."""
+    is_quorum_possible: bool
+    """Whether any finding's roster has a quorum of sites that are not suspended."""
+
+
+def get_screening_inputs(snapshot: Snapshot, round_: Round) -> ScreeningInputs:
+    upload_count = snapshot.count_records(records.UPLOADS.select_round(round_.number))
+    return ScreeningInputs(round_.number, upload_count, rounds.get_sites_revision(snapshot))
+
+
+def permits_close(snapshot: Snapshot, round_: Round, result: ScreeningResult) -> bool:
+    """The default `round.min_uploads` also needs a quorum, unless the network runs without one."""
+    latest = get_latest_teacher(snapshot)
+    needs_quorum = (
+        round_.settings.round.min_uploads is None
+        and result.is_quorum_possible
+        and (latest is None or any(latest.manifest.coverage))
+    )
+    return result.has_min_uploads and (result.has_quorum or not needs_quorum)
+
+
+class Screener:
+    def __init__(self, planner: RoundPlanner, tiles: TileReader) -> None:
+        self._planner = planner
+        self._tiles = tiles
+        self._runs = SingleFlight[ScreeningInputs, ScreeningResult]()
+        self._lock = asyncio.Lock()
+        self._cached: tuple[ScreeningInputs, ScreeningResult] | None = None
+
+    async def screen_round(self, snapshot: Snapshot, round_: Round) -> ScreeningResult:
+        """Raises ApiError."""
+        inputs = get_screening_inputs(snapshot, round_)
+
+        async def get_or_compute_result() -> ScreeningResult:
+            async with self._lock:
+                if self._cached is None or self._cached[0] != inputs:
+                    self._cached = inputs, await self._compute_result(snapshot, round_)
+                return self._cached[1]
+
+        return await self._runs.run(inputs, get_or_compute_result)
+
+    async def _compute_result(self, snapshot: Snapshot, round_: Round) -> ScreeningResult:
+        planner, settings = self._planner, round_.settings.aggregation
+        min_uploads = rounds.get_min_uploads(snapshot, round_, planner.rule)
+        site_indices, rosters = rounds.get_rosters(snapshot, round_)
+        budgets = await run_on_cpu(planner.rule.compute_fault_budgets, rosters, settings)
+
+        def compute_quorums(is_permitted: Mask) -> list[int]:
+            pairs = zip(is_permitted.sum(axis=0).tolist(), budgets, strict=True)
+            return [get_trusted_vote_count(count, budget, settings) for count, budget in pairs]
+
+        def has_any_quorum(is_permitted: Mask) -> bool:
+            return bool((is_permitted.sum(axis=0) >= compute_quorums(is_permitted)).any())
+
+        suspended = {site.index for site in rounds.get_suspended_sites(snapshot).values()}
+        rows = {index: row for row, index in enumerate(site_indices) if index not in suspended}
+        saved = snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
+        uploads = [upload for upload in saved if upload.site_index in rows]
+        may_vote = rosters[[rows[upload.site_index] for upload in uploads]]
+        outcome = len(uploads) >= min_uploads, has_any_quorum(may_vote)
+        if settings.enable_screening and uploads:
+            # An upload that agrees with a fault budget of others agrees with an honest one.
+            min_peer_counts = [min(budget, min_uploads - 1) for budget in budgets]
+            geometry = planner.get_plan(round_).geometry
+            outcome = await self._tiles.run_on_tile(
+                UploadSet([planner.describe_upload(round_, upload) for upload in uploads]),
+                geometry.sample_slice_index,
+                _screen_samples,
+                (geometry, may_vote, min_peer_counts, compute_quorums(may_vote), min_uploads),
+            )
+        return ScreeningResult(*outcome, has_any_quorum(rosters[list(rows.values())]))
+
+
+def _screen_samples(
+    samples: Rows,
+    geometry: Geometry,
+    may_vote: Mask,
+    min_peer_counts: list[int],
+    quorums: list[int],
+    min_uploads: int,
+) -> tuple[bool, bool]:
+    """Return whether `min_uploads` uploads pass on some finding each, and a quorum on one."""
+    votes, _ = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
+    has_passed, has_quorum = np.zeros(len(votes), np.bool_), False
+    for index, quorum in enumerate(quorums):
+        rows = np.flatnonzero(may_vote[:, index])
+        passing_rows = rows[screen_finding(votes[rows, index], min_peer_counts[index])]
+        has_passed[passing_rows] = True
+        has_quorum |= len(passing_rows) >= quorum
+        if has_quorum and has_passed.sum() >= min_uploads:
+            break
+    return bool(has_passed.sum() >= min_uploads), has_quorum

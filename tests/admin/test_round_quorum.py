@@ -1,0 +1,191 @@
+"""A round closes once the sites that will vote are a quorum, and its remedies do no harm."""
+
+import re
+import shlex
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+
+from petrel.aggregation import compute_fault_budgets
+from petrel.aggregation.inputs import get_trusted_vote_count
+from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.server.round_plans import RoundPlanner
+from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, run_command, wait_until
+from tests.admin.small_network import NAMES, start_small_network
+
+QUORUM = 6
+"""Of the nine sites of a SmallNetwork."""
+WINDOW_SECONDS = 3
+
+
+@pytest.fixture(scope="module")
+def shared_network(tmp_path_factory):
+    with start_small_network(tmp_path_factory.mktemp("quorum"), 1) as network:
+        network.publish_round()
+        yield network
+
+
+@pytest.fixture
+def network(shared_network):
+    operator = shared_network.operator
+    operator.resume_sites(NAMES)
+    operator.resume_rounds()
+    if not all(operator.list_teachers(1)[0].coverage):
+        begin_round(shared_network, {"round.window_seconds": 3600})
+        shared_network.publish_round()
+    return shared_network
+
+
+def begin_round(network, settings=None):
+    defaults = {"round.min_uploads": None, "round.window_seconds": WINDOW_SECONDS}
+    network.operator.set_settings(SMALL_NETWORK_SETTINGS | defaults | (settings or {}))
+    network.operator.abandon_round(network.operator.get_current_round().round)
+    return network.operator.get_current_round().round
+
+
+def run_petrel(network, *arguments, **options):
+    return run_command(network.cluster.admin_credentials_path, *arguments, **options)
+
+
+def list_commands(remedy):
+    return [shlex.split(command) for command in re.findall("`petrel (.*?)`", remedy)]
+
+
+def wait_past_deadline(network, number):
+    """Return the report of a round that is still open after its deadline."""
+
+    def get_overdue_report():
+        now, report = datetime.now(UTC), network.operator.get_round(number)
+        assert report.state == "open"
+        is_overdue = now > report.deadline + timedelta(seconds=2)
+        return is_overdue and "not finished screening" not in (report.remedy or "") and report
+
+    return wait_until(get_overdue_report)
+
+
+def wait_for_coverage(network, number):
+    wait_until(lambda: network.operator.get_round(number).teacher_version, timeout=60)
+    return network.operator.list_teachers(1)[0].coverage
+
+
+def make_constant(index, values):
+    return np.full_like(values, 0.3)
+
+
+@pytest.mark.parametrize("site_count", [30, 100, 200, 300, 600, 1000, 5000])
+def test_default_min_uploads_is_the_smallest_quorum(site_count):
+    settings = AggregationSettings()
+    [budget] = compute_fault_budgets(np.ones((site_count, 1), bool), settings)
+    count = RoundPlanner(None, None, None).rule.compute_default_min_uploads(site_count, settings)
+    assert count >= get_trusted_vote_count(count, budget, settings)
+    assert count - 1 < get_trusted_vote_count(count - 1, budget, settings)
+
+
+def test_cluster_init_refuses_a_network_that_cannot_close_a_round(tmp_path):
+    command = ["cluster", "init", tmp_path / "cluster", "--nodes=1", "--images=100"]
+    assert "fewer than 4 uploads" in run_command("", *command, "--sites=3", exit_code=2)
+    run_command("", *command, "--sites=4")
+
+
+@pytest.mark.slow
+def test_uploads_that_are_a_quorum_on_no_finding_close_no_round(network):
+    def abstain_on_one_finding(index, values):
+        values[:, index % 2] = np.nan
+        return values
+
+    number = begin_round(network)
+    network.upload_round(range(2), abstain_on_one_finding)
+    network.upload_round(range(2, QUORUM))
+    assert "no trusted label" in wait_past_deadline(network, number).remedy
+    network.upload_round([QUORUM])
+    assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+def test_site_that_is_suspended_after_screening_does_not_count(network):
+    operator, number = network.operator, begin_round(network)
+    operator.pause_rounds("")
+    network.upload_round([7], make_constant)
+    network.upload_round(range(QUORUM))
+    wait_until(lambda: not operator.get_round(number).awaits_screening)
+    operator.suspend_sites(NAMES[:1])
+    operator.resume_rounds()
+    assert "`petrel site resume`" in wait_past_deadline(network, number).remedy
+    operator.resume_sites(NAMES[:1])
+    assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+def test_repeated_screening_after_the_deadline_adds_no_window(network):
+    operator, number = network.operator, begin_round(network)
+    operator.pause_rounds("")
+    network.upload_round()
+    wait_until(lambda: not operator.get_round(number).awaits_screening)
+    deadline = wait_past_deadline(network, number).deadline
+    operator.suspend_sites(NAMES[:1])
+    operator.resume_rounds()
+    assert all(wait_for_coverage(network, number))
+    assert operator.get_round(number).deadline == deadline
+
+
+@pytest.mark.slow
+def test_failed_screening_is_repeated_for_other_uploads_of_the_same_number(network):
+    number = begin_round(network)
+    network.upload_round([7], make_constant)
+    network.upload_round(range(QUORUM - 1))
+    wait_past_deadline(network, number)
+    network.operator.suspend_sites([NAMES[7]])
+    network.upload_round([QUORUM - 1])
+    assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+def test_close_that_would_lose_every_label_is_neither_offered_nor_done_unawares(network):
+    number = begin_round(network)
+    network.upload_round(range(4))
+    network.upload_round(range(4, QUORUM), make_constant)
+    assert "round close" not in wait_past_deadline(network, number).remedy
+    assert "--allow-empty" in run_petrel(network, "round", "close", exit_code=1)
+    assert network.operator.get_round(number).state == "open"
+    run_petrel(network, "round", "close", "--allow-empty")
+    assert not any(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+def test_offered_close_publishes_trusted_labels(network):
+    number = begin_round(network, {"round.min_uploads": 8})
+    network.upload_round(range(7))
+    network.upload_round([7], make_constant)
+    close, categories = list_commands(wait_past_deadline(network, number).remedy)
+    run_petrel(network, *close)
+    assert all(wait_for_coverage(network, number))
+    assert re.search("site-7 +constant", run_petrel(network, *categories))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("min_uploads", "suspended_count"), [(None, 5), (8, 2)])
+def test_round_that_suspensions_block_is_remedied_by_resuming(
+    network, min_uploads, suspended_count
+):
+    operator, number = network.operator, begin_round(network, {"round.min_uploads": min_uploads})
+    operator.suspend_sites(NAMES[:suspended_count])
+    network.upload_round()
+    problems = {problem.key: problem for problem in operator.get_status().problems}
+    assert list_commands(problems["stalled_round"].remedy) == [["site", "resume"]]
+    run_petrel(network, *shlex.split(problems["suspended_sites"].commands[0])[1:])
+    assert all(wait_for_coverage(network, number))
+    assert operator.get_round(number).upload_count == 8
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("setting", ["round.min_uploads", "aggregation.min_contributors"])
+def test_remedy_for_too_few_sites_changes_only_the_setting_that_blocks(network, setting):
+    number = begin_round(network, {setting: 20})
+    _, change, abandon = list_commands(network.operator.get_round(number).remedy)
+    assert [assignment.partition("=")[0] for assignment in change[2:]] == [setting]
+    run_petrel(network, *change)
+    assert list_commands(network.operator.get_round(number).remedy)[1:] == [abandon]
+    run_petrel(network, *abandon)
+    network.upload_round(range(QUORUM))
+    assert all(wait_for_coverage(network, number + 1))
