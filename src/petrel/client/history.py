@@ -84,4 +84,6 @@ class HistoryChecker:
             if error.code in (ErrorCode.HISTORY_FORKED, ErrorCode.INVALID_SIGNATURE):
                 raise HistoryForkError(error.detail) from error
             raise
-        return response.decode(SeenVersion).is_lost
+        if is_lost := response.decode(SeenVersion).is_lost:
+            self._transport.verifier.present_known_keys()
+        return is_lost

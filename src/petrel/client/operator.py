@@ -349,11 +349,7 @@ class OperatorClient:
         return None if response.body == b"null" else response.decode(messages.ForkReport)
 
     def assess_fork(self, assumptions: messages.ForkAssumptions) -> messages.ForkReport | None:
-        """Like `get_fork_report`. With recoveries, it needs the role `operator`."""
-        if not assumptions.recoveries:
-            return self.get_fork_report(
-                assumptions.last_lost_version, assumptions.last_common_version
-            )
+        """Like `get_fork_report`, with the witnesses of a cluster directory."""
         response = self.transport.send_request("POST", "/v1/admin/fork/assess", json=assumptions)
         return None if response.body == b"null" else response.decode(messages.ForkReport)
 

@@ -56,6 +56,11 @@ class DocumentVerifier:
         if successors := self._load_keys().successors:
             self._present_key(max(successors, key=lambda key: key.first_round))
 
+    def present_known_keys(self) -> None:
+        """A restore reinstates its newest key under a high first round, also if that is retired."""
+        for key in self._load_keys().successors:
+            self._present_key(key)
+
     def _verify_document(
         self, body: bytes, document_type: type[Signed], retry_seconds: float | None
     ) -> Signed:
@@ -80,6 +85,8 @@ class DocumentVerifier:
         known = self._load_keys()
         added = self._select_endorsed([key for key in served if key not in known.successors])
         self._store_keys(replace(known, successors=[*known.successors, *added]))
+        if added and any(key not in served for key in known.successors):
+            self.present_known_keys()
 
     def _find_signing_round(self, body: bytes, document: Signed) -> int | None:
         """Return a round whose key signed the document.

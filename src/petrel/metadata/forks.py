@@ -6,6 +6,7 @@ to LOST_HISTORIES, whose numbers are never used again.
 """
 
 import math
+from collections.abc import Mapping
 from datetime import datetime, timedelta
 
 from msgspec.structs import asdict, replace
@@ -126,12 +127,15 @@ def record_witnessed_key(
 
 
 def record_endorsed_key(
-    transaction: Transaction, key: SigningKey, reporter: str, now: datetime
+    transaction: Transaction,
+    key: SigningKey,
+    replaced_keys: Mapping[str, str | None],
+    reporter: str,
+    now: datetime,
 ) -> bool:
     """Return whether the cluster has lost the key's rotation, and record that. Idempotent."""
     transaction.require_no_puts(records.LOST_HISTORIES)
-    is_acknowledged = key.first_round <= high_water_marks.get_last_lost_round(transaction.snapshot)
-    if is_acknowledged or high_water_marks.is_key_in_use(transaction.snapshot, key.public_key):
+    if not high_water_marks.is_rotation_lost(transaction.snapshot, key, replaced_keys):
         return False
     record_evidence(transaction, Fork(None, reporter, now, lost_key=key.public_key))
     return True

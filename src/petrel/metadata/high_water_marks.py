@@ -12,7 +12,7 @@ LOST_HISTORIES. Every later number and privacy loss comes from the getters of th
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from petrel.protocol import accounting
 from petrel.protocol.admin_messages import HighWaterMarks, LostHistory
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest, PrivacyParameters
+from petrel.protocol.signing_keys import SigningKey
 
 CLOCK_EPOCH = datetime(2025, 1, 1, tzinfo=UTC)
 NUMBER_GAP = 1000
@@ -90,6 +91,36 @@ def is_key_unknown(snapshot: Snapshot, successor_key: str) -> bool:
     """
     is_staged = snapshot.get(records.STAGED_KEYS, successor_key) is not None
     return not (is_staged or is_key_in_use(snapshot, successor_key))
+
+
+def is_rotation_lost(
+    snapshot: Snapshot, key: SigningKey, replaced_keys: Mapping[str, str | None]
+) -> bool:
+    """Whether the endorsed `key` may have retired the newest generation of `snapshot`.
+
+    `replaced_keys` has the public keys of secrets.toml in order, each with the lost key that it
+    was generated to succeed. A recovery reinstates the newest of them under a higher first round,
+    so first rounds order only the generations that this history has generated.
+    """
+    generations = [each.signing_key for each in snapshot.get(records.KEYS) or []]
+    used_keys, earlier_keys = {each.public_key for each in generations}, set[str | None]()
+    for public_key, replaced_key in replaced_keys.items():
+        earlier_keys |= {public_key, replaced_key}
+        if public_key in used_keys and key.public_key in earlier_keys:
+            return False
+    if key.public_key in used_keys:
+        return False
+    recovery_rounds = {h.last_round + 1 for h in snapshot.get_all(records.LOST_HISTORIES).values()}
+
+    def is_generated_later(generation: SigningKey) -> bool:
+        if generation.first_round in recovery_rounds and not (
+            replaced_keys.get(generation.public_key)
+            and snapshot.get(records.STAGED_KEYS, generation.public_key)
+        ):
+            return False
+        return any(key.first_round < number <= generation.first_round for number in recovery_rounds)
+
+    return not any(map(is_generated_later, generations))
 
 
 def get_clock_number(time: datetime) -> int:

@@ -45,7 +45,7 @@ def renew_certificates(cluster_path: Path, validity_days: int) -> dict[Path, dat
 def install_certificate(
     cluster_path: Path, node_index: int, certificate_path: Path, key_path: Path
 ) -> list[Path]:
-    """Replace a node's site-facing chain and key, and return their paths.
+    """Replace a node's site-facing chain and key, and return the paths of the written files.
 
     Raises ConfigError, having changed nothing, if a site's TLS handshake would fail.
     """
@@ -67,7 +67,10 @@ def install_certificate(
             f"sites would reject {certificate_path} for the host {host}: {error}. They trust only "
             f"ca_certificate of their credentials; see `cluster init --ca-certificate`"
         ) from error
+    authority = read_certificates(cluster_path / config.CLUSTER_AUTHORITY_PATH)
     files = {
+        # Node directories of releases before 0.4.0 lack this file.
+        node.path / config.PUBLIC_AUTHORITY_FILE: authority.encode(),
         node.path / config.PUBLIC_CERTIFICATE_FILE: chain.encode(),
         node.path / config.PUBLIC_KEY_FILE: key_path.read_bytes(),
     }

@@ -63,6 +63,7 @@ class ClusterAuthorities:
         return {
             config.PUBLIC_CERTIFICATE_FILE: public.certificate,
             config.PUBLIC_KEY_FILE: public.private_key,
+            config.PUBLIC_AUTHORITY_FILE: self.public.certified_key.certificate,
             config.PEER_CERTIFICATE_FILE: peer.certificate,
             config.PEER_KEY_FILE: peer.private_key,
             config.PEER_AUTHORITY_FILE: self.peer.certified_key.certificate,

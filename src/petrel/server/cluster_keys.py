@@ -8,6 +8,8 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal
 
+import structlog
+
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.forks import record_witnessed_key
@@ -24,10 +26,12 @@ from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server import methods
 from petrel.server.config import (
-    PUBLIC_CERTIFICATE_FILE,
+    CLUSTER_AUTHORITY_PATH,
+    PUBLIC_AUTHORITY_FILE,
     SECRETS_FILE,
     ConfigError,
     KeyPair,
+    find_issued_certificate,
     read_secrets,
 )
 from petrel.storage.encryption import select_generation
@@ -46,6 +50,9 @@ class ClusterKeys:
         successors = list(self._pairs.values())[1:]
         self._witnessed_key = successors[-1].public_key if successors else None
         """The newest successor at the process's start. etcd goes back only while nodes are down."""
+        if find_issued_certificate(node_path) is None:
+            remedy = f"copy {CLUSTER_AUTHORITY_PATH} to {node_path / PUBLIC_AUTHORITY_FILE}"
+            structlog.get_logger().warning("authority certificate missing", remedy=remedy)
 
     def list_secrets(self) -> dict[int, bytes]:
         """Return the cluster secrets by their first round. Raises IncompatibleError."""
@@ -90,10 +97,15 @@ class ClusterKeys:
         return states
 
     def is_key_endorsed(self, seen: SeenKey) -> bool:
-        """A node has no copy of its authority's certificate, but its own proves the site's copy."""
-        chain = (self._node_path / PUBLIC_CERTIFICATE_FILE).read_bytes()
+        """Any certificate that the authority signed proves the site's copy of that authority."""
+        if (chain := find_issued_certificate(self._node_path)) is None:
+            return False
         authority = seen.ca_certificate
         return is_issuer(authority, chain) and is_endorsed(seen.signing_key, authority)
+
+    def list_replaced_keys(self) -> dict[str, str | None]:
+        """Return `KeyPair.replaced_key` by public key, oldest generation first."""
+        return {pair.public_key: pair.replaced_key for pair in self._pairs.values()}
 
     async def has_generation(self, fingerprint: str) -> bool:
         if fingerprint not in self._pairs:

@@ -5,6 +5,7 @@ secrets.toml        NodeSecrets
 settings.json       the settings of the first round
 image-ids.txt       the first proxy set's image IDs, if they are small
 public.crt, .key    the certificate chain that sites see
+public-ca.crt       the cluster's site-facing authority, which endorses signing keys
 peer.crt, .key      the server and client certificate for peers and etcd
 peer-ca.crt         the authority of the peer certificates
 bootstrap-token     permits the first start, if the node can delete it afterwards
@@ -13,18 +14,21 @@ data/               all state, unless --data-directory names another path
 
 import hmac
 import secrets
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
 import msgspec
+from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from petrel.placement.membership import Membership, create_first_membership
 from petrel.protocol.admin_messages import KeyGeneration
+from petrel.protocol.cluster_key import AUTHORITY_DIRECTORY
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.settings import Settings
-from petrel.protocol.signing_keys import SigningKey
+from petrel.protocol.signing_keys import AUTHORITY_SUBJECT_PATTERN, SigningKey
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.node_list import NodeList, create_node_list
 from petrel.server.listener.tls import TlsIdentity
@@ -35,10 +39,13 @@ SETTINGS_FILE = "settings.json"
 IMAGE_IDS_FILE = "image-ids.txt"
 PUBLIC_CERTIFICATE_FILE = "public.crt"
 PUBLIC_KEY_FILE = "public.key"
+PUBLIC_AUTHORITY_FILE = "public-ca.crt"
 PEER_CERTIFICATE_FILE = "peer.crt"
 PEER_KEY_FILE = "peer.key"
 PEER_AUTHORITY_FILE = "peer-ca.crt"
 BOOTSTRAP_TOKEN_FILE = "bootstrap-token"
+CLUSTER_AUTHORITY_PATH = f"{AUTHORITY_DIRECTORY}/public.crt"
+"""The original of PUBLIC_AUTHORITY_FILE, relative to the cluster directory."""
 
 Hex32 = Annotated[str, msgspec.Meta(pattern="^[0-9a-fA-F]{64}$")]
 
@@ -135,6 +142,23 @@ def read_secrets(node_path: Path) -> NodeSecrets:
         return msgspec.toml.decode((node_path / SECRETS_FILE).read_bytes(), type=NodeSecrets)
     except (OSError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot read {node_path / SECRETS_FILE}: {error}") from error
+
+
+def find_issued_certificate(node_path: Path) -> bytes | None:
+    """Return a PEM certificate that the cluster's site-facing authority signed.
+
+    Node directories of releases before 0.4.0 lack PUBLIC_AUTHORITY_FILE.
+    """
+    for path in (
+        node_path / PUBLIC_AUTHORITY_FILE,
+        node_path / PUBLIC_CERTIFICATE_FILE,
+        node_path.absolute().parent / CLUSTER_AUTHORITY_PATH,
+    ):
+        with suppress(FileNotFoundError, PermissionError, ValueError):
+            issuer = x509.load_pem_x509_certificate(content := path.read_bytes()).issuer
+            if AUTHORITY_SUBJECT_PATTERN.fullmatch(issuer.rfc4514_string()):
+                return content
+    return None
 
 
 class NodeDirectory:

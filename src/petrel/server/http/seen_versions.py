@@ -10,6 +10,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.forks import (
     record_endorsed_key,
@@ -107,7 +108,14 @@ class SeenVersionHandlers:
             raise ApiError(
                 ErrorCode.INVALID_SIGNATURE, "this node's authority endorsed no such key"
             )
-        if await self.store.run_transaction(record_endorsed_key, key, caller.name, self.get_time()):
+        now = self.get_time()
+
+        def record_key(transaction: Transaction) -> bool:
+            # An acknowledgement can add a generation between two evaluations.
+            replaced_keys = self.keys.list_replaced_keys()
+            return record_endorsed_key(transaction, key, replaced_keys, caller.name, now)
+
+        if await self.store.run_transaction(record_key):
             raise ApiError(
                 ErrorCode.HISTORY_FORKED,
                 f"the cluster has lost the rotation of its keys at round {key.first_round}, and "

@@ -19,8 +19,10 @@ from petrel.protocol.admin_messages import (
 from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.archive import Archive
 from petrel.server.cluster_keys import ClusterKeys
-from petrel.server.http.access import Caller
+from petrel.server.concurrency import run_on_cpu
+from petrel.server.http.access import OBSERVERS, Caller
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.routes import route
 
 
 @dataclass(frozen=True)
@@ -40,7 +42,7 @@ class ForkHandlers:
         """The fork, and what its acknowledgement would record; or null."""
         return await self.assess_fork(ForkAssumptions(last_lost_version, last_common_version))
 
-    @operator_route("POST", "fork/assess")
+    @route("POST", "/v1/admin/fork/assess", OBSERVERS)
     async def assess_fork(self, body: ForkAssumptions) -> ForkReport | None:
         """The same report, with the cluster directory's witnesses. It changes nothing."""
         return await self._create_report(body, self.actions.get_time())
@@ -97,4 +99,6 @@ class ForkHandlers:
             manifests = [each for each in manifests if each.published_at < assumptions.started_at]
         found = await self.archive.find_round(snapshot, 1)
         first_round = found[0] if found else list_rounds(snapshot)[0]
-        return forks.assess_fork(snapshot, fork, manifests, first_round.opened_at, assumptions, now)
+        return await run_on_cpu(
+            forks.assess_fork, snapshot, fork, manifests, first_round.opened_at, assumptions, now
+        )

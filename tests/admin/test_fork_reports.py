@@ -1,0 +1,43 @@
+"""What `teacher acknowledge-fork` prints and stores, and the steps that precede it."""
+
+import pytest
+
+from petrel.provisioning.recoveries import read_recoveries
+from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.operator_support import run_json_command
+from tests.admin.recovery_support import run_operator_command
+from tests.admin.small_network import start_small_network
+from tests.admin.test_lost_privacy import NOISE, get_cumulative_rho, lower_noise_for_one_round
+
+pytestmark = pytest.mark.slow
+ACKNOWLEDGE = ("teacher", "acknowledge-fork")
+
+
+@pytest.fixture
+def network(tmp_path):
+    """The copies of the disks have version 1."""
+    with start_small_network(tmp_path, 1, {"round.period_seconds": 3600, NOISE: 4}) as network:
+        network.publish_round()
+        copy_disks(network.cluster)
+        yield network
+
+
+def test_first_fork_is_reported_and_recorded_as_it_is_acknowledged(network, tmp_path):
+    admin_path, directory = network.cluster.admin_credentials_path, network.cluster.directory
+    lower_noise_for_one_round(network)
+    lost_rho = get_cumulative_rho(network)
+    roll_back_disks(network.cluster)
+    network.publish_round()
+    network.operator.declare_fork()
+    addition = ["operator", "add", "monitor", "--read-only", "--output-directory", tmp_path]
+    run_operator_command(network, *addition)
+
+    report = run_json_command(
+        tmp_path / "monitor.toml", *ACKNOWLEDGE, "--dry-run", "--cluster-directory", directory
+    )
+    acknowledged = run_json_command(admin_path, *ACKNOWLEDGE)
+
+    for name in ("diverged_after", "rho"):
+        assert report["lost_history"][name] == acknowledged[name]
+    [marks] = read_recoveries(directory)
+    assert lost_rho < marks.cumulative_rho == pytest.approx(get_cumulative_rho(network))
