@@ -328,6 +328,8 @@ EPOCHS = Table("epochs", int)
 """By node index: its storage epoch."""
 ROUNDS = Table("rounds", Round)
 """By round number, until the round is archived. The newest round is always present."""
+ROUND_GAPS = Table("round-gaps", int)
+"""By round number: how many numbers were skipped after it. Formats 1 to 3 did not record that."""
 SCREENING = Table("screening", Screening)
 """Not a field of Round, where writing it would conflict with every upload's commit."""
 CLOSURES = Table("closures", Closure)

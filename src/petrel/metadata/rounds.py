@@ -181,6 +181,9 @@ def create_round(
 ) -> None:
     transaction.require_unchanged(records.ROUNDS, number)
     previous = _get_previous_round(transaction.snapshot, number)
+    last_number = max(map(int, transaction.snapshot.get_all(records.ROUNDS)), default=0)
+    if number > last_number + 1:
+        transaction.put(records.ROUND_GAPS, last_number, number - last_number - 1)
     start, deadline = schedule.plan_window(previous, settings.round, now)
     label_set = transaction.get(records.NEXT_REFERENCE_LABELS)
     round_ = Round(

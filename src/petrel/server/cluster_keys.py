@@ -38,6 +38,8 @@ from petrel.storage.encryption import select_generation
 
 KeyState = Literal["retired", "current", "unused"]
 
+logger = structlog.get_logger()
+
 
 class ClusterKeys:
     def __init__(self, node_path: Path, store: MetadataStore, peers: Peers) -> None:
@@ -52,7 +54,7 @@ class ClusterKeys:
         """The newest successor at the process's start. etcd goes back only while nodes are down."""
         if find_issued_certificate(node_path) is None:
             remedy = f"copy {CLUSTER_AUTHORITY_PATH} to {node_path / PUBLIC_AUTHORITY_FILE}"
-            structlog.get_logger().warning("authority certificate missing", remedy=remedy)
+            logger.warning("authority certificate missing", remedy=remedy)
 
     def list_secrets(self) -> dict[int, bytes]:
         """Return the cluster secrets by their first round. Raises IncompatibleError."""

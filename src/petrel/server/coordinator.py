@@ -9,6 +9,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import history, publication, rounds
 from petrel.metadata.retention import find_first_kept_version
+from petrel.metadata.round_ordinals import get_round_ordinal
 from petrel.rpc.peers import Peers
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.teacher_codes import TeacherCodes
@@ -95,5 +96,7 @@ class Coordinator:
         retention = timedelta(days=settings.storage.teacher_retention_days)
         first_version = publication.get_first_kept_version(snapshot)
         if manifests := await self._archive.list_manifests(snapshot, first_version):
-            first_version = find_first_kept_version(manifests, retention, settings.round)
+            first_version = find_first_kept_version(
+                manifests, retention, settings.round, lambda n: get_round_ordinal(snapshot, n)
+            )
             await self._store.run_transaction(publication.prune_versions, first_version)

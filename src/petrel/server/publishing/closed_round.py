@@ -9,6 +9,7 @@ from petrel.aggregation.inputs import COMPATIBLE_ALGORITHM_VERSIONS
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.records import Round, SavedUpload
+from petrel.metadata.round_ordinals import get_round_ordinal
 from petrel.metadata.rounds import get_finding_keys
 from petrel.protocol.errors import (
     ConflictError,
@@ -53,7 +54,8 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
     may_vote = np.array([[mask >> bit & 1 for bit in bits] for mask in masks], np.bool_)
     is_limited = np.zeros_like(may_vote)
     finding_keys = get_finding_keys(snapshot, round_)
-    for group in unseal_groups(keyring, closure.sealed_exclusions, number):
+    ordinal = get_round_ordinal(snapshot, number)
+    for group in unseal_groups(keyring, closure.sealed_exclusions, ordinal):
         is_member = np.isin(site_indices, group.site_indices)
         is_limited[is_member, finding_keys.index(group.finding_key)] = True
     inputs = RoundInputs(

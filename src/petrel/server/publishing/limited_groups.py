@@ -20,6 +20,7 @@ class LimitedGroup(NamedTuple):
     """The sites' joint pull on the finding is limited up to and including `last_round`."""
 
     last_round: int
+    """An ordinal of `metadata.round_ordinals`, so that skipped numbers shorten no limit."""
     finding_key: int
     site_mask: bytes
     """One bit per site index, most significant first."""
@@ -52,8 +53,8 @@ def seal_groups(keyring: Keyring, groups: list[LimitedGroup]) -> bytes:
     return keyring.seal(PURPOSE, msgspec.msgpack.encode(_StoredGroups(FORMAT_VERSION, kept)))
 
 
-def unseal_groups(keyring: Keyring, sealed: bytes | None, round_number: int) -> list[LimitedGroup]:
-    """Return the groups, of any stored format, that have not expired before `round_number`."""
+def unseal_groups(keyring: Keyring, sealed: bytes | None, ordinal: int) -> list[LimitedGroup]:
+    """Return the groups, of any stored format, that have not expired before round `ordinal`."""
     stored = [] if sealed is None else _DECODER.decode(keyring.unseal(PURPOSE, sealed))
     if isinstance(stored, list):
         members = defaultdict(list)
@@ -62,17 +63,17 @@ def unseal_groups(keyring: Keyring, sealed: bytes | None, round_number: int) -> 
         groups = [LimitedGroup(*key, build_site_mask(sites)) for key, sites in members.items()]
     else:
         groups = stored.results
-    return sorted((g for g in groups if g.last_round >= round_number), key=lambda g: g[:3])
+    return sorted((g for g in groups if g.last_round >= ordinal), key=lambda g: g[:3])
 
 
 def add_groups(
-    keyring: Keyring, sealed: bytes | None, round_number: int, found: list[LimitedGroup]
+    keyring: Keyring, sealed: bytes | None, ordinal: int, found: list[LimitedGroup]
 ) -> bytes | None:
-    """Return `sealed` after the scan of `round_number`, or None if it needs no change.
+    """Return `sealed` after the scan of round `ordinal`, or None if it needs no change.
 
     The groups of earlier formats end here. Many of them were honest sites whose rounding errors
     coincided, and the next scan finds a group that still attacks.
     """
-    previous = unseal_groups(keyring, sealed, round_number + 1)
+    previous = unseal_groups(keyring, sealed, ordinal + 1)
     groups = [group for group in previous if group.image_count is not None] + found
     return None if groups == previous else seal_groups(keyring, groups)

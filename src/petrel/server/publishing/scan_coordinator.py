@@ -14,6 +14,7 @@ from petrel.aggregation.collusion_scan.selection import get_max_image_count
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import publication, records
 from petrel.metadata.records import Round
+from petrel.metadata.round_ordinals import get_round_ordinal
 from petrel.metadata.rounds import get_finding_keys, list_rounds
 from petrel.protocol.errors import ApiError, PostponedError
 from petrel.rpc.peers import Peers
@@ -106,8 +107,9 @@ class ScanCoordinator:
         for number, round_ in list(pending.items()):
             if not round_.settings.aggregation.enable_audit:
                 await self._finish_scan(pending.pop(number).number, [])
-        for number in list_skipped_rounds(list(pending)):
-            await self._skip_round(pending.pop(number).number, "rounds outpace scans")
+        numbers = {get_round_ordinal(self._store.snapshot, number): number for number in pending}
+        for ordinal in list_skipped_rounds(list(numbers)):
+            await self._skip_round(pending.pop(numbers[ordinal]).number, "rounds outpace scans")
         for round_ in pending.values():
             if self._load.is_busy and is_overdue(round_, datetime.now(UTC)):
                 await self._skip_round(round_.number, "postponed for too long")
@@ -140,7 +142,8 @@ class ScanCoordinator:
         await self._load.wait_for_downloads()
         if has_completed := await self._run_scan(ScanKey(round_.number), progress):
             keys = get_finding_keys(self._store.snapshot, round_)
-            last_round = round_.number + round_.settings.aggregation.exclusion_round_count
+            ordinal = get_round_ordinal(self._store.snapshot, round_.number)
+            last_round = ordinal + round_.settings.aggregation.exclusion_round_count
             found = [
                 LimitedGroup(last_round, keys[index], build_site_mask(site_indices), image_count)
                 for index, groups in progress.groups.items()
@@ -226,5 +229,6 @@ class ScanCoordinator:
         if found is not None:
             await self._check_uploads(number)
         previous = (await self._store.read_snapshot()).get(records.EXCLUSIONS)
-        sealed = None if found is None else add_groups(self._keyring, previous, number, found)
+        ordinal = get_round_ordinal(self._store.snapshot, number)
+        sealed = None if found is None else add_groups(self._keyring, previous, ordinal, found)
         await self._store.run_transaction(publication.finish_scan, number, previous, sealed)

@@ -11,6 +11,7 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import Closure
+from petrel.metadata.round_ordinals import get_round_number, get_round_ordinal
 from petrel.metadata.rounds import get_finding_keys
 from petrel.protocol.admin_messages import FindingReport, LimitedGroupReport
 from petrel.protocol.messages import Manifest
@@ -46,7 +47,8 @@ class PublicationReader:
         self, snapshot: Snapshot, number: int, closure: Closure
     ) -> list[tuple[int, int]]:
         """Return the scan's limited (site index, finding index) pairs. Raises ApiError."""
-        groups = unseal_groups(self._keyring, closure.sealed_exclusions, number)
+        ordinal = get_round_ordinal(snapshot, number)
+        groups = unseal_groups(self._keyring, closure.sealed_exclusions, ordinal)
         keys = get_finding_keys(snapshot, snapshot.get_all(records.ROUNDS)[str(number)])
         pairs = {(i, keys.index(group.finding_key)) for group in groups for i in group.site_indices}
         first_version = snapshot.get(records.VERSIONS, 1)
@@ -71,7 +73,11 @@ class PublicationReader:
             self._cached = await self._describe_version(snapshot, latest.manifest)
         publication, number = self._cached, latest.manifest.round
         # The round's scan ends after its publication, so its groups are not cached.
-        groups = unseal_groups(self._keyring, snapshot.get(records.EXCLUSIONS), number + 1)
+        ordinal = get_round_ordinal(snapshot, number) + 1
+        groups = [
+            group._replace(last_round=get_round_number(snapshot, group.last_round))
+            for group in unseal_groups(self._keyring, snapshot.get(records.EXCLUSIONS), ordinal)
+        ]
         keys = get_finding_keys(snapshot, snapshot.get_all(records.ROUNDS)[str(number)])
         findings = []
         for finding, key in zip(publication.findings, keys, strict=False):
