@@ -77,8 +77,17 @@ def strip_probability_prefix(name: str) -> str:
 
 
 def find_value_name(name: str, value_names: Sequence[str]) -> int | None:
-    index = find_name(name, value_names)
-    return find_name(strip_probability_prefix(name), value_names) if index is None else index
+    for spelling in (name, strip_probability_prefix(name)):
+        if (index := find_name(spelling, value_names)) is not None:
+            return index
+    r_names = [_convert_to_r_name(each) for each in value_names]
+    return r_names.index(name) if r_names.count(name) == 1 else None
+
+
+def _convert_to_r_name(name: str) -> str:
+    """Return the name that R's `read.csv` gives the column."""
+    prefix = "" if re.match(r"[^\W\d_]|\.(?!\d)", name) else "X"
+    return prefix + re.sub(r"\W", ".", name)
 
 
 def map_findings(selection: Selection, findings: Sequence[str]) -> tuple[dict[int, int], list[int]]:

@@ -14,7 +14,12 @@ from petrel.tables.columns import PROBABILITY_PREFIX, Selection, select_columns
 from petrel.tables.files import prefix_errors, read_table
 from petrel.tables.id_columns import FILE_NAME, ID_NAME, check_id_header
 from petrel.tables.options import IMAGE_ID_NAMES, ColumnOptions, TableError, TableSchema
-from petrel.tables.remarks import find_irregular_id_row, find_remark_row, find_summary_row
+from petrel.tables.remarks import (
+    find_inner_note_row,
+    find_irregular_id_row,
+    find_remark_row,
+    find_summary_row,
+)
 from petrel.tables.source import CellError, SourceTable
 
 SCHEMA = TableSchema(IMAGE_ID_NAMES, allows_short_rows=True)
@@ -39,6 +44,12 @@ def read_proxy_table(
         table = read_table(path, SCHEMA, options, MAX_FILE_SIZE)
         selection = select_columns(table, SCHEMA, options, _find_id_column)
         image_ids = _read_image_ids(selection)
+        if options.id_column is None and (row := find_inner_note_row(image_ids)) is not None:
+            raise TableError(
+                f"{selection.table.describe_row(row)}: {image_ids[row][:40]!r} differs in form "
+                "from the other IDs. Delete the row if it is a note; if every row is an image, "
+                f"confirm that with --id-column {table.get_label(selection.id_column)!r}"
+            )
         if not findings:
             _check_finding_columns(selection)
             findings = [

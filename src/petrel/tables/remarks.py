@@ -21,6 +21,7 @@ REMARK = re.compile(
     | ( (grand\s|sub)?totals? | sum | mean | median | average | count | std | min | max | overall
         | summary | prevalence | positives? | notes? | source | legend | end\sof\s\w+ )
       ( \s(of\s)?(images|rows|sites|hospitals) )? ( \s*[:=(].* | \s+\d+ )?
+    | ((strictly|company)\s)?confidential | (for\s)?internal\suse(\sonly)? | do\snot\s.*
     | n\s*=.* | page\s\d.* | \(?\d+\s(images|rows?|records|sites|hospitals|clinics)\b.*
     | (last\s)?(exported|generated|printed|updated|created|prepared) (:|\s(on|by|at|from|\d)).*
     """
@@ -43,6 +44,15 @@ def find_irregular_id_row(image_ids: Sequence[str]) -> int | None:
             if rows and not any(_classify_id(text) in forms for text in others):
                 return rows[0]
     return None
+
+
+def find_inner_note_row(image_ids: Sequence[str]) -> int | None:
+    """Return one of a few rows that are no file name among file names, or text among codes."""
+    max_count = min(MAX_FOOTER_ROW_COUNT, (len(image_ids) - 1) // 2)
+    rows = [row for row, text in enumerate(image_ids) if not FILE_NAME.fullmatch(text)]
+    if len(rows) > max_count:
+        rows = [row for row in rows if " " in image_ids[row]]
+    return rows[0] if 0 < len(rows) <= max_count else None
 
 
 def find_irregular_name_row(names: Sequence[str]) -> int | None:

@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from petrel.protocol.names import is_unnamed
+from petrel.tables.frames import convert_to_arrow, restore_range_indexes
 from petrel.tables.options import TableError
 
 EMPTY_CELLS = ["", "na", "n/a", "#n/a", "<na>", "nan", "null", "none"]
@@ -111,50 +112,13 @@ def convert_table(source: Any) -> SourceTable:
     if isinstance(source, SourceTable):
         return source
     try:
-        if hasattr(source, "reset_index"):
-            table = _convert_data_frame(source)
-        elif isinstance(source, Mapping):
-            table = pa.table([_convert_column(c) for c in source.values()], list(map(str, source)))
-        else:
-            table = _restore_range_index(pa.table(source))
-    except (pa.ArrowException, ValueError, TypeError, KeyError) as error:
+        table = convert_to_arrow(source)
+    except (pa.ArrowException, ValueError, TypeError, KeyError, RuntimeError) as error:
         raise TableError(
             f"the table cannot be read ({type(error).__name__}); expected columns of equal length "
             "that each hold numbers or text"
         ) from error
     return SourceTable(table.column_names, table.columns, np.arange(table.num_rows))
-
-
-def _convert_column(values: Any) -> Any:
-    if hasattr(values, "detach"):
-        values = values.detach().cpu()
-        values = (values.float() if values.is_floating_point() else values).numpy()
-    try:
-        return pa.array(values, from_pandas=True)
-    except (pa.ArrowInvalid, pa.ArrowTypeError):
-        # Numbers mixed with text, such as "NA": the text parser names any invalid cell.
-        return pa.array([str(value) for value in values])
-
-
-def _convert_data_frame(frame: Any) -> Any:
-    """An unnamed RangeIndex only counts the rows, so it is not a column."""
-    names = [str(name) for name in frame.columns]
-    columns = [frame.iloc[:, index] for index in range(len(names))]
-    for level, name in enumerate(frame.index.names):
-        is_position = name is None and type(frame.index).__name__ == "RangeIndex"
-        if not is_position and name not in names:
-            names.append("" if name is None else str(name))
-            columns.append(frame.index.get_level_values(level))
-    return pa.table([_convert_column(column) for column in columns], names)
-
-
-def _restore_range_index(table: Any) -> Any:
-    """pandas stores an index of consecutive integers as Parquet metadata, not as a column."""
-    for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
-        if isinstance(index, dict) and index["name"] not in (None, *table.column_names):
-            values = np.arange(index["start"], index["stop"], index["step"])
-            table = table.append_column(str(index["name"]), [values])
-    return table
 
 
 def read_parquet(content: bytes, max_cell_count: int) -> SourceTable:
@@ -169,6 +133,6 @@ def read_parquet(content: bytes, max_cell_count: int) -> SourceTable:
             )
         table = file.read()
         table.validate(full=True)
-        return convert_table(table)
-    except (pa.ArrowException, OSError, UnicodeError) as error:
+        return convert_table(restore_range_indexes(table))
+    except (pa.ArrowException, OSError, ValueError, TypeError, KeyError, OverflowError) as error:
         raise TableError("the Parquet file is truncated or damaged; write it again") from error

@@ -29,14 +29,16 @@ def get_max_file_size(proxy_set: ProxySet) -> int:
     return 2**24 + 64 * proxy_set.image_count * (len(proxy_set.findings) + 8)
 
 
-def read_file(path: Path, proxy_set: ProxySet, options: ReadOptions) -> Any:
+def read_file(
+    path: Path, proxy_set: ProxySet, options: ReadOptions, order_error: str | None = None
+) -> Any:
     """Return an array, a mapping of columns or a table. Never unpickles."""
     max_size = get_max_file_size(proxy_set)
     content = read_content(path, max_size)
     if content.startswith(npy_format.MAGIC_PREFIX):
         return _read_npy(content)
     if content.startswith(ZIP_MAGICS):
-        return _read_npz(content, proxy_set)
+        return _read_npz(content, proxy_set, order_error)
     return parse_table(content, build_schema(proxy_set), options, max_size)
 
 
@@ -61,7 +63,9 @@ def _read_npy(content: bytes) -> NDArray[Any]:
     return np.ndarray(shape, dtype, content, stream.tell(), order="F" if is_fortran_order else "C")
 
 
-def _read_npz(content: bytes, proxy_set: ProxySet) -> NDArray[Any] | dict[str, NDArray[Any]]:
+def _read_npz(
+    content: bytes, proxy_set: ProxySet, order_error: str | None
+) -> NDArray[Any] | dict[str, NDArray[Any]]:
     try:
         with zipfile.ZipFile(io.BytesIO(content)) as archive:
             names = archive.namelist()
@@ -79,6 +83,8 @@ def _read_npz(content: bytes, proxy_set: ProxySet) -> NDArray[Any] | dict[str, N
         return arrays.popitem()[1]
     if all(array.ndim == 1 for array in arrays.values()):
         return arrays
+    if order_error and not {"image_ids", "findings"} <= arrays.keys():
+        raise TableError(order_error)
     return _label_matrix(arrays, proxy_set)
 
 

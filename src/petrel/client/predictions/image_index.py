@@ -1,5 +1,6 @@
 """Finding the proxy set's row for each image ID of a table."""
 
+from decimal import Decimal
 from functools import partial
 from typing import Any
 
@@ -36,7 +37,8 @@ class ImageIndex:
         row_indices = self.find_exact_rows(image_ids)
         if (is_unknown := row_indices < 0).any():
             row_indices[is_unknown] = _find_unique_indices(
-                _canonicalize_ids(image_ids.filter(is_unknown)), _canonicalize_ids(self._image_ids)
+                _canonicalize_ids(_expand_exponents(image_ids.filter(is_unknown))),
+                _canonicalize_ids(self._image_ids),
             )
         if len(row_indices) and (row_indices == UNKNOWN_ROW).all():
             depth = min(map(_get_max_depth, [image_ids, self._image_ids]))
@@ -52,6 +54,19 @@ def _fold_case(image_ids: Any) -> Any:
 def _canonicalize_ids(image_ids: Any) -> Any:
     """Undo what spreadsheets and pandas do to IDs: letter case, leading zeros, a trailing `.0`."""
     return pc.replace_substring_regex(_fold_case(image_ids), r"^0*(\d+)([.,]0)?$", r"\1")
+
+
+def _expand_exponents(image_ids: Any) -> Any:
+    """Undo R's `1e+05`, which is exact below 10^15. Excel's `1.23E+11` has lost digits."""
+    has_exponent = pc.match_substring_regex(image_ids, r"^[1-9](\.\d{1,14})?e\+(0\d|1[0-4])$")
+    if not pc.any(has_exponent).as_py():
+        return image_ids
+    cells = image_ids.to_pylist()
+    for index in np.flatnonzero(np.asarray(has_exponent)):
+        # R uses an exponent only if that is shorter, unlike printf's `%g`, which rounds.
+        if len(expanded := f"{Decimal(cells[index]):f}") > len(cells[index]):
+            cells[index] = expanded
+    return pa.array(cells, image_ids.type)
 
 
 def _get_max_depth(paths: Any) -> int:

@@ -62,22 +62,30 @@ class Predictions:
 
 
 def load_predictions(
-    source: Any, proxy_set: ProxySet, options: ReadOptions | None = None
+    source: Any,
+    proxy_set: ProxySet,
+    options: ReadOptions | None = None,
+    order_error: str | None = None,
 ) -> Predictions:
     """Read an array, tensor, DataFrame, Arrow table, mapping of columns or path.
 
-    Raises PredictionError, which names the row, the column and the remedy.
+    Raises PredictionError, which names the row, the column and the remedy. With `order_error`, a
+    source that is matched by position is refused with that message.
     """
     options = options or ReadOptions()
     is_path = isinstance(source, str | os.PathLike)
     try:
-        content = read_file(Path(source).expanduser(), proxy_set, options) if is_path else source
-        return _load_object(content, proxy_set, options)
+        content = source
+        if is_path:
+            content = read_file(Path(source).expanduser(), proxy_set, options, order_error)
+        return _load_object(content, proxy_set, options, order_error)
     except (PredictionError, TableError) as error:
         raise PredictionError(f"{source}: {error}" if is_path else str(error)) from error
 
 
-def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Predictions:
+def _load_object(
+    source: Any, proxy_set: ProxySet, options: ReadOptions, order_error: str | None
+) -> Predictions:
     if isinstance(source, np.ndarray) and source.dtype.names:
         source = {name: source[name] for name in source.dtype.names}
     if hasattr(source, "to_frame") and not hasattr(source, "columns"):
@@ -92,6 +100,8 @@ def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Pred
         predictions = Predictions(
             proxy_set, matched.values, int(matched.is_missing.sum()), matched.repeated_row_count
         )
+    elif order_error:
+        raise PredictionError(order_error)
     else:
         predictions = Predictions(proxy_set, _convert_array(_to_array(source), proxy_set, options))
     if not options.allow_partial and all(
@@ -103,15 +113,26 @@ def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Pred
     return predictions
 
 
+def _detach_tensors(source: Any) -> Any:
+    """NumPy has no bfloat16, and cannot read a tensor that is on a GPU or has a gradient."""
+    if isinstance(source, list | tuple) and source and hasattr(source[0], "detach"):
+        return list(map(_detach_tensors, source))
+    if not hasattr(source, "detach"):
+        return source
+    tensor = source.detach().cpu()
+    return np.asarray(tensor.float() if tensor.is_floating_point() else tensor)
+
+
 def _to_array(source: Any) -> NDArray[Any]:
-    if hasattr(source, "detach"):
-        # NumPy has no bfloat16, and cannot read a tensor that is on a GPU or has a gradient.
-        tensor = source.detach().cpu()
-        source = tensor.float() if tensor.is_floating_point() else tensor
     try:
-        array = np.asanyarray(source)
+        array = np.asanyarray(_detach_tensors(source))
     except ValueError as error:
         raise PredictionError("the predictions are not a rectangular array") from error
+    except (TypeError, RuntimeError) as error:
+        raise PredictionError(
+            f"the predictions cannot be read as an array ({type(error).__name__}); expected one "
+            "dense array or tensor, as torch.stack or to_dense returns"
+        ) from error
     if array.dtype.kind != "f" and array.dtype.name != "bfloat16":
         raise PredictionError(
             f"dtype is {array.dtype}; expected floating-point probabilities, with NaN to abstain"

@@ -29,6 +29,9 @@ from petrel.tables.source import SourceTable, convert_table
 
 MAX_THREAD_COUNT = 4
 MAX_CANDIDATE_COUNT = 8
+ROW_NUMBER = r"^(0|[1-9]\d{0,8})$"
+ROW_NUMBER_NAMES = ("index", "level_0", "row_nr", "x", "...1")
+"""What pandas, polars and R call row numbers that they turn into a column."""
 REPEAT_TOLERANCE = 2e-3
 """Relative. Scoring one image on two GPUs can differ by a float16 rounding step."""
 
@@ -71,6 +74,8 @@ def match_table(
         raise TableError(describe_unmapped_columns(selection, other_columns, proxy_set.findings))
     table = selection.table
     row_indices = _find_rows(table, selection.id_column, proxy_set, image_index)
+    if options.id_column is None:
+        _check_row_numbers(table, selection.id_column, row_indices, proxy_set.image_count)
 
     source_rows = np.full(proxy_set.image_count, -1)
     source_rows[row_indices[::-1]] = np.arange(len(row_indices))[::-1]
@@ -157,6 +162,27 @@ def _check_id_column(
             raise TableError(
                 f"column {table.get_label(id_column)!r} counts the rows, and rows are never "
                 "matched by position; write each image's ID in a column 'image_id'"
+            )
+
+
+def _check_row_numbers(
+    table: SourceTable, id_column: int, row_indices: NDArray[np.int32], image_count: int
+) -> None:
+    """Raise TableError if the IDs could be the row numbers that the table had before a sort."""
+    name, cells = table.names[id_column], table.get_text(id_column)
+    is_index = is_unnamed(name) or normalize_name(name) in ROW_NUMBER_NAMES
+    if not is_index or not pc.all(pc.match_substring_regex(cells, ROW_NUMBER)).as_py():
+        return
+    numbers = np.asarray(cells.cast(pa.int64()))
+    # pandas counts from 0. R counts from 1, and its tables arrive as text.
+    for start in (0, 1) if table.find_line_number else (0,):
+        rows = numbers - start
+        if rows.min() >= 0 and rows.max() < image_count and (rows != row_indices).any():
+            label = table.get_label(id_column)
+            raise TableError(
+                f"column {label!r} could hold image IDs or row numbers, which name other images, "
+                "and rows are never matched by position; write each image's ID in a column "
+                "'image_id'"
             )
 
 

@@ -1,0 +1,130 @@
+"""An index or an ID column is never dropped silently, and never confused with row numbers."""
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from petrel import PredictionError
+from petrel.client.predictions import ReadOptions, load_predictions
+from petrel.client.proxy_set import ProxySet
+from petrel.protocol.proxy_set import join_image_ids
+
+FINDINGS = ["Edema", "Pleural Effusion"]
+VALUES = np.random.default_rng(0).uniform(size=(8, 2)).astype(np.float16).astype(float)
+TEXT_IDS = [f"image-{index}.png" for index in range(8)]
+SHUFFLED_IDS = [3, 0, 7, 1, 6, 2, 5, 4]
+
+
+def load_values(source, image_ids, **options):
+    proxy_set = ProxySet("id", 8, FINDINGS, join_image_ids(list(map(str, image_ids))))
+    return load_predictions(source, proxy_set, ReadOptions(**options)).probabilities.T.tolist()
+
+
+def create_frame(image_ids):
+    return pd.DataFrame(VALUES, image_ids, FINDINGS)
+
+
+@pytest.mark.parametrize("image_ids", [TEXT_IDS, SHUFFLED_IDS])
+def test_series_with_another_row_order_is_refused(image_ids):
+    frame = create_frame(image_ids)
+    for columns in [
+        {"image_id": frame.index.to_series(), **frame, "Edema": frame["Edema"][::-1]},
+        {"image_id": image_ids, **frame[::-1]},
+    ]:
+        with pytest.raises(PredictionError, match="index of the Series"):
+            load_values(columns, image_ids)
+
+
+@pytest.mark.parametrize("image_ids", [TEXT_IDS, SHUFFLED_IDS])
+def test_dict_of_series_equals_its_data_frame(image_ids):
+    frame = create_frame(image_ids).rename_axis("image_id")
+    for each in (frame, frame.reset_index()):
+        assert load_values(dict(each.sort_values("Edema")), image_ids) == VALUES.tolist()
+
+
+def test_index_that_contradicts_its_column_is_refused():
+    frame = create_frame(TEXT_IDS).rename_axis("image_id")
+    assert load_values(frame.assign(image_id=TEXT_IDS), TEXT_IDS) == VALUES.tolist()
+    with pytest.raises(PredictionError, match="the index and the column"):
+        load_values(frame[::-1].assign(image_id=TEXT_IDS), TEXT_IDS)
+
+
+def test_sorted_arrow_table_does_not_get_the_index_of_its_metadata():
+    frame = create_frame(pd.RangeIndex(100, 108, name="image_id"))
+    with pytest.raises(PredictionError, match="preserve_index=True"):
+        load_values(pa.Table.from_pandas(frame).sort_by("Edema"), frame.index)
+    table = pa.Table.from_pandas(frame, preserve_index=True).sort_by("Edema")
+    assert load_values(table, frame.index) == VALUES.tolist()
+
+
+@pytest.mark.xfail(strict=True, reason="the file is also what pandas writes for a correct table")
+def test_sorted_parquet_file_does_not_get_the_index_of_its_metadata(tmp_path):
+    import pyarrow.parquet
+
+    frame = create_frame(pd.RangeIndex(100, 108, name="image_id"))
+    pyarrow.parquet.write_table(pa.Table.from_pandas(frame).sort_by("Edema"), tmp_path / "file")
+    with pytest.raises(PredictionError):
+        load_values(tmp_path / "file", frame.index)
+
+
+@pytest.mark.parametrize("form", ["frame", "reset_index", "csv", "r_csv"])
+def test_sorted_row_numbers_are_not_taken_for_integer_ids(form, tmp_path):
+    start = int(form == "r_csv")
+    source = create_frame(range(start, start + 8)).sort_values("Edema")
+    if form == "reset_index":
+        source = source.reset_index()
+    elif form != "frame":
+        source.to_csv(source := tmp_path / "scores.csv")
+    with pytest.raises(PredictionError, match="row numbers"):
+        load_values(source, np.add(SHUFFLED_IDS, start))
+    assert load_values(source, range(start, start + 8)) == VALUES.tolist()
+
+
+def test_table_that_r_wrote_is_read(tmp_path):
+    image_ids, path = [100000, 1200000000, *range(1234560, 1234620, 10)], tmp_path / "scores.csv"
+    text = create_frame(image_ids).to_csv(index_label="image_id").replace("l E", "l.E")
+    text = text.replace("\n100000,", "\n1e+05,").replace("\n1200000000,", "\n1.2e+09,")
+    path.write_text(text)
+    assert load_values(path, image_ids) == VALUES.tolist()
+    for rounded_id in ("1.23457E+06", "1.23457e+06"):
+        path.write_text(text.replace("\n1234570,", f"\n{rounded_id},"))
+        with pytest.raises(PredictionError, match="unknown image ID"):
+            load_values(path, image_ids)
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_string_views_of_polars_are_read(is_categorical):
+    image_ids = pa.array([*TEXT_IDS, None], pa.string_view())
+    if is_categorical:
+        indices = pa.array([*range(8), None], pa.uint32())
+        image_ids = pa.DictionaryArray.from_arrays(indices, image_ids[:8])
+    table = pa.table([image_ids, *([*each, None] for each in VALUES.T)], ["image_id", *FINDINGS])
+    assert load_values(table, TEXT_IDS) == VALUES.tolist()
+
+
+class GradientTensor:
+    """Like a PyTorch tensor that requires a gradient, it converts only after `detach`."""
+
+    def __init__(self, values, is_detached=False):
+        self.values, self.is_detached = values, is_detached
+
+    def detach(self):
+        return GradientTensor(self.values, is_detached=True)
+
+    cpu = float = detach
+
+    def is_floating_point(self):
+        return True
+
+    def __array__(self, dtype=None, copy=None):
+        if not self.is_detached:
+            raise RuntimeError("Can't call numpy() on Tensor that requires grad")
+        return self.values
+
+
+def test_list_of_tensors_is_read_or_refused_as_a_prediction_error():
+    rows = list(map(GradientTensor, VALUES))
+    assert load_values(rows, TEXT_IDS) == VALUES.tolist()
+    with pytest.raises(PredictionError, match=r"torch\.stack"):
+        load_values([rows], TEXT_IDS)
