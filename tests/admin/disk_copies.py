@@ -1,10 +1,13 @@
 """Losing every data directory of a local cluster, or returning all of them to a copy."""
 
 import shutil
+import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
 from petrel.client.operator import OperatorClient
+from tests.admin.operator_support import wait_until
 from tests.metadata.member_cluster import copy_sparse_file
 
 
@@ -26,6 +29,13 @@ def copy_disks(cluster):
 
 def roll_back_disks(cluster):
     copy_while_stopped(cluster, lambda path: (path / "copy", path / "data"))
+
+
+def declare_lost(cluster, node_index, lost_indices):
+    """Repeat the command until the node has started and the declaration suffices."""
+    arguments = ["node", "declare-lost", cluster.get_node_directory(node_index), *lost_indices]
+    command = [sys.executable, "-m", "petrel", *map(str, arguments)]
+    wait_until(lambda: subprocess.run(command).returncode == 0)
 
 
 def lose_every_disk(network):

@@ -43,7 +43,9 @@ def is_recoverable(layout, surviving_nodes):
 
 def check_durability_against_every_minority(layout):
     membership = layout.placement.membership
-    minorities = list(combinations(membership.node_ids, membership.fault_tolerance))
+    # Either disk of two nodes must suffice, although one node is no minority.
+    lost_count = 1 if membership.node_count == 2 else membership.fault_tolerance
+    minorities = list(combinations(membership.node_ids, lost_count))
     for synced_count in range(len(layout.holders) + 1):
         for synced in map(set, combinations(layout.holders, synced_count)):
             expected = all(is_recoverable(layout, synced.difference(lost)) for lost in minorities)

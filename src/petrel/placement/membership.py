@@ -29,8 +29,11 @@ class Membership(Struct, frozen=True):
 
     @property
     def copy_count(self) -> int:
-        """The number of copies of which one survives the loss of any minority."""
-        return self.fault_tolerance + 1
+        """The number of copies of which one survives the loss of any minority.
+
+        Two nodes have no minority, but `petrel node declare-lost` recovers them from either disk.
+        """
+        return max(self.fault_tolerance + 1, min(self.node_count, 2))
 
     def select_members(self, node_ids: Iterable[int]) -> set[int]:
         """During a change, nodes that serve need not be members. Their copies do not count."""

@@ -79,8 +79,8 @@ class Layout:
         return [stripe for stripe in self.stripes if node_index in stripe.nodes]
 
     def is_durable(self, synced_nodes: Collection[int]) -> bool:
-        """Return whether `synced_nodes` can recover every stripe after any f further losses."""
-        required_count = self.data_fragment_count + self.placement.membership.fault_tolerance
+        """Return whether `synced_nodes` can recover every stripe after `copy_count` - 1 losses."""
+        required_count = self.data_fragment_count + self.placement.membership.copy_count - 1
         return all(
             len(group.intersection(synced_nodes)) >= required_count for group in self._groups
         )

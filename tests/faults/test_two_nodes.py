@@ -1,0 +1,36 @@
+"""Two nodes tolerate no failure, but either disk alone has everything that was confirmed."""
+
+import shutil
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from petrel import Client
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.disk_copies import declare_lost
+from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network, create_predictions
+
+
+@pytest.mark.parametrize("redundancy", ["coded", "replicated"])
+def test_uploads_beside_a_hung_worker_survive_the_loss_of_the_other_disk(tmp_path, redundancy):
+    settings = SETTINGS | {"storage.redundancy": redundancy}
+    with LocalCluster(tmp_path / "cluster", 2, IMAGE_COUNT, FINDING_COUNT, settings) as cluster:
+        network = Network(cluster, tmp_path)
+        network.publish_round()
+        sites = [network.add_site() for _ in range(3)]
+        for process in psutil.Process(cluster.get_process_id(1)).children(recursive=True):
+            if process.name() == "petrel-bytes":
+                process.suspend()
+        for seed, site in enumerate(sites):
+            site = replace(site, endpoints=[cluster.addresses[0].endpoint])
+            with Client(site, state_directory=tmp_path / "sites") as client:
+                client.upload_predictions(create_predictions(100 + seed))
+        for index in (0, 1):
+            cluster.kill_node(index)
+        shutil.rmtree(cluster.get_data_directory(0))
+        for index in (0, 1):
+            cluster.start_node(index)
+        declare_lost(cluster, 1, [0])
+        cluster.wait_until_ready()
+        assert network.publish_round().version == 2
