@@ -9,7 +9,7 @@ from petrel.metadata.bootstrap import initialize_cluster
 from petrel.metadata.epochs import increment_epoch
 from petrel.metadata.membership import get_membership
 from petrel.placement.membership import create_first_membership
-from petrel.protocol.errors import ConflictError
+from petrel.protocol.errors import ConflictError, UnavailableError
 from petrel.protocol.settings import Settings
 from petrel.provisioning.node_addresses import plan_addresses
 from petrel.provisioning.node_changes import plan_node_address
@@ -81,6 +81,13 @@ def test_only_current_confirmations_of_members_complete_a_change():
     cluster.confirm_blobs([3])
     assert cluster.list_drained_nodes() == [0, 1]
     assert cluster.snapshot.get(records.MEMBERSHIP_CHANGE) is None
+
+
+def test_cut_off_node_leaves_a_removal_to_the_other_nodes():
+    with pytest.raises(UnavailableError, match=r"reaches only the nodes \[1\]"):
+        Cluster().commit(nodes.remove_node, FIRST_LIST, 1, [1], "admin", NOW)
+    with pytest.raises(ConflictError, match=r"because \[3, 4\] do not serve"):
+        Cluster().commit(nodes.remove_node, FIRST_LIST, 1, [0, 1, 2], "admin", NOW)
 
 
 @pytest.mark.parametrize(

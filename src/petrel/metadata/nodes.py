@@ -135,6 +135,9 @@ def _check_remaining_nodes(
     remaining_nodes = node_list.select_nodes("active") - {node_index}
     if not remaining_nodes:
         raise ConflictError(f"node {node_index} is the last node; add another one first")
+    if len(node_list.voters.intersection(serving_nodes)) < get_quorum_size(len(node_list.voters)):
+        # etcd has a quorum, so this node's view of the others is wrong.
+        raise UnavailableError(f"this node reaches only the nodes {sorted(serving_nodes)}")
     absent_nodes = sorted(remaining_nodes.difference(serving_nodes))
     if len(remaining_nodes) - len(absent_nodes) < get_quorum_size(len(remaining_nodes)):
         raise ConflictError(
