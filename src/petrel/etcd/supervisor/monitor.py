@@ -14,6 +14,7 @@ from petrel.etcd.supervisor.branches import is_branch
 from petrel.etcd.supervisor.damage import is_damage_report
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
+from petrel.etcd.supervisor.hangs import wait_for_hang
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import (
     KeyHash,
@@ -101,6 +102,7 @@ class MemberMonitor:
             self._track_leader,
             self._verify_data,
             self._detect_stall,
+            self._detect_hang,
             self._guard_timeline,
             self._guard_node_list,
             self._reset_stalled_streams,
@@ -284,6 +286,16 @@ class MemberMonitor:
             self._stall_count = self._stall_count + 1 if is_stalled else 0
         logger.warning("etcd stalled")
         self._member.needs_replacement |= not self.is_verified
+        await self.process.kill()
+
+    async def _detect_hang(self) -> None:
+        await wait_for_hang(
+            self.process.process_id,
+            self._client,
+            self._admin.peer_port,
+            self._member.directory.probe_path,
+        )
+        logger.warning("etcd hung")
         await self.process.kill()
 
     async def _reject_data(self, cause: str) -> None:

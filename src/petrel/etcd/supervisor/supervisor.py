@@ -82,7 +82,7 @@ class MemberSupervisor:
         self._etcd_binary = etcd_binary
         self._peers = messages.SupervisorPeers(node_index, registry, call_node)
         self._changer = VoterChanger(self._peers, self._get_admin, lambda: self.is_serving)
-        self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
+        self._slow_disk = SlowDiskDetector(self._directory.probe_path, self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self._call_peer = call_peer
         self._admins: dict[int, EtcdAdmin] = {}
