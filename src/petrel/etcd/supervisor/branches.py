@@ -13,7 +13,7 @@ from petrel.etcd.supervisor.timelines import History, select_history
 from petrel.rpc.node_list import NodeList
 
 BLANK_LOG = LogState(0, 0, 0)
-"""Stands for a branch in a recovery: the node adds its vote, and starts without any entry."""
+"""Stands for an unusable log in a recovery: the node adds its vote, and starts without entries."""
 
 
 def is_branch(history: History, node_list: NodeList) -> bool:
@@ -40,7 +40,8 @@ def select_current_logs(
 ) -> dict[int, LogState | None] | None:
     """Return the logs that a recovery may rank, or None if none has the last change of the voters.
 
-    A branch holds no commit of the cluster that a log with that change lacks.
+    A branch holds no commit of the cluster that a log with that change lacks. Nor does a log that
+    ends before the change, whose member would count votes by the earlier voters.
     """
     current_logs = dict(logs)
     for index, log in logs.items():
@@ -48,5 +49,7 @@ def select_current_logs(
             current_logs[index] = BLANK_LOG
         elif log and has_unknown_origin(log, histories[index], node_list):
             current_logs[index] = None
+        elif log and log.last_index < node_list.log_index:
+            current_logs[index] = BLANK_LOG
     last_index = max((log.last_index for log in current_logs.values() if log), default=0)
     return current_logs if last_index >= node_list.log_index else None

@@ -34,6 +34,8 @@ class RaftPosition(NamedTuple):
     commit_index: int
     term: int
     cluster_id: int
+    leader_id: int
+    member_id: int
 
 
 class EtcdAdmin:
@@ -66,7 +68,8 @@ class EtcdAdmin:
     async def get_position(self) -> RaftPosition:
         status = await self._client.call("maintenance/status", {})
         values = status["raftIndex"], status["raftTerm"], status["header"]["cluster_id"]
-        return RaftPosition(*map(int, values))
+        member_ids = status.get("leader", 0), status["header"]["member_id"]
+        return RaftPosition(*map(int, values + member_ids))
 
     async def get_commit_index(self) -> int:
         return (await self.get_position()).commit_index

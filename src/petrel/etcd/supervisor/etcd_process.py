@@ -22,6 +22,9 @@ TERMINATION_TIMEOUT_SECONDS = 1.0
 EXIT_CAUSE_PATTERN = re.compile(
     r'"error":"(.+?)"|^(?:panic|fatal error): (.+)|(invalid downgrade.+?)"'
 )
+# A member replays the earlier voters while it copies the log, and may have been the only one. With
+# etcd's longest election timeout, a slow link does not make it elect itself.
+COPYING_MEMBER_ARGUMENTS = ["--election-timeout=50000", "--initial-election-tick-advance=false"]
 # Runs between fork and exec, where preexec_fn could deadlock a process that has threads.
 # prctl(PR_SET_PDEATHSIG, SIGKILL) survives exec; the parent may have died before the call.
 LAUNCHER_SCRIPT = """

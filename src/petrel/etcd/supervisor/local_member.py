@@ -8,7 +8,7 @@ from pathlib import Path
 import structlog
 
 from petrel.etcd.supervisor import branches, timelines, wal
-from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
+from petrel.etcd.supervisor.etcd_process import COPYING_MEMBER_ARGUMENTS, EtcdOptions, EtcdProcess
 from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
 from petrel.etcd.supervisor.messages import ConfirmRecovery, RecoveryReport, StartMember
 from petrel.etcd.supervisor.start_rules import StartGate, has_current_voters
@@ -34,6 +34,8 @@ class LocalMember:
         self.divergence = directory.read_divergence()
         # The log is a branch, and the cluster has gone on without it. The node then restarts.
         self.has_branch = False
+        # The process started as a voter without a log. It only copies the log, and never serves.
+        self.is_copying = False
         self.history = directory.read_history()
         self.last_report_time = float("-inf")
         self.recovery_count = 0
@@ -160,7 +162,11 @@ class LocalMember:
             if not self.gate.is_in_recovery(request.recovery_id):
                 return False
             tail = await self._read_usable_tail()
-            expected_log = None if request.log == branches.BLANK_LOG else request.log
+            is_blank = request.log == branches.BLANK_LOG
+            log_index = self._options.registry.node_list.log_index
+            if is_blank and tail and tail.state.last_index < log_index:
+                tail = None
+            expected_log = None if is_blank else request.log
             if (tail.state if tail else None) != expected_log or self.is_excluded:
                 return False
             await self._store_history(request.history)
@@ -171,11 +177,13 @@ class LocalMember:
             await asyncio.to_thread(self.directory.discard_member)
             cluster_id, member_id = request.cluster_id, request.member_id
             if cluster_id is not None and member_id is not None:
+                # Without the voter's marker, a partial copy of the log counts in no recovery.
                 await asyncio.to_thread(self.directory.mark_blank)
                 await asyncio.to_thread(self.directory.create_member, cluster_id, member_id)
-            await asyncio.to_thread(self.directory.write_marker, VoterMarker(member_id))
+            else:
+                await asyncio.to_thread(self.directory.write_marker, VoterMarker(None))
             self.corruption_reason = None
-            await self._start_process(is_new_cluster=request.log is None)
+            await self._start_process(is_new_cluster=request.log is None, is_copying=is_blank)
             return True
 
     async def _start_from_log(
@@ -231,7 +239,7 @@ class LocalMember:
             self.record_damage(str(error))
             return None
 
-    async def _start_process(self, is_new_cluster: bool = False) -> None:
+    async def _start_process(self, is_new_cluster: bool = False, is_copying: bool = False) -> None:
         assert not self.is_running
         if self._is_closed:
             return
@@ -241,6 +249,9 @@ class LocalMember:
         arguments = await asyncio.to_thread(
             self._options.format_arguments, self.directory.path, peer_urls, is_new_cluster
         )
+        self.is_copying = is_copying
+        if is_copying:
+            arguments += COPYING_MEMBER_ARGUMENTS
         self.process = await EtcdProcess.start(
             self._binary, arguments, self._lock_descriptor, len(node_list.voters)
         )

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import structlog
 
@@ -16,6 +16,7 @@ from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
 from petrel.etcd.supervisor.hangs import wait_for_hang
 from petrel.etcd.supervisor.local_member import LocalMember
+from petrel.etcd.supervisor.log_copy import wait_for_log_copy
 from petrel.etcd.supervisor.messages import (
     KeyHash,
     SupervisorPeers,
@@ -98,7 +99,7 @@ class MemberMonitor:
 
     async def run(self) -> None:
         """Return once the process has ended."""
-        checks = (
+        checks: tuple[Callable[[], Awaitable[None]], ...] = (
             self._track_leader,
             self._verify_data,
             self._detect_stall,
@@ -107,6 +108,8 @@ class MemberMonitor:
             self._guard_node_list,
             self._reset_stalled_streams,
         )
+        if self._member.is_copying:
+            checks = (self._copy_log, self._detect_hang)
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(retry_after_resource_errors(check)) for check in checks]
             await self.process.wait()
@@ -147,6 +150,17 @@ class MemberMonitor:
                     self._last_hash_time = time.monotonic()
                     return self._last_hash
         return None
+
+    async def _copy_log(self) -> None:
+        """Stop the member once it has the log or cannot get it. Its next start is a normal one."""
+        member = self._member
+        self.status = MemberStatus(MemberState.COPYING_LOG)
+        if (member_id := await wait_for_log_copy(self._admin)) is not None:
+            with contextlib.suppress(OSError):
+                await member.record_commit(self.process, member_id)
+        # The others may have served meanwhile, and forgotten the declaration.
+        member.lost_nodes.update(member.history[max(member.history)].lost_nodes)
+        await self.process.kill()
 
     async def _track_leader(self) -> None:
         while True:

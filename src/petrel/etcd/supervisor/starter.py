@@ -54,7 +54,6 @@ class MemberStarter:
             return
         if peer_index is not None:
             recovery.reset_timer()
-            member.end_outage()
             await self._start_with_quorum(member, peer_index, generation)
             return
         if node_list is not self._peers.registry.node_list:
@@ -81,6 +80,7 @@ class MemberStarter:
         self._damage_retry_time = None
         admin = self._get_admin(peer_index)
         _, term, cluster_id = await admin.commit_barrier()
+        member.end_outage()
         registry = self._peers.registry
         stored_list, _ = await admin.read_node_list()
         await registry.adopt_list(stored_list)
