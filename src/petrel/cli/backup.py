@@ -136,12 +136,14 @@ def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
         "backup_created_at": created_at,
         "next_round": lost.last_round + 1,
         "next_version": lost.last_version + 1,
+        "nodes": restore.node_indices,
         "lost_history": lost,
         "lost_files": restore.salvage.losses,
         "valid_operator_tokens": operators,
         "valid_site_tokens": site_names,
     }
     return document, _describe_losses(restore.salvage.losses) + (
+        f"The first start needs all of the nodes {', '.join(map(str, restore.node_indices))}.\n"
         f"The cluster continues with round {lost.last_round + 1} and version "
         f"{lost.last_version + 1}. Up to {restore.lost_round_count:,} lost rounds add "
         f"{lost.rho:,.1f} to the privacy loss (rho), with noise_sigma_logits "

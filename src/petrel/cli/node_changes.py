@@ -89,9 +89,12 @@ def remove_node(client: OperatorClient, node_id: int) -> Output:
             f"{max(0, get_fault_tolerance(count))} may fail.",
             abort=True,
         )
-    report = _wait_for_removal(client, node_id, client.remove_node(node_id))
+    report = client.remove_node(node_id)
     options = click.get_current_context().params
     directory = options["cluster_directory"] or options["credentials_path"].parent
+    if (directory / KEY_FILE).exists():
+        node_changes.mark_pending_removal(directory, node_id)
+    report = _wait_for_removal(client, node_id, report)
     if (directory / KEY_FILE).exists():
         node_changes.mark_removed_nodes(directory, _list_removed_nodes(report))
     return report, f"Node {node_id} is removed. Stop it and erase its directory."

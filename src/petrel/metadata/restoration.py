@@ -42,6 +42,8 @@ class ExportedMetadata(msgspec.Struct, frozen=True):
     created_at: datetime
     values: dict[str, bytes]
     files: list[str]
+    removed_nodes: list[int] = []
+    """The nodes whose removal has begun, which cannot be undone."""
 
     def to_snapshot(self) -> Snapshot:
         return Snapshot().apply_changes(KeyChange(*item, 1) for item in self.values.items())
@@ -60,7 +62,11 @@ class RestorePlan(msgspec.Struct, frozen=True):
 def export_metadata(snapshot: Snapshot, files: list[str], now: datetime) -> bytes:
     skipped_prefixes = tuple(table.prefix for table in NODE_TABLES)
     values = {k: v for k, v in snapshot.get_values().items() if not k.startswith(skipped_prefixes)}
-    return msgspec.msgpack.encode(ExportedMetadata(records.FORMAT_VERSION, now, values, files))
+    removed_nodes = []
+    if node_list := snapshot.get(NODE_LIST):
+        removed_nodes = sorted(node_list.select_nodes("draining", "drained", "demoting", "removed"))
+    metadata = ExportedMetadata(records.FORMAT_VERSION, now, values, files, removed_nodes)
+    return msgspec.msgpack.encode(metadata)
 
 
 def estimate_lost_round_count(

@@ -17,6 +17,8 @@ from petrel.server import config
 from petrel.server.config import ConfigError, NodeConfig, NodeDirectory
 
 SHARED_FILES = (config.SECRETS_FILE, config.SETTINGS_FILE)
+REMOVING_FILE = "removing"
+"""Marks a node whose removal has begun. It may still vote, so only a restore omits it."""
 
 
 def plan_node_address(
@@ -79,10 +81,17 @@ def mark_removed_nodes(cluster_path: Path, removed_nodes: Collection[int]) -> No
             _replace_file(path / REMOVED_FILE, b"")
 
 
+def mark_pending_removal(cluster_path: Path, node_index: int) -> None:
+    """Raises ConfigError."""
+    if (path := get_node_path(cluster_path, node_index)).is_dir():
+        _replace_file(path / REMOVING_FILE, b"")
+
+
 def unmark_removed_nodes(cluster_path: Path, node_indices: Collection[int]) -> None:
     """Include again the nodes whose removal a rollback has undone. Raises OSError."""
     for index in node_indices:
-        (get_node_path(cluster_path, index) / REMOVED_FILE).unlink(missing_ok=True)
+        for name in (REMOVED_FILE, REMOVING_FILE):
+            (get_node_path(cluster_path, index) / name).unlink(missing_ok=True)
 
 
 def move_lost_nodes(cluster_path: Path, node_count: int, suffix: str) -> None:

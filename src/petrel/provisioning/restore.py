@@ -49,9 +49,12 @@ class Restore:
     bound: SpendingBound
     lost_round_count: int
     plan: RestorePlan
+    node_indices: list[int]
 
     def write_nodes(self, on_progress: FileProgress) -> None:
         """Can be repeated until a node starts. Raises PetrelError."""
+        omitted_nodes = _read_node_paths(self.cluster_path).keys() - self.node_indices
+        node_changes.mark_removed_nodes(self.cluster_path, omitted_nodes)
         node_paths = cluster_directory.list_node_paths(self.cluster_path)
         content = msgspec.msgpack.encode(self.plan)
         restore_id = hashlib.sha256(content).hexdigest()
@@ -114,7 +117,8 @@ def prepare_restore(
     """
     backup = BackupDirectory(backup_path)
     metadata = _decrypt_metadata(backup, cluster_path)
-    for node_path in cluster_directory.list_node_paths(cluster_path):
+    node_paths = _select_restored_nodes(cluster_path, metadata.removed_nodes)
+    for node_path in node_paths.values():
         if has_started(node_path / "data"):
             raise ConfigError(
                 f"{node_path / 'data'} has a node's data, which may be newer than the backup. If "
@@ -162,7 +166,23 @@ def prepare_restore(
         bound,
         count,
         restoration.plan_restore(metadata, changes, lost, generations, now),
+        list(node_paths),
     )
+
+
+def _read_node_paths(cluster_path: Path) -> dict[int, Path]:
+    paths = cluster_directory.list_node_paths(cluster_path)
+    return {NodeDirectory(path).config.node_index: path for path in paths}
+
+
+def _select_restored_nodes(cluster_path: Path, removed_nodes: list[int]) -> dict[int, Path]:
+    """Omit the nodes whose removal has begun, unless the directory has no others."""
+    paths = _read_node_paths(cluster_path)
+    return {
+        index: path
+        for index, path in paths.items()
+        if index not in removed_nodes and not (path / node_changes.REMOVING_FILE).exists()
+    } or paths
 
 
 def _create_keyring(
