@@ -2,6 +2,8 @@
 
 import pytest
 
+from petrel.client.errors import ProblemError
+from petrel.client.operator import OperatorClient
 from petrel.provisioning.recoveries import read_recoveries
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import run_json_command
@@ -41,3 +43,24 @@ def test_first_fork_is_reported_and_recorded_as_it_is_acknowledged(network, tmp_
         assert report["lost_history"][name] == acknowledged[name]
     [marks] = read_recoveries(directory)
     assert lost_rho < marks.cumulative_rho == pytest.approx(get_cumulative_rho(network))
+
+
+def test_changes_can_be_repeated_after_a_rollback_past_a_newer_list_of_endpoints(network):
+    # An acknowledgement raises the list's version, as a change of the nodes does.
+    run_operator_command(network, *ACKNOWLEDGE, "--declare")
+    run_operator_command(network, "site", "list")
+    roll_back_disks(network.cluster)
+    # The nodes have now recorded the fork, as those of a cut-off branch would.
+    with OperatorClient(network.operator.credentials, retry_seconds=0) as operator:
+        for _ in range(2):
+            with pytest.raises(ProblemError, match="stale_node"):
+                operator.revoke_sites(["site-0"])
+
+    run_operator_command(network, *ACKNOWLEDGE, "--dry-run")
+
+    run_operator_command(network, "round", "pause")
+    run_operator_command(network, "site", "revoke", "site-0")
+    run_operator_command(network, "round", "show")
+    run_operator_command(network, "round", "abandon", 2)
+    run_operator_command(network, *ACKNOWLEDGE)
+    assert "revoked" in run_operator_command(network, "site", "list")

@@ -12,10 +12,12 @@ from petrel.cli.operator_support import (
     pass_operator_client,
     yes_option,
 )
+from petrel.client.endpoint_list import ROLLBACK_REVIEW_SECONDS
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ForkAssumptions, ForkReport
 from petrel.protocol.cluster_key import KEY_FILE
+from petrel.protocol.errors import ErrorCode
 from petrel.protocol.privacy_events import read_privacy_events
 from petrel.provisioning import key_files, recoveries
 
@@ -58,6 +60,8 @@ def acknowledge_fork(
         raise click.UsageError("--declare stops publication, so it cannot be a dry run")
     if is_declared:
         client.declare_fork()
+    if is_dry_run:
+        _allow_stale_nodes(client)
     cluster_path = _find_cluster_directory()
     if cluster_path is not None and not is_dry_run:
         key_files.present_newest_key(cluster_path, client)
@@ -103,6 +107,26 @@ def dismiss_fork(client: OperatorClient) -> Output:
     """
     client.dismiss_fork()
     return None, "Dismissed."
+
+
+def _allow_stale_nodes(client: OperatorClient) -> None:
+    """Let the operator's next commands reach a cluster that has lost a change of its nodes.
+
+    A cut-off branch looks the same, so this takes a command, and that no current node answers.
+    """
+    try:
+        client.transport.send_request("GET", "/v1/admin/settings")
+    except ProblemError as error:
+        if error.code is not ErrorCode.STALE_NODE:
+            raise
+        client.transport.endpoint_store.begin_rollback_review()
+        click.echo(
+            "Every node that answers lacks a change of the nodes, or a recovery, that this machine "
+            f"has seen. For {ROLLBACK_REVIEW_SECONDS // 60} minutes, commands with these "
+            "credentials apply to those nodes. If newer nodes are only stopped or cut off, such "
+            "changes are lost when they return.",
+            err=True,
+        )
 
 
 def _find_cluster_directory() -> Path | None:

@@ -1,15 +1,25 @@
 """The cluster's current endpoints, which replace the retired ones of a credentials file."""
 
 import logging
+import time
 from contextlib import suppress
+
+import msgspec
 
 from petrel.client.errors import StateError
 from petrel.client.state import StateDirectory
-from petrel.protocol.credentials import Credentials
+from petrel.protocol.credentials import Credentials, hash_token
 from petrel.protocol.node_messages import EndpointList
 from petrel.protocol.signing_keys import find_cluster_authority
 
+ROLLBACK_REVIEW_SECONDS = 3600
+
 logger = logging.getLogger(__name__)
+
+
+class _RollbackReview(msgspec.Struct):
+    version: int
+    expires_at: float
 
 
 class EndpointStore:
@@ -22,11 +32,25 @@ class EndpointStore:
         self._path = state.get_endpoint_list_path(
             credentials.ca_certificate or "".join(credentials.signing_public_keys)
         )
+        self._review_path = self._path.with_suffix(f".{hash_token(credentials.token)[:16]}.review")
         self.endpoint_list = self._read_list()
 
     @property
     def version(self) -> int:
         return self.endpoint_list.version if self.endpoint_list else 0
+
+    def get_required_version(self) -> int:
+        """Return the version below which a node must refuse this client's requests."""
+        with suppress(StateError):
+            review = self._state.read_record(self._review_path, _RollbackReview)
+            if review and review.version == self.version and time.time() < review.expires_at:
+                return 0
+        return self.version
+
+    def begin_rollback_review(self) -> None:
+        """Let this token use nodes that lack the newest list, for ROLLBACK_REVIEW_SECONDS."""
+        review = _RollbackReview(self.version, time.time() + ROLLBACK_REVIEW_SECONDS)
+        self._state.write_record(self._review_path, review)
 
     def list_endpoints(self) -> list[str]:
         """Keep those of the credentials that the cluster does not know, such as a relay's."""

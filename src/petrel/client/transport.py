@@ -295,7 +295,7 @@ class Transport:
         self.endpoints = [*current, *previous.values()]
         for endpoint in self.endpoints:
             endpoint.is_retired = endpoint.url in previous
-            endpoint.known_list_version = self.endpoint_store.version
+            endpoint.known_list_version = self.endpoint_store.get_required_version()
 
     def _sort_endpoints(self, is_later: Callable[[Endpoint], bool]) -> None:
         self.endpoints = sorted(self.endpoints, key=lambda each: (each.is_retired, is_later(each)))

@@ -27,6 +27,7 @@ from petrel.protocol.signatures import decode_signed
 from petrel.rpc.node_list import NodeList, NodeRegistry
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.http.access import ALL_ROLES, PUBLIC, Caller
+from petrel.server.http.admission import TOKEN_SHA256
 from petrel.server.http.routes import route
 
 FORK_PATHS = (
@@ -128,7 +129,7 @@ class EndpointHandlers:
         if not (text.isascii() and text.isdecimal() and len(text) <= MAX_VERSION_DIGITS):
             raise InvalidInputError(f"{ENDPOINTS_HEADER} is {text[:40]!r}; expected an integer")
         seen_version, snapshot = int(text), self._store.snapshot
-        if (fork := snapshot.get(records.FORK)) and not request.path.startswith(OPERATOR_PATHS):
+        if (fork := snapshot.get(records.FORK)) and not self._is_from_operator(request):
             seen_version = max(seen_version, fork.endpoints_version)
         if seen_version > (version := self._get_list().version):
             # A node without records knows of no restore yet. It must refuse all the same,
@@ -142,6 +143,13 @@ class EndpointHandlers:
                 "node answers, tell the operator",
             )
         return await handler(request)
+
+    def _is_from_operator(self, request: web.Request) -> bool:
+        """Operators' commands also read the sites' routes, such as that of the current round."""
+        principal = self._store.snapshot.get(records.TOKENS, request.get(TOKEN_SHA256) or "")
+        return request.path.startswith(OPERATOR_PATHS) or (
+            principal is not None and principal.role != "site"
+        )
 
     def _get_list(self) -> EndpointList:
         node_list, base = self._registry.node_list, get_last_lost_round(self._store.snapshot)
