@@ -40,6 +40,24 @@ def record_first_proxy_set(
         _put_proxy_set(transaction, first, acknowledgements)
 
 
+def replace_lost_files(
+    transaction: Transaction,
+    proxy_set: ProxySet,
+    lost_name: str,
+    acknowledgements: Acknowledgements,
+) -> None:
+    """Refer to new copies of the set's files, under its new `blob_round`. Idempotent."""
+    if transaction.get(records.PROXY_SETS, proxy_set.number) != proxy_set:
+        _put_proxy_set(transaction, proxy_set, acknowledgements)
+        # Equal sets of one round share the file.
+        if not any(
+            each.number != proxy_set.number
+            and lost_name == f"image-ids-{each.blob_round}-{each.image_ids_sha256}"
+            for each in list_proxy_sets(transaction.snapshot)
+        ):
+            transaction.delete(records.LOST_FILES, lost_name)
+
+
 def set_description(
     transaction: Transaction, description: ProxySetDescription, actor: str, now: datetime
 ) -> None:
@@ -54,6 +72,7 @@ class LabelConversion(NamedTuple):
     previous: ReferenceLabelSet | None
     converted: ReferenceLabelSet | None
     encrypted_labels: bytes
+    origin: records.LabelOrigin
 
 
 def add_successor(
@@ -80,7 +99,8 @@ def add_successor(
     if transaction.get(records.NEXT_REFERENCE_LABELS) != labels.previous:
         raise ConflictError("the reference labels changed meanwhile; repeat the command")
     _put_proxy_set(transaction, replace(successor, first_round=first_round), acknowledgements)
-    store_reference_labels(transaction, labels.converted, labels.encrypted_labels)
+    origin = replace(labels.origin, round_number=first_round - 1)
+    store_reference_labels(transaction, labels.converted, labels.encrypted_labels, origin)
     change = replace(change, first_round=first_round)
     record_action(transaction, now, actor, "proxy-set.update", **asdict(change))
     return change

@@ -43,7 +43,7 @@ class BlobConfirmation(Struct, frozen=True):
 
 
 class ProxySet(Struct, frozen=True):
-    """One of the cluster's proxy sets. It is never changed or deleted.
+    """One of the cluster's proxy sets. It is never deleted, and only `blob_round` can change.
 
     An image or a finding has the same *key* in every set. Keys count up in the order of addition,
     so those of set 0 are its rows and columns. `image_key_count` includes withdrawn images.
@@ -192,6 +192,14 @@ class ReferenceLabelSet(Struct, frozen=True):
     negative_counts: list[int]
 
 
+class LabelOrigin(Struct, frozen=True):
+    """The reference labels, and their proxy set, before the updates made in `round_number`."""
+
+    round_number: int
+    label_set_id: str | None
+    proxy_set_number: int
+
+
 class Screening(Struct, frozen=True):
     """At least `min_uploads` uploads of the round pass screening."""
 
@@ -322,8 +330,10 @@ STAGED_KEYS = Table("staged-keys", bool)
 """By public key: the generations that a secrets.toml may have although KEYS does not."""
 CLUSTER_KEY_STATE = Table("cluster-key-state", ClusterKeyState)
 REFERENCE_LABELS = Table("reference-labels", bytes)
-"""By ID: an encrypted ReferenceLabelsChange, at least while a record of ROUNDS names it."""
+"""By ID: an encrypted ReferenceLabelsChange, at least while ROUNDS or LABEL_ORIGIN names it."""
 NEXT_REFERENCE_LABELS = Table("next-reference-labels", ReferenceLabelSet)
+LABEL_ORIGIN = Table("label-origin", LabelOrigin)
+"""What NEXT_REFERENCE_LABELS was converted from. It applies while its round is open."""
 EPOCHS = Table("epochs", int)
 """By node index: its storage epoch."""
 ROUNDS = Table("rounds", Round)

@@ -27,6 +27,7 @@ def replace_reference_labels(
         raise ConflictError("the proxy set changed meanwhile; repeat the command")
     if not store_reference_labels(transaction, label_set, encrypted_labels):
         return
+    transaction.delete(records.LABEL_ORIGIN, "")
     if label_set is None:
         record_action(transaction, now, actor, "reference-labels.clear")
     else:
@@ -34,15 +35,24 @@ def replace_reference_labels(
 
 
 def store_reference_labels(
-    transaction: Transaction, label_set: ReferenceLabelSet | None, encrypted_labels: bytes
+    transaction: Transaction,
+    label_set: ReferenceLabelSet | None,
+    encrypted_labels: bytes,
+    origin: records.LabelOrigin | None = None,
 ) -> bool:
-    """Return whether that changes the labels of the next round."""
+    """Return whether that changes the labels of the next round.
+
+    `origin` is what a proxy-set update has converted them from.
+    """
+    if origin is not None:
+        transaction.put(records.LABEL_ORIGIN, "", origin)
     previous = transaction.get(records.NEXT_REFERENCE_LABELS)
     if label_set == previous:
         return False
     # A round that opens concurrently can name only `previous`, so the other sets stay unused.
     used_ids = {round_.reference_labels_id for round_ in list_rounds(transaction.snapshot)}
     used_ids |= {each.id for each in (previous, label_set) if each}
+    used_ids.add(origin.label_set_id if origin else None)
     unused_ids = transaction.snapshot.get_all(records.REFERENCE_LABELS).keys() - used_ids
     for unused_id in sorted(unused_ids)[:MAX_DELETION_COUNT]:
         transaction.delete(records.REFERENCE_LABELS, unused_id)

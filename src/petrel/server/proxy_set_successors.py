@@ -2,7 +2,8 @@
 
 import hashlib
 from collections.abc import Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +16,7 @@ from petrel.protocol.errors import ConflictError, InvalidInputError
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, CellMapping, Indices, match_keys
 from petrel.protocol.proxy_set_updates import ProxySetChange
 from petrel.protocol.votes import list_range_images
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.proxy_sets import KEY_DTYPE, ProxySets, get_image_ids_name
 from petrel.storage.blob_store import BlobName
@@ -24,12 +25,8 @@ from petrel.tables.options import TableError
 
 @dataclass(frozen=True)
 class Successor:
-    """`mapping` is from the newest set, and `current_mapping` from that of the open round."""
-
     record: ProxySet
     image_key_file: bytes
-    mapping: CellMapping
-    current_mapping: CellMapping
     change: ProxySetChange
 
 
@@ -37,6 +34,8 @@ class Successor:
 class SuccessorPlanner:
     proxy_sets: ProxySets
     blobs: ReplicatedBlobs
+    rebuilt_keys: dict[int, Indices] = field(default_factory=dict)
+    """By set number."""
 
     async def plan_successor(
         self,
@@ -69,15 +68,51 @@ class SuccessorPlanner:
             image_ids_name.sha256,
             hashlib.sha256(key_file).hexdigest(),
         )
-        mapping = current_mapping = await self._compute_mapping(newest, keys, finding_keys)
-        if current != newest:
-            current_mapping = await self._compute_mapping(current, keys, finding_keys)
+        mapping = await self.compute_mapping(newest, keys, finding_keys)
         change = await run_on_cpu(
             _describe_change, newest, record, mapping, was_range_image, settings
         )
-        return Successor(record, key_file, mapping, current_mapping, change)
+        return Successor(record, key_file, change)
 
-    async def _compute_mapping(
+    async def supply_lost_image_ids(self, name: BlobName) -> None:
+        """Let the stored blob replace each equal one that a restore has lost. Raises ApiError."""
+        for each in self.proxy_sets.list_sets():
+            if each.image_ids_sha256 == name.sha256 and self.proxy_sets.has_lost_image_ids(each):
+                keys = await self._read_keys(each, name)
+                await self.proxy_sets.replace_lost_files(each, name, keys.tobytes())
+
+    async def _read_keys(self, proxy_set: ProxySet, image_ids_name: BlobName) -> Indices:
+        """Assign the keys again if a restore has lost their file."""
+        from petrel.tables.image_keys import ImageKeyAssigner
+
+        if proxy_set.number in self.rebuilt_keys:
+            return self.rebuilt_keys[proxy_set.number]
+        with suppress(LostFileError):
+            return await self.proxy_sets.read_image_keys(proxy_set)
+        content = await self._read_image_ids(proxy_set, image_ids_name)
+        assigner, min_key = await run_on_cpu(ImageKeyAssigner, content), 0
+        for earlier in self.proxy_sets.list_sets()[: proxy_set.number]:
+            if earlier.image_key_count > min_key:
+                name = get_image_ids_name(earlier)
+                keys = await self._read_keys(earlier, name)
+                content = await self._read_image_ids(earlier, name)
+                await run_on_cpu(assigner.copy_keys, content, keys, min_key)
+            min_key = earlier.image_key_count
+        assigner.keys[assigner.keys < 0] = np.arange(min_key, proxy_set.image_key_count)
+        keys = self.rebuilt_keys[proxy_set.number] = assigner.keys.astype(KEY_DTYPE)
+        return keys
+
+    async def _read_image_ids(self, proxy_set: ProxySet, name: BlobName) -> bytes:
+        try:
+            return await self.blobs.read_range(name)
+        except LostFileError as error:
+            raise ConflictError(
+                f"a restore has lost the {proxy_set.image_count:,} image IDs of proxy set "
+                f"{proxy_set.id}; send them with `petrel proxy-set update --dry-run` and that "
+                "set's table"
+            ) from error
+
+    async def compute_mapping(
         self, source: ProxySet, image_keys: Indices, finding_keys: list[int]
     ) -> CellMapping:
         source_keys = await self.proxy_sets.read_image_keys(source)
@@ -95,12 +130,12 @@ class SuccessorPlanner:
         was_used = np.zeros(earlier_sets[-1].image_key_count + 1, np.bool_)  # The last is key -1.
         used_sets = select_used_sets(earlier_sets, open_round)
         for earlier in earlier_sets:
-            keys = await self.proxy_sets.read_image_keys(earlier)
+            keys = await self._read_keys(earlier, get_image_ids_name(earlier))
             if earlier in used_sets:
                 was_used[keys] = True
                 range_keys.append(keys[list_range_images(*earlier.shape)])
             if earlier.image_key_count > min_key:
-                content = await self.blobs.read_range(get_image_ids_name(earlier))
+                content = await self._read_image_ids(earlier, get_image_ids_name(earlier))
                 await run_on_cpu(assigner.copy_keys, content, keys, min_key)
             min_key = earlier.image_key_count
         current = earlier_sets[open_round.proxy_set_number]

@@ -16,6 +16,7 @@ from petrel.metadata.proxy_sets import (
     get_accepted_proxy_set,
     list_proxy_sets,
     record_first_proxy_set,
+    replace_lost_files,
 )
 from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_newest_round
@@ -55,7 +56,7 @@ def list_proxy_set_blobs(proxy_set: ProxySet) -> list[BlobName]:
 
 
 class ProxySets:
-    """Lookups use the mirror. Records are never changed, so it has those of all its rounds."""
+    """Lookups use the mirror. Records are never deleted, so it has those of all its rounds."""
 
     def __init__(
         self, directory: NodeDirectory, store: MetadataStore, blobs: ReplicatedBlobs
@@ -159,6 +160,19 @@ class ProxySets:
         first = replace(self._first, blob_round=name.round_number, image_ids_sha256=name.sha256)
         acknowledgements = await self._blobs.distribute_blobs([name])
         await self._store.run_transaction(record_first_proxy_set, first, acknowledgements)
+
+    def has_lost_image_ids(self, proxy_set: ProxySet) -> bool:
+        return self._blobs.is_lost(get_image_ids_name(proxy_set))
+
+    async def replace_lost_files(self, proxy_set: ProxySet, name: BlobName, keys: bytes) -> None:
+        """`name` is a stored blob with the set's lost image IDs. Idempotent. Raises ApiError."""
+        moved = replace(proxy_set, blob_round=name.round_number)
+        if proxy_set.image_keys_sha256:
+            write_blob = self._blobs.store.write_blob
+            await run_with_fsync(write_blob, "image-keys", name.round_number, keys)
+        acknowledgements = await self._blobs.distribute_blobs(list_proxy_set_blobs(moved))
+        lost_name = str(get_image_ids_name(proxy_set))
+        await self._store.run_transaction(replace_lost_files, moved, lost_name, acknowledgements)
 
     def _find_first_image_ids(self) -> bytes | None:
         """They are in the node directory or in the cluster directory, or the set is synthetic."""

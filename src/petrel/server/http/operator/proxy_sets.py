@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+import numpy as np
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -11,7 +12,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.proxy_sets import LabelConversion, add_successor
-from petrel.metadata.records import ReferenceLabelSet
+from petrel.metadata.records import LabelOrigin, ReferenceLabelSet
 from petrel.metadata.rounds import get_newest_round, get_settings
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, InvalidInputError
 from petrel.protocol.proxy_set import compute_proxy_set_id
@@ -30,7 +31,7 @@ from petrel.server.http.operator.actions import OperatorActions, operator_route
 from petrel.server.http.operator.findings import seal_reference_labels
 from petrel.server.http.routes import route
 from petrel.server.proxy_set_successors import Successor, SuccessorPlanner
-from petrel.server.proxy_sets import ProxySets
+from petrel.server.proxy_sets import KEY_DTYPE, ProxySets
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
 from petrel.storage.blob_store import BlobName, parse_blob_name
 from petrel.storage.encryption import Keyring
@@ -83,6 +84,7 @@ class ProxySetUpdateHandlers:
                 compute_proxy_set_id, await self.blobs.read_range(name), body.findings
             )
             await self.proxy_sets.supply_first_image_ids()
+            await SuccessorPlanner(self.proxy_sets, self.blobs).supply_lost_image_ids(name)
             snapshot = await self.store.read_snapshot()
             if (newest := self.proxy_sets.get_newest_set()).id == new_id:
                 if newest.image_ids_sha256 is None:
@@ -103,7 +105,8 @@ class ProxySetUpdateHandlers:
             get_settings(snapshot).aggregation,
         )
         previous = snapshot.get(records.NEXT_REFERENCE_LABELS)
-        label_set, encrypted = await self._convert_labels(snapshot, successor)
+        origin = await self._find_label_origin(snapshot)
+        label_set, encrypted = await self._convert_labels(snapshot, origin, successor)
         counts = [each.image_count if each else 0 for each in (previous, label_set)]
         withdrawn_count = max(0, counts[0] - counts[1])
         change = replace(successor.change, withdrawn_reference_image_count=withdrawn_count)
@@ -113,24 +116,33 @@ class ProxySetUpdateHandlers:
             self.blobs.store.write_blob, "image-keys", name.round_number, successor.image_key_file
         )
         acknowledgements = await self.blobs.distribute_blobs([name, keys_name])
-        labels = LabelConversion(previous, label_set, encrypted)
+        labels = LabelConversion(previous, label_set, encrypted, origin)
         return await self.actions.run_action(
             caller, add_successor, successor.record, acknowledgements, change, labels
         )
 
-    async def _convert_labels(
-        self, snapshot: Snapshot, successor: Successor
-    ) -> tuple[ReferenceLabelSet | None, bytes]:
-        next_labels, mapping = snapshot.get(records.NEXT_REFERENCE_LABELS), successor.mapping
+    async def _find_label_origin(self, snapshot: Snapshot) -> LabelOrigin:
+        """A pending update may have withdrawn the labels of some images, which can still return."""
+        round_, origin = get_newest_round(snapshot), snapshot.get(records.LABEL_ORIGIN)
+        if origin is not None and origin.round_number == round_.number:
+            return origin
+        next_labels = snapshot.get(records.NEXT_REFERENCE_LABELS)
         label_set_id = next_labels.id if next_labels else None
+        # An update that is pending since format 3 has no recorded origin.
         if await self._are_labels_of_open_round(snapshot, label_set_id):
-            # A pending update has withdrawn the labels of some images, which may now return.
-            label_set_id, mapping = (
-                get_newest_round(snapshot).reference_labels_id,
-                successor.current_mapping,
-            )
-        if label_set_id is None:
+            return LabelOrigin(round_.number, round_.reference_labels_id, round_.proxy_set_number)
+        return LabelOrigin(round_.number, label_set_id, self.proxy_sets.get_newest_set().number)
+
+    async def _convert_labels(
+        self, snapshot: Snapshot, origin: LabelOrigin, successor: Successor
+    ) -> tuple[ReferenceLabelSet | None, bytes]:
+        if (label_set_id := origin.label_set_id) is None:
             return None, b""
+        mapping = await SuccessorPlanner(self.proxy_sets, self.blobs).compute_mapping(
+            self.proxy_sets.get_set(origin.proxy_set_number),
+            np.frombuffer(successor.image_key_file, KEY_DTYPE),
+            successor.record.finding_keys,
+        )
         try:
             labels = self._read_labels(snapshot, label_set_id).convert_labels(mapping)
             return seal_reference_labels(self.keyring, labels, successor.record)
