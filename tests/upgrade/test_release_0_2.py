@@ -1,6 +1,7 @@
 """Clusters, backups and clients of release 0.2.0, with the current code."""
 
 import json
+import re
 import shutil
 import sys
 from functools import partial
@@ -216,7 +217,10 @@ def test_release_refuses_migrated_data_and_leaves_it_whole(tmp_path, release_pyt
 
         def find_refusal():
             logs = (cluster.get_log_path(index).read_text() for index in range(cluster.node_count))
-            return any("etcd holds Cluster(format_version=4" in log for log in logs)
+            return any(
+                re.search(r"etcd (holds Cluster\(format_version=|has format version )4", log)
+                for log in logs
+            )
 
         wait_until(lambda: find_refusal() or not any(map(cluster.is_running, range(NODE_COUNT))))
         with pytest.raises(ClusterStartError):
