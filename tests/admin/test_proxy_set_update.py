@@ -200,7 +200,7 @@ def test_refusals_retraction_and_restore(tmp_path):
         assert np.array_equal(client.get_teacher(4).labels, expected, equal_nan=True)
         assert [f.finding for f in operator.get_status().findings] == NEW_FINDINGS
         run_command(admin_path, "backup", "create", tmp_path / "backup")
-        client.accept_proxy_set()
+        client.accept_proxy_set(client.get_newest_proxy_set().id)
         with pytest.raises(ProblemError, match="already accepted"):
             client.accept_proxy_set(first.proxy_set.id)
         lose_every_disk(network)

@@ -89,7 +89,8 @@ def test_every_action_is_idempotent_and_audited_once(database):
         *("site.add", "site.rotate", "site.approve", "site.schedule", "site.revoke"),
         *("operator.add", "operator.revoke", "config.set"),
     ]
-    assert database.snapshot.get(records.SITES, "a") == records.Site(0, "1" * 64, [1], 1, 4)
+    site = database.snapshot.get(records.SITES, "a")
+    assert site == records.Site(0, "1" * 64, [1], 1, 4, initial_order=site.initial_order)
     assert set(database.snapshot.get_all(records.TOKENS)) == {"1" * 64, "2" * 64}
 
 

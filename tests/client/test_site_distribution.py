@@ -25,7 +25,8 @@ REQUIREMENTS = [
     *CONFIG["project"]["optional-dependencies"]["tables"],
 ]
 UNIX_ONLY_NAME = re.compile(
-    r"fcntl|grp|pwd|resource|signal|termios|socket\.(AF_UNIX|MSG_DONTWAIT|TCP_(?!NODELAY)\w+)"
+    r"fcntl|grp|pwd|resource|termios|socket\.(AF_UNIX|MSG_DONTWAIT|TCP_(?!NODELAY)\w+)"
+    r"|signal\.(?!(signal|SIGINT)$)\w+"
     r"|os\.(fork|fdatasync|f?chown|get(e?uid|loadavg)|killpg|p(read|write)v?|symlink"
     r"|(EX|posix|sched)_\w+|O_(CLOEXEC|DIRECT|DIRECTORY|NOFOLLOW|NONBLOCK))"
 )

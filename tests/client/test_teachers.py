@@ -110,7 +110,8 @@ def test_patch_that_is_cut_in_the_long_poll_resumes(network, credentials, interc
     teacher, expected = wait_during_publication(network, client, interceptor, sent_size=10)
     assert np.array_equal(teacher.codes, expected.codes)
     assert list_downloads(interceptor) == [f"{first}/codes", f"{first + 1}/patch?base={first}"]
-    assert interceptor.requests[-1][2]["Range"] == "bytes=10-"
+    [headers] = [headers for _, path, headers in interceptor.requests if "/patch?" in path]
+    assert headers["Range"] == "bytes=10-"
 
 
 def test_corrupt_patch_is_replaced_by_the_codes(network, credentials, interceptor):

@@ -12,6 +12,7 @@ from msgspec.structs import asdict, replace
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.administration import add_token
+from petrel.metadata.array_orders import create_initial_order
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.records import Principal, Round, Site
 from petrel.metadata.rounds import get_newest_round
@@ -55,6 +56,7 @@ def enrol_sites(
     read_newest_round(transaction)
     names = {name.casefold(): name for name in sites}
     first_round = request.first_round or get_current_round_number(transaction.snapshot)
+    order = create_initial_order(transaction.snapshot, first_round, now)
     added_sites = {}
     for new_site in request.sites:
         check_new_name(new_site.name)
@@ -70,7 +72,7 @@ def enrol_sites(
             raise _create_conflict(new_site.name, f"exceeds the limit of {MAX_SITE_COUNT} sites")
         _check_first_round(transaction.snapshot, first_round)
         add_token(transaction, new_site.token_sha256, Principal("site", new_site.name))
-        site = Site(len(names), new_site.token_sha256, roster, first_round)
+        site = Site(len(names), new_site.token_sha256, roster, first_round, initial_order=order)
         transaction.put(records.SITES, new_site.name, site)
         names[new_site.name.casefold()] = new_site.name
         added_sites[new_site.name] = roster

@@ -2,8 +2,8 @@
 
 Each is idempotent. No node serves, or takes any other step, until `finish_migration` commits.
 
-Format 1 (release 0.1.0) needs the conversions of this module. The records of formats 2 (0.2.0) and
-3 (0.3.0) are valid in format 4, which adds records and fields that those releases would ignore.
+Format 1 (release 0.1.0) needs all conversions of this module. Formats 2 (0.2.0) and 3 (0.3.0) need
+only `record_array_orders`; their other records are valid in format 4.
 """
 
 from collections.abc import Callable
@@ -16,9 +16,10 @@ from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
+from petrel.metadata.array_orders import find_round_set_number
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.publication import get_page_index, require_copies
-from petrel.metadata.records import ArchivePointer, KeyRun, Round, Version
+from petrel.metadata.records import ArchivePointer, KeyRun, Round, SiteArrayOrder, Version
 from petrel.metadata.rounds import RoundRule, get_newest_round, list_backlog, open_next_round
 from petrel.placement.membership import Membership
 
@@ -45,6 +46,7 @@ class Format1Teacher(msgspec.Struct):
 
 KEY_HISTORIES = Table("key-histories", dict[str, int])
 LATEST_TEACHER = Table("latest-teacher", Format1Teacher)
+ACCEPTED_PROXY_SETS = Table("accepted-proxy-sets", int)
 
 Fields = dict[str, Any]
 
@@ -131,10 +133,27 @@ def replace_archive_page(
     transaction.put(records.KEY_INDEX, "", key_runs)
 
 
+def record_array_orders(transaction: Transaction) -> bool:
+    """Store the order that formats 1 to 3 derived for a batch of sites; return whether any."""
+    snapshot = transaction.snapshot
+    sites, orders = snapshot.get_all(records.SITES), snapshot.get_all(records.ARRAY_ORDERS)
+    names = [name for name in sites if name not in orders and sites[name].initial_order is None]
+    for name in names[:BATCH_RECORD_COUNT]:
+        initial = find_round_set_number(snapshot, sites[name].first_round)
+        accepted = snapshot.get(ACCEPTED_PROXY_SETS, name)
+        number = max(initial, accepted or 0)
+        # The time is unknown. The set's number precedes every real timestamp.
+        order = SiteArrayOrder(number, is_accepted=number == accepted, timestamp=number)
+        transaction.require_unchanged(records.ARRAY_ORDERS, name)
+        transaction.put(records.ARRAY_ORDERS, name, order)
+    return transaction.has_writes
+
+
 def finish_migration(transaction: Transaction, rule: RoundRule, now: datetime) -> None:
     cluster = transaction.get(records.CLUSTER)
     if cluster is not None and cluster.format_version < records.FORMAT_VERSION:
         transaction.delete_all(KEY_HISTORIES)
+        transaction.delete_all(ACCEPTED_PROXY_SETS)
         if transaction.get(records.FIRST_START) is None:
             transaction.put(records.FIRST_START, "", now)
         # Between two windows, format 1 has no open round.

@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
+from petrel.metadata.array_orders import get_stored_order
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.enrolment import read_newest_round
 from petrel.metadata.epochs import Acknowledgements
@@ -106,19 +107,11 @@ def add_successor(
     return change
 
 
-def accept_proxy_set(transaction: Transaction, site_name: str, number: int) -> None:
-    """Idempotent. The number only increases, which bounds the writes of a site."""
-    if (transaction.get(records.ACCEPTED_PROXY_SETS, site_name) or 0) < number:
-        transaction.put(records.ACCEPTED_PROXY_SETS, site_name, number)
-
-
 def get_accepted_proxy_set(
     snapshot: Snapshot, proxy_sets: Sequence[ProxySet], site_name: str
 ) -> ProxySet:
-    """A site starts with the set of its first round."""
-    first_round = snapshot.get_all(records.SITES)[site_name].first_round
-    initial = max(each.number for each in proxy_sets if each.first_round <= first_round)
-    return proxy_sets[max(initial, snapshot.get(records.ACCEPTED_PROXY_SETS, site_name) or 0)]
+    """Return the set that the site last accepted, or else the one that it was enrolled with."""
+    return proxy_sets[get_stored_order(snapshot, site_name).proxy_set_number]
 
 
 def _put_proxy_set(

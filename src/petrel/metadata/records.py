@@ -73,6 +73,16 @@ class Principal(Struct, frozen=True):
     name: str
 
 
+class SiteArrayOrder(Struct, frozen=True):
+    """A stored ArrayOrder, which the site has replaced `write_count` times in `write_round`."""
+
+    proxy_set_number: int
+    is_accepted: bool
+    timestamp: int
+    write_round: int = 0
+    write_count: int = 0
+
+
 class Site(Struct, frozen=True):
     """An enrolment. It is never deleted, so `index` identifies one site for ever.
 
@@ -87,6 +97,7 @@ class Site(Struct, frozen=True):
     last_round: int | None = None
     is_revoked: bool = False
     is_suspended: bool = False
+    initial_order: SiteArrayOrder | None = None
 
     def is_enrolled_in(self, round_number: int) -> bool:
         has_left = self.last_round is not None and self.last_round < round_number
@@ -311,8 +322,8 @@ CLUSTER = Table("cluster", Cluster)
 PROXY_SETS = Table("proxy-sets", ProxySet)
 """By number. node.toml describes set 0 until its image IDs are stored."""
 PROXY_SET_DESCRIPTION = Table("proxy-set-description", ProxySetDescription)
-ACCEPTED_PROXY_SETS = Table("accepted-proxy-sets", int)
-"""By site name: the number of the last set that it accepted, if any."""
+ARRAY_ORDERS = Table("array-orders", SiteArrayOrder)
+"""By site name. It replaces the site's `initial_order`, which formats 1 to 3 lack."""
 SETTINGS = Table("settings", Settings)
 MEMBERSHIP = Table("membership", Membership)
 """The nodes of the next round, which also store the blobs that outlive rounds."""

@@ -5,7 +5,7 @@ default, so that earlier documents still decode.
 """
 
 from datetime import datetime
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -63,11 +63,33 @@ class SiteInfo(msgspec.Struct, frozen=True):
     rounding_phase: int = 0
 
 
+class ArrayOrder(msgspec.Struct, frozen=True):
+    """The `id` of the proxy set whose order a site's arrays have, and the event that selected it.
+
+    That is an acceptance or, unless `is_accepted`, the enrolment. `timestamp` is its time in Unix
+    microseconds. Set numbers cannot order these events, because a restored cluster reuses them.
+    """
+
+    proxy_set: str
+    is_accepted: bool
+    timestamp: Annotated[int, msgspec.Meta(ge=0)]
+
+    def supersedes(self, other: "ArrayOrder") -> bool:
+        """The last acceptance applies or, if there is none, the first enrolment."""
+        if self.is_accepted != other.is_accepted:
+            return self.is_accepted
+        if self.is_accepted:
+            return self.timestamp > other.timestamp
+        return self.timestamp < other.timestamp
+
+
 class SiteStatus(SiteInfo, frozen=True):
     """Also what a job would otherwise ask in two more requests before its upload."""
 
     current_proxy_set: ProxySetInfo | None = None
     latest_signature: str | None = None
+    array_order: ArrayOrder | None = None
+    accepted_proxy_set: ProxySetInfo | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

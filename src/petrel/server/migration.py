@@ -66,6 +66,8 @@ class Migration:
             return
         if cluster.format_version == 1:
             await self._convert_format_1()
+        while await self._store.run_transaction(migrations.record_array_orders):
+            pass
         await self._store.run_transaction(
             migrations.finish_migration, self._rule, datetime.now(UTC)
         )

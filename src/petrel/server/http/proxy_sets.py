@@ -1,19 +1,19 @@
 """The routes of the proxy sets, and of a site's enrolment, which names the set that it accepted."""
 
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from functools import partial
 from typing import Annotated
 
 from aiohttp import web
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import records
-from petrel.metadata.proxy_sets import accept_proxy_set
+from petrel.metadata import array_orders, records
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_limits
-from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotFoundError
-from petrel.protocol.messages import ProxySetInfo, SiteStatus
+from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError
+from petrel.protocol.messages import ArrayOrder, ProxySetInfo, SiteStatus
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.votes import get_rounding_phase
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -77,9 +77,19 @@ class ProxySetHandlers:
     async def accept_proxy_set(self, caller: Caller, id: ProxySetId) -> SiteStatus:
         """Record that the caller's arrays now have the order of this later set."""
         number = self._find_set(id).number
-        if number < (accepted := self.proxy_sets.get_accepted_set(caller.name)).number:
-            raise ConflictError(f"this site has already accepted the later proxy set {accepted.id}")
-        await self.store.run_transaction(accept_proxy_set, caller.name, number)
+        await self.store.run_transaction(
+            array_orders.accept_proxy_set, caller.name, number, datetime.now(UTC)
+        )
+        await self.store.read_snapshot()
+        return await self.get_site(caller)
+
+    @route("POST", "/v1/site/array-order", SITES)
+    async def restore_array_order(self, caller: Caller, body: ArrayOrder) -> SiteStatus:
+        """Present an `array_order` that `/v1/site` reported before a restore or a fork lost it."""
+        number = self._find_set(body.proxy_set).number
+        await self.store.run_transaction(
+            array_orders.restore_array_order, caller.name, number, body
+        )
         await self.store.read_snapshot()
         return await self.get_site(caller)
 
@@ -96,8 +106,11 @@ class ProxySetHandlers:
         current = self.proxy_sets.describe_set(self.proxy_sets.get_current_set())
         latest = get_latest_teacher(self.store.snapshot)
         signature = latest.manifest.signature if latest else None
+        proxy_sets = self.proxy_sets.list_sets()
         return SiteStatus(
-            caller.name, self.cluster_id, approved, accepted.id, phase, current, signature
+            *(caller.name, self.cluster_id, approved, accepted.id, phase, current, signature),
+            array_order=array_orders.get_array_order(self.store.snapshot, proxy_sets, caller.name),
+            accepted_proxy_set=self.proxy_sets.describe_set(accepted),
         )
 
     def _select_current_set(self, request: web.Request, caller: Caller) -> ProxySet:

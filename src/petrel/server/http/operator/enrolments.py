@@ -40,7 +40,7 @@ class EnrolmentReader:
             (newest.number, get_current_round_number(snapshot), newest.settings),
             dict(snapshot.get_all(records.SITES)),
             dict(snapshot.get_all(records.PROXY_SETS)),
-            dict(snapshot.get_all(records.ACCEPTED_PROXY_SETS)),
+            dict(snapshot.get_all(records.ARRAY_ORDERS)),
         )
         if self._cached is None or self._cached[0] != key:
             self._cached = key, self._compute_enrolment(snapshot)
