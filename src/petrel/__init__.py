@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from petrel.client.agent.learner import Learner
     from petrel.client.errors import (
+        ArrayOrderError,
         HistoryForkError,
         NotSavedError,
         OutcomeUnknownError,
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from petrel.protocol.errors import PetrelError
 
 __all__ = [
+    "ArrayOrderError",
     "Client",
     "HistoryForkError",
     "Learner",

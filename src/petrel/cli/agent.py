@@ -54,13 +54,16 @@ def agent(
     MODULE may be in the working directory. A restarted agent continues where it stopped. After a
     retraction, it returns to the last checkpoint that was not trained on a retracted version.
 
-    Exit status with --rounds: 0, or 1 if the learner kept failing or the token is refused.
+    Exit status with --rounds: 0, or 1 if the learner or the disk kept failing, or the token is
+    refused.
     """
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     logger.setLevel(logging.INFO)
     site_name = quote(client.transport.credentials.name or "site", safe=" ")
     directory = AgentDirectory(agent_directory or client.state.root.parent / "agent" / site_name)
     with directory.lock_agent():
+        if agent_directory is None:
+            directory.inherit_group_access(client.state.root.parent)
         logger.info("The agent's directory is %s.", directory.path)
         try:
             learner = create_learner(learner_name)
@@ -70,6 +73,8 @@ def agent(
             raise
         runner = Agent(client, learner, directory, max_checkpoint_count)
         runner.run_rounds(round_count or math.inf)
+    if runner.storage_error:
+        raise click.ClickException(runner.storage_error)
     report = directory.build_report(runner.state.lineage)
     if as_json:
         print_json(report)

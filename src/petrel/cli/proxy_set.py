@@ -63,6 +63,9 @@ def export(
         raise click.UsageError("expected at most one of --newest and --id")
     current = client.get_newest_proxy_set() if is_newest else client.get_proxy_set(proxy_set_id)
     summary = _summarize_set(current)
+    if is_newest and not as_json:
+        command = f"petrel proxy-set accept --id {current.id}"
+        click.echo(f"A site that has scored this set accepts it with `{command}`.", err=True)
     if output_path is None:
         if as_json:
             print_json({**summary, "image_ids": current.image_ids})
@@ -84,7 +87,13 @@ def export(
 
 
 @proxy_set.command()
-@click.option("--id", "proxy_set_id", metavar="ID", help="[default: the newest set]")
+@click.option(
+    "--id",
+    "proxy_set_id",
+    metavar="ID",
+    help="The set that the site scored.  [default: the newest set, unless the site may have "
+    "scored another]",
+)
 @pass_client(retry_seconds=10)
 def accept(client: Client, proxy_set_id: str | None, as_json: bool) -> None:
     """Give this site's uploads and teachers the order of a new proxy set. This is final."""

@@ -2,6 +2,8 @@
 
 import functools
 import math
+import signal
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -16,9 +18,12 @@ from petrel.cli.client_support import (
 )
 from petrel.cli.options import format_json
 from petrel.cli.receipt import format_receipt
-from petrel.client.errors import OutcomeUnknownError
+from petrel.client.errors import NotSavedError, OutcomeUnknownError
 from petrel.client.site import Client
+from petrel.client.state import StateDirectory
+from petrel.client.upload_records import EARLIER_RUN_ADVICE, has_unresolved_upload
 from petrel.protocol.errors import PetrelError
+from petrel.protocol.messages import Receipt
 
 EXIT_STATUSES = {"not_saved": 1, "unknown": 75}
 
@@ -32,8 +37,14 @@ def report_failure(command: Command) -> Command:
             command(as_json=as_json, **arguments)
         except OutcomeUnknownError as error:
             _exit_with_outcome("unknown", str(error), as_json)
-        except PetrelError as error:
+        except NotSavedError as error:
             _exit_with_outcome("not_saved", str(error), as_json)
+        except (PetrelError, MemoryError, OSError) as error:
+            # Neither the site nor the predictions may be known, so any unresolved upload counts.
+            detail = str(error) or type(error).__name__
+            if has_unresolved_upload(StateDirectory(arguments["state_directory"]), None):
+                _exit_with_outcome("unknown", f"{detail}. {EARLIER_RUN_ADVICE}", as_json)
+            _exit_with_outcome("not_saved", detail, as_json)
         except KeyboardInterrupt:
             _exit_with_outcome("unknown", "interrupted; run the same command again", as_json)
 
@@ -73,14 +84,21 @@ def upload(
     Exit status: 0 saved, 1 not saved, 75 unknown. After 75, run the same command again: it never
     counts the predictions twice.
     """
-    receipt = client.upload_predictions(
+
+    def print_receipt(receipt: Receipt) -> None:
+        print_or_discard(format_json(receipt) if as_json else format_receipt(receipt))
+        # From here on a repetition counts again, so an interrupt must not change the exit status.
+        with suppress(ValueError):  # Only the main thread receives signals.
+            signal.signal(signal.SIGINT, lambda *_: None)
+
+    client.upload_predictions(
         file,
         **read_options,
         round_number=round_number,
         wait_seconds=math.inf if should_wait else 0,
         on_progress=ProgressPrinter("Uploaded"),
+        on_receipt=print_receipt,
     )
-    print_or_discard(format_json(receipt) if as_json else format_receipt(receipt))
 
 
 def _exit_with_outcome(outcome: str, detail: str, as_json: bool) -> NoReturn:

@@ -1,38 +1,25 @@
 """What the cluster reports for a token, and the proxy sets that it names, with their caches."""
 
 import logging
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from urllib.parse import quote
 
-import msgspec
-
-from petrel.client.errors import ProblemError, TransportError
+from petrel.client.array_order import Enrolment, check_default_acceptance, merge_enrolments
+from petrel.client.errors import ArrayOrderError, ProblemError, StateError, TransportError
 from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info, load_proxy_set
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.messages import ProxySetInfo, SiteInfo, SiteStatus
+from petrel.protocol.messages import ArrayOrder, ProxySetInfo, SiteInfo, SiteStatus
 from petrel.protocol.proxy_set import CellMapping
+from petrel.protocol.signing_keys import find_cluster_authority
+
+ENROLMENT_FILE = "enrolment.json"
+EXPORTED_SET_FILE = "exported-set.json"
 
 logger = logging.getLogger(__name__)
-
-
-class Enrolment(msgspec.Struct, frozen=True):
-    """`proxy_set` is the site's accepted set. An operator has no `site`, and the current set."""
-
-    site: SiteInfo | None
-    proxy_set: ProxySetInfo
-    current_id: str | None = None
-    """The open round's set, if that is another one."""
-
-    def list_warnings(self) -> list[str]:
-        if self.proxy_set.successor is None or self.site is None:
-            return []
-        return [
-            "The cluster has a new proxy set. This site's uploads and teachers keep the order of "
-            "the set that it accepted, so it abstains on what is new. Score `petrel proxy-set "
-            "export --newest`, and then run `petrel proxy-set accept`."
-        ]
 
 
 class EnrolmentReader:
@@ -42,56 +29,79 @@ class EnrolmentReader:
         self._transport = transport
         self._state = state
         self._path = state.get_token_path(token)
-        self._has_fetched = False
         self._proxy_set: ProxySet | None = None
         self._mappings: dict[tuple[str, str], CellMapping] = {}
 
-    def read_stored(self) -> Enrolment | None:
-        return self._state.read_record(self._path, Enrolment)
+    def read_stored(self, site: SiteInfo | None = None) -> Enrolment | None:
+        """Prefer the site's record, which survives a rotation of the token, to the token's."""
+        by_token = self._state.read_record(self._path, Enrolment)
+        site = site or (by_token.site if by_token else self._identify_site())
+        by_site = site and self._state.read_record(self._get_site_path(site), Enrolment)
+        return by_site or by_token
 
     def refresh_enrolment(self) -> Enrolment:
-        """Ask the cluster, and fall back to the stored answer.
-
-        Files can then be checked offline, and a retried upload always reaches its record.
-        """
-        stored = self.read_stored()
-        try:
-            enrolment = self._fetch_enrolment(retry_seconds=0 if stored else None)
-            if stored and stored.site and stored.proxy_set.number > enrolment.proxy_set.number:
-                # A restore has lost the acceptance, but the site's arrays keep their order.
-                return self.accept_proxy_set(stored.proxy_set.id)
-        except (ProblemError, TransportError) as error:
-            if stored is None:
-                raise
-            logger.info("Using the cached proxy set: %s", error)
-            return stored
-        self._has_fetched = True
-        if enrolment != stored:
-            self._state.write_record(self._path, enrolment)
+        """Ask the cluster, and give it back an order that it has lost."""
+        reported = self._fetch_enrolment()
+        enrolment = self._store_enrolment(reported)
+        is_lost = enrolment.order != reported.order and enrolment.conflicting_id is None
+        if is_lost and enrolment.order and self._present_order(enrolment.order):
+            return self._store_enrolment(self._fetch_enrolment())
         return enrolment
 
-    def confirm_enrolment(self, proxy_set_id: str) -> Enrolment:
-        """Return the enrolment for a teacher of that set; ask the cluster only if it may differ.
+    def confirm_enrolment(self) -> Enrolment:
+        """Like `refresh_enrolment`, but raise ArrayOrderError unless the order is certain."""
+        enrolment = self.refresh_enrolment()
+        enrolment.require_certain_order()
+        return enrolment
 
-        Another machine of the site may have accepted a successor that the stored record lacks.
-        """
-        stored = self.read_stored()
-        if self._has_fetched and stored and stored.proxy_set.id == proxy_set_id:
-            return self.refresh_enrolment() if stored.proxy_set.successor else stored
-        return self.refresh_enrolment()
+    def find_enrolment(self) -> Enrolment:
+        """Fall back to the stored record. Its order may be outdated, so no upload may use it."""
+        if (stored := self.read_stored()) is None:
+            return self.refresh_enrolment()
+        try:
+            with self._transport.override_retry_seconds(0):
+                return self.refresh_enrolment()
+        except (ProblemError, TransportError) as error:
+            logger.info("Using the cached proxy set: %s", error)
+            return stored
 
     def preload_sets(self) -> None:
-        """Load what the next teacher will need."""
+        """Load what the next teacher will probably need."""
         if (stored := self.read_stored()) is not None:
-            enrolment = self.confirm_enrolment(stored.proxy_set.id)
-            accepted = self.load_accepted_set(enrolment)
-            if enrolment.current_id is not None:
-                self.load_mapping(enrolment.current_id, accepted)
+            accepted = self.load_accepted_set(stored)
+            if stored.current_id is not None:
+                self.load_mapping(stored.current_id, accepted)
 
-    def accept_proxy_set(self, proxy_set_id: str) -> Enrolment:
+    def export_newest_set(self) -> ProxySet:
+        """Return the newest set, and record it as the one that an acceptance without ID means."""
+        site = self.refresh_enrolment().site
+        info = fetch_proxy_set_info(self._transport)
+        self._store_set_info(info)
+        newest = load_proxy_set(info, self._transport, self._state)
+        if site is not None:
+            self._state.write_record(self._get_site_path(site, EXPORTED_SET_FILE), info)
+        return newest
+
+    def accept_proxy_set(self, proxy_set_id: str | None) -> Enrolment:
+        # The new acceptance must get a later timestamp than one that the cluster has lost.
+        enrolment = self.refresh_enrolment()
+        if not proxy_set_id:
+            newest = fetch_proxy_set_info(self._transport)
+            if enrolment.site is not None:
+                check_default_acceptance(enrolment, newest, self._read_exported_id(enrolment.site))
+            proxy_set_id = newest.id
         self._transport.send_request("POST", f"/v1/proxy-sets/{quote(proxy_set_id, '')}/accept")
-        enrolment = self._fetch_enrolment(retry_seconds=None)
-        self._state.write_record(self._path, enrolment)
+        enrolment = self._store_enrolment(self._fetch_enrolment(), superseded=enrolment)
+        if enrolment.proxy_set.id != proxy_set_id:
+            raise ArrayOrderError(
+                f"this site's proxy set changed to {enrolment.proxy_set.id} during the acceptance "
+                f"of {proxy_set_id}; check whether another of its jobs accepted that set"
+            )
+        if enrolment.site is not None:
+            with suppress(OSError, StateError):
+                path = self._get_site_path(enrolment.site, EXPORTED_SET_FILE)
+                if self._read_exported_id(enrolment.site) == proxy_set_id:
+                    path.unlink()
         return enrolment
 
     def load_accepted_set(self, enrolment: Enrolment) -> ProxySet:
@@ -103,10 +113,10 @@ class EnrolmentReader:
         """Return any set of the cluster; one that is cached needs no connection."""
         if self._proxy_set is not None and self._proxy_set.id == proxy_set_id:
             return self._proxy_set
-        path = self._state.get_proxy_set_path(proxy_set_id).with_suffix(".json")
+        path = self._state.get_proxy_set_info_path(proxy_set_id)
         if (info := self._state.read_record(path, ProxySetInfo)) is None:
             info = fetch_proxy_set_info(self._transport, proxy_set_id)
-            self._state.write_record(path, info)
+            self._store_set_info(info)
         return load_proxy_set(info, self._transport, self._state)
 
     def load_mapping(self, source_id: str, target: ProxySet) -> CellMapping:
@@ -114,8 +124,59 @@ class EnrolmentReader:
             self._mappings = {key: self.load_set(source_id).build_mapping(target)}
         return self._mappings[key]
 
-    def _fetch_enrolment(self, retry_seconds: float | None) -> Enrolment:
-        send_get = partial(self._transport.send_request, "GET", retry_seconds=retry_seconds)
+    def _identify_site(self) -> SiteInfo | None:
+        """Return the site that the credentials name, for a token that has not been used yet."""
+        credentials = self._transport.credentials
+        authority = find_cluster_authority(credentials.ca_certificate)
+        if authority is None or not credentials.name:
+            return None
+        return SiteInfo(credentials.name, authority.cluster_id, [])
+
+    def _get_site_path(self, site: SiteInfo, file_name: str = ENROLMENT_FILE) -> Path:
+        return self._state.get_site_directory(site.cluster_id, site.site) / file_name
+
+    def _read_exported_id(self, site: SiteInfo) -> str | None:
+        info = self._state.read_record(self._get_site_path(site, EXPORTED_SET_FILE), ProxySetInfo)
+        return info.id if info else None
+
+    def _store_set_info(self, info: ProxySetInfo) -> None:
+        path = self._state.get_proxy_set_info_path(info.id)
+        with suppress(StateError):
+            if self._state.read_record(path, ProxySetInfo) is not None:
+                return
+        self._state.write_record(path, info)
+
+    def _store_enrolment(
+        self, reported: Enrolment, superseded: Enrolment | None = None
+    ) -> Enrolment:
+        """Merge `reported` into the stored record, or replace a record that equals `superseded`."""
+        site = reported.site
+        paths = [self._get_site_path(site), self._path] if site else [self._path]
+        if all(self._state.read_record(path, Enrolment) == reported for path in paths):
+            return reported
+        with self._state.lock_directory(paths[0].parent):
+            stored = self.read_stored(site)
+            enrolment = reported if stored == superseded else merge_enrolments(stored, reported)
+            # A cached teacher or a pending upload may still have the previous set.
+            for each in filter(None, [stored, enrolment]):
+                self._store_set_info(each.proxy_set)
+            for path in paths:
+                if self._state.read_record(path, Enrolment) != enrolment:
+                    self._state.write_record(path, enrolment)
+        return enrolment
+
+    def _present_order(self, order: ArrayOrder) -> bool:
+        """Return False if the cluster has lost the order's proxy set too."""
+        try:
+            self._transport.send_request("POST", "/v1/site/array-order", json=order)
+        except ProblemError as error:
+            if error.status not in (404, 409):
+                raise
+            return False
+        return True
+
+    def _fetch_enrolment(self) -> Enrolment:
+        send_get = partial(self._transport.send_request, "GET")
         self.latest_signature = None
         try:
             response = send_get("/v1/site")
@@ -126,7 +187,12 @@ class EnrolmentReader:
         site, status = response.decode(SiteInfo), response.decode(SiteStatus)
         self.latest_signature = status.latest_signature
         current = status.current_proxy_set or send_get("/v1/proxy-set").decode(ProxySetInfo)
-        if site.proxy_set in (None, current.id):
-            return Enrolment(site, current)
-        accepted = send_get(f"/v1/proxy-sets/{site.proxy_set}").decode(ProxySetInfo)
-        return Enrolment(site, accepted, current.id)
+        is_current = site.proxy_set in (None, current.id)
+        accepted = status.accepted_proxy_set or (
+            current if is_current else fetch_proxy_set_info(self._transport, site.proxy_set)
+        )
+        later_ids = [current.successor] if current.successor else []
+        if accepted.number > current.number:
+            later_ids.append(accepted.id)
+        current_id = None if is_current else current.id
+        return Enrolment(site, accepted, current_id, status.array_order, later_ids)

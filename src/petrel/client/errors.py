@@ -55,6 +55,10 @@ class OutcomeUnknownError(PetrelError):
     """The upload may be saved. Uploading the same predictions again never counts them twice."""
 
 
+class ArrayOrderError(PetrelError):
+    """It is not certain which proxy set's order the site's arrays have, or are meant to have."""
+
+
 class RoundAbandonedError(PetrelError):
     """An operator abandoned the round, so it has no teacher version."""
 

@@ -3,7 +3,9 @@
 import logging
 from functools import partial
 
-from petrel.client.errors import HistoryForkError, ProblemError
+import msgspec
+
+from petrel.client.errors import HistoryForkError, ProblemError, StateError
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
@@ -23,16 +25,23 @@ class HistoryChecker:
     def __init__(self, transport: Transport, state: StateDirectory) -> None:
         self._transport = transport
         self._state = state
+        self._site_name = transport.credentials.name or transport.credentials.token
         self._lost_signature: str | None = None
 
-    def record_manifest(self, manifest: Manifest, document: bytes) -> Manifest:
-        """Return the newest manifest seen. Warn if `manifest` retracts the one seen before."""
-        seen = (
-            self._state.read_newest_manifest(manifest.cluster_id) if manifest.retractions else None
-        )
-        if seen and (retraction := manifest.find_retraction(seen.version)):
-            logger.warning("%s", describe_retraction(seen.version, retraction))
-        return self._state.record_manifest(manifest, document)
+    def warn_of_retraction(self, cluster_id: str) -> None:
+        """Warn if the newest manifest seen retracts the last teacher that this site received."""
+        newest = self._state.read_newest_manifest(cluster_id)
+        version = self._state.read_delivered_version(cluster_id, self._site_name)
+        if newest and version and (retraction := newest.find_retraction(version)):
+            logger.warning("%s", describe_retraction(version, retraction))
+
+    def record_delivery(self, manifest: Manifest) -> None:
+        """Call it before a teacher is returned to the site, which may then train on it."""
+        self.warn_of_retraction(manifest.cluster_id)
+        try:
+            self._state.record_delivered_version(manifest, self._site_name)
+        except StateError as error:
+            logger.warning("Cannot record the use of version %d: %s", manifest.version, error)
 
     def get_lost_version(
         self, cluster_id: str, latest: Manifest | None, retry_seconds: float | None = None
@@ -47,11 +56,14 @@ class HistoryChecker:
             latest and seen.signature in (latest.signature, latest.parent_signature)
         ):
             return None
-        if seen.signature != self._lost_signature and not self.present_newest(
-            cluster_id, retry_seconds
-        ):
-            return None
-        self._lost_signature = seen.signature
+        if seen.signature != self._lost_signature:
+            if not self.present_newest(cluster_id, retry_seconds):
+                return None
+            # No later manifest can retract a lost version, so it must not stay cached beside one.
+            cached = self._state.read_downloaded_manifest(cluster_id)
+            if cached == seen or self.present_manifest(msgspec.json.encode(cached), retry_seconds):
+                self._state.delete_download(cluster_id)
+            self._lost_signature = seen.signature
         return None if latest and latest.version > seen.version else seen.version
 
     def present_newest(self, cluster_id: str, retry_seconds: float | None = None) -> bool:

@@ -3,7 +3,7 @@
 import logging
 import os
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
@@ -18,7 +18,7 @@ from petrel.client.errors import (
 )
 from petrel.client.history import HistoryChecker
 from petrel.client.predictions import InputScale, ReadOptions
-from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info
+from petrel.client.proxy_set import ProxySet
 from petrel.client.receipts import look_up_receipt
 from petrel.client.site_report import fetch_report
 from petrel.client.state import StateDirectory
@@ -104,20 +104,24 @@ class Client:
         return self.transport.send_request("GET", "/v1/site").decode(SiteInfo)
 
     def get_proxy_set(self, proxy_set_id: str | None = None) -> ProxySet:
-        """Return the image IDs and findings: the cached ones if the cluster does not answer.
+        """Return the image IDs and findings of a set. With its ID, a cached one works offline.
 
-        By default those of the set that the site last accepted, whose order its arrays have.
+        By default it is the set that the site last accepted, whose order its arrays have. That
+        needs the cluster, because another of the site's machines may have accepted a set.
         """
         if proxy_set_id is not None:
-            return self._enrolments.load_set(proxy_set_id)
-        enrolment = self._enrolments.refresh_enrolment()
+            proxy_set = self._enrolments.load_set(proxy_set_id)
+            return self._submitter.record_returned_set(proxy_set, is_accepted=False)
+        enrolment = self._enrolments.confirm_enrolment()
         for warning in enrolment.list_warnings():
             logger.warning("%s", warning)
-        return self._enrolments.load_accepted_set(enrolment)
+        proxy_set = self._enrolments.load_accepted_set(enrolment)
+        return self._submitter.record_returned_set(proxy_set, is_accepted=True)
 
     def get_newest_proxy_set(self) -> ProxySet:
         """Return the set of the next round, which the site may not have accepted yet."""
-        return self.get_proxy_set(fetch_proxy_set_info(self.transport).id)
+        proxy_set = self._enrolments.export_newest_set()
+        return self._submitter.record_returned_set(proxy_set, is_accepted=False)
 
     def get_proxy_set_description(self) -> ProxySetDescription:
         """Return the operator's text on the images and findings. Its fields may be empty."""
@@ -127,10 +131,13 @@ class Client:
     def accept_proxy_set(self, proxy_set_id: str | None = None) -> ProxySet:
         """Give all later uploads and teachers of this site the order of a later set.
 
-        By default that is the newest. Raises ProblemError for an unknown or an earlier set.
+        Pass the `id` of the set that the site scored. The default is the newest set, or
+        ArrayOrderError if the site may have scored another. Raises ProblemError for an unknown
+        set, or for one before the accepted set.
         """
-        proxy_set_id = proxy_set_id or fetch_proxy_set_info(self.transport).id
-        return self._enrolments.load_accepted_set(self._enrolments.accept_proxy_set(proxy_set_id))
+        enrolment = self._enrolments.accept_proxy_set(proxy_set_id)
+        proxy_set = self._enrolments.load_accepted_set(enrolment)
+        return self._submitter.record_returned_set(proxy_set, is_accepted=True)
 
     def get_current_round(self) -> RoundInfo:
         """Return the round that accepts uploads, with a verified signature."""
@@ -169,6 +176,7 @@ class Client:
         wait_seconds: float = 0,
         should_validate: bool = True,
         on_progress: ProgressCallback = ignore_progress,
+        on_receipt: Callable[[Receipt], object] = lambda _: None,
     ) -> Receipt:
         """Upload an array, tensor, DataFrame, file or `Predictions`; return the verified receipt.
 
@@ -181,10 +189,17 @@ class Client:
 
         Raises NotSavedError (PredictionError for invalid input) or OutcomeUnknownError. After the
         latter, or a crash, the same call returns the original receipt if the upload was saved.
+        That holds until `on_receipt` has returned, so a job can store the receipt there.
         """
         options = ReadOptions(columns or {}, ignored_columns, id_column, input_scale, allow_partial)
         return self._submitter.upload_predictions(
-            predictions, options, round_number, wait_seconds, should_validate, on_progress
+            predictions,
+            options,
+            round_number,
+            wait_seconds,
+            should_validate,
+            on_progress,
+            on_receipt,
         )
 
     def validate_predictions(self, predictions: Any, **options: Any) -> ValidationReport:
@@ -195,7 +210,7 @@ class Client:
         return self._submitter.validate_predictions(predictions, **options)
 
     def get_latest_manifest(self) -> Manifest | None:
-        """Return the cluster's latest manifest, with its retractions, and download no labels."""
+        """Like `get_latest_teacher`, but return only the manifest, with its retractions."""
         return self._teachers.get_latest_manifest()
 
     def is_version_lost(self, manifest: Manifest) -> bool:
@@ -206,11 +221,12 @@ class Client:
         return self._history.present_manifest(msgspec.json.encode(manifest))
 
     def get_cached_teacher(self, *, include_provisional: bool = False) -> Teacher | None:
-        """Return the newest version that this site has seen, if it is in the state directory.
+        """Return the newest complete download, unless it is known to be retracted or lost.
 
         It needs no connection, unless provisional labels are requested and were not cached.
         """
-        return self._teachers.get_cached_teacher(include_provisional)
+        teacher = self._teachers.get_cached_teacher(include_provisional)
+        return self._deliver_teacher(teacher) if teacher else None
 
     def get_latest_teacher(
         self, *, include_provisional: bool = False, on_progress: ProgressCallback = ignore_progress
@@ -219,7 +235,8 @@ class Client:
 
         Raises HistoryForkError if the cluster has lost the newest version that this site saw.
         """
-        return self._teachers.get_latest_teacher(include_provisional, on_progress)
+        teacher = self._teachers.get_latest_teacher(include_provisional, on_progress)
+        return self._deliver_teacher(teacher) if teacher else None
 
     def get_teacher(
         self,
@@ -234,7 +251,8 @@ class Client:
 
         Raises ProblemError if it was never published, or is pruned.
         """
-        return self._teachers.get_teacher(version, include_provisional, on_progress)
+        teacher = self._teachers.get_teacher(version, include_provisional, on_progress)
+        return self._deliver_teacher(teacher)
 
     def wait_for_teacher(
         self,
@@ -253,6 +271,11 @@ class Client:
         `include_provisional` adds labels whose voters could be mostly faulty; `is_provisional` of
         the result marks them.
         """
-        return self._teachers.wait_for_teacher(
+        teacher = self._teachers.wait_for_teacher(
             round_number, timeout, include_provisional, on_progress
         )
+        return self._deliver_teacher(teacher)
+
+    def _deliver_teacher(self, teacher: Teacher) -> Teacher:
+        self._history.record_delivery(teacher.manifest)
+        return teacher

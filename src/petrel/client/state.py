@@ -4,11 +4,14 @@
     v1/signing-keys/<CA hash>.json              the successors of the credentials' signing key
     v1/endpoints/<authority hash>.json          the newest endpoint list, once nodes have changed
     v1/proxy-sets/<id>                          cached image IDs
-    v1/proxy-sets/<id>.json                     the description of a set other than the accepted one
+    v1/proxy-sets/<id>.json                     the set's description
     v1/clusters/<id>/newest.json                the newest manifest seen, as it was served
-    v1/clusters/<id>/<version>.codes            the cached teacher
+    v1/clusters/<id>/downloaded.json            the manifest of the newest complete download
+    v1/clusters/<id>/<version>.codes            its codes, and those of a later, incomplete one
     v1/clusters/<id>/provisional                the cached provisional labels
     v1/clusters/<id>/uploads/<site>/<sha256>    the idempotency key and progress of one upload
+    v1/clusters/<id>/sites/<site>/              its array order, last export and last teacher
+    v1/clusters/<id>/delivered.json             the last teacher of a site that has no such record
 
 Records are synced and replaced atomically. Caches are verified on use, so they are not synced.
 """
@@ -16,6 +19,7 @@ Records are synced and replaced atomically. Caches are verified on use, so they 
 import hashlib
 import logging
 import os
+import re
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -29,7 +33,7 @@ from petrel.client.errors import StateError
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
 from petrel.files.directories import create_directory
 from petrel.files.locks import LockTimeoutError, lock_file
-from petrel.protocol.messages import Manifest, SiteInfo
+from petrel.protocol.messages import Manifest, ProxySetInfo, SiteInfo
 
 T = TypeVar("T")
 
@@ -37,6 +41,9 @@ STATE_DIRECTORY_VARIABLE = "PETREL_STATE_DIRECTORY"
 FORMAT_VERSION = "v1"
 MAX_TEMPORARY_AGE_SECONDS = 3600
 LOCK_TIMEOUT_SECONDS = 60.0
+SHA256_NAME = re.compile("[0-9a-f]{64}")
+DOWNLOADED_FILE = "downloaded.json"
+DELIVERED_FILE = "delivered.json"
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +51,14 @@ logger = logging.getLogger(__name__)
 def _hash_name(name: str) -> str:
     """Map a name that the server chose to a safe file name."""
     return hashlib.sha256(name.encode()).hexdigest()[:32]
+
+
+def delete_old_temporary_files(directory: Path) -> None:
+    """Delete what killed processes left. A recent file may belong to a running one."""
+    for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):
+        with suppress(FileNotFoundError):
+            if time.time() - path.stat().st_mtime > MAX_TEMPORARY_AGE_SECONDS:
+                path.unlink()
 
 
 class StateDirectory:
@@ -62,6 +77,17 @@ class StateDirectory:
     def get_proxy_set_path(self, proxy_set_id: str) -> Path:
         return self.root / "proxy-sets" / _hash_name(proxy_set_id)
 
+    def get_proxy_set_info_path(self, proxy_set_id: str) -> Path:
+        return self.get_proxy_set_path(proxy_set_id).with_suffix(".json")
+
+    def list_proxy_set_ids(self) -> list[str]:
+        """Return the sets that have a stored description."""
+        paths = sorted(self.root.glob("proxy-sets/*.json"))
+        return [info.id for path in paths if (info := self.read_record(path, ProxySetInfo))]
+
+    def get_site_directory(self, cluster_id: str, site_name: str) -> Path:
+        return self._get_cluster_directory(cluster_id) / "sites" / _hash_name(site_name)
+
     def get_signing_keys_path(self, ca_certificate: str) -> Path:
         return self.root / "signing-keys" / f"{_hash_name(ca_certificate)}.json"
 
@@ -70,6 +96,17 @@ class StateDirectory:
 
     def get_upload_directory(self, site: SiteInfo) -> Path:
         return self._get_cluster_directory(site.cluster_id) / "uploads" / _hash_name(site.site)
+
+    def list_upload_paths(self, site: SiteInfo | None) -> list[Path]:
+        """Return the upload records of `site`, or of every site if it is None."""
+        with self._translate_errors():
+            directories = (
+                [self.get_upload_directory(site)]
+                if site
+                else self.root.glob("clusters/*/uploads/*")
+            )
+            paths = [path for each in directories if each.is_dir() for path in each.iterdir()]
+        return sorted(path for path in paths if SHA256_NAME.fullmatch(path.name))
 
     def read_record(self, path: Path, record_type: type[T]) -> T | None:
         with self._translate_errors():
@@ -80,7 +117,7 @@ class StateDirectory:
             except msgspec.DecodeError as error:
                 raise StateError(f"{path} is damaged ({error}); delete it to go on") from error
 
-    def write_record(self, path: Path, record: msgspec.Struct | msgspec.Raw) -> None:
+    def write_record(self, path: Path, record: msgspec.Struct | msgspec.Raw | int) -> None:
         with self._translate_errors():
             create_directory(path.parent)
             with replace_atomically(path) as file:
@@ -95,10 +132,7 @@ class StateDirectory:
         """Cache `content`. A failure costs a later download, so it is only logged."""
         try:
             create_directory(path.parent)
-            for leftover in path.parent.glob(f".*{TEMPORARY_SUFFIX}"):
-                with suppress(FileNotFoundError):
-                    if time.time() - leftover.stat().st_mtime > MAX_TEMPORARY_AGE_SECONDS:
-                        leftover.unlink()
+            delete_old_temporary_files(path.parent)
             with replace_atomically(path, should_sync=False) as file:
                 file.write(content)
         except OSError as error:
@@ -144,6 +178,8 @@ class StateDirectory:
             newest = self.read_newest_manifest(manifest.cluster_id)
             if newest is not None and newest.version >= manifest.version:
                 return newest
+            if newest is not None and self.read_cache(directory / DOWNLOADED_FILE) is None:
+                self._migrate_download(newest)
             self.write_record(directory / "newest.json", msgspec.Raw(document))
             return manifest
 
@@ -155,19 +191,70 @@ class StateDirectory:
             self._get_cluster_directory(cluster_id) / "newest.json", msgspec.Raw
         )
 
-    def read_teacher_codes(self, cluster_id: str) -> tuple[int, bytes] | None:
-        """Return the newest cached version and its unverified codes."""
+    def read_teacher_codes(self, cluster_id: str, max_version: int) -> tuple[int, bytes] | None:
+        """Return the newest cached version up to `max_version`, and its unverified codes."""
         for version, path in sorted(self._list_teachers(cluster_id).items(), reverse=True):
-            if (content := self.read_cache(path)) is not None:
+            if version <= max_version and (content := self.read_cache(path)) is not None:
                 return version, content
         return None
 
     def write_teacher_codes(self, manifest: Manifest, content: memoryview) -> None:
         directory = self._get_cluster_directory(manifest.cluster_id)
         self.write_cache(directory / f"{manifest.version}.codes", content)
-        for _, path in sorted(self._list_teachers(manifest.cluster_id).items())[:-1]:
-            with suppress(OSError):
-                path.unlink()
+        self._delete_unused_codes(manifest.cluster_id)
+
+    def read_downloaded_manifest(self, cluster_id: str) -> Manifest | None:
+        """Return the manifest of the newest complete download, or else the newest one seen."""
+        content = self.read_cache(self._get_cluster_directory(cluster_id) / DOWNLOADED_FILE)
+        with suppress(msgspec.DecodeError):
+            return msgspec.json.decode(content or b"", type=Manifest)
+        return self.read_newest_manifest(cluster_id)
+
+    def record_download(self, manifest: Manifest) -> None:
+        """Make it the cached teacher, unless its codes are not cached or a later download is."""
+        cluster_id = manifest.cluster_id
+        directory = self._get_cluster_directory(cluster_id)
+        with self.lock_directory(directory):
+            versions = self._list_teachers(cluster_id)
+            previous = self.read_downloaded_manifest(cluster_id)
+            min_version = previous.version if previous and previous.version in versions else 0
+            if manifest.version in versions and manifest.version >= min_version:
+                self.write_cache(directory / DOWNLOADED_FILE, msgspec.json.encode(manifest))
+                self._delete_unused_codes(cluster_id)
+
+    def delete_download(self, cluster_id: str) -> None:
+        path = self._get_cluster_directory(cluster_id) / DOWNLOADED_FILE
+        with self._translate_errors():
+            for each in [*self._list_teachers(cluster_id).values(), path]:
+                each.unlink(missing_ok=True)
+
+    def read_delivered_version(self, cluster_id: str, site_name: str) -> int | None:
+        """Return the highest version that a call has returned to the site."""
+        path = self.get_site_directory(cluster_id, site_name) / DELIVERED_FILE
+        default_path = self._get_cluster_directory(cluster_id) / DELIVERED_FILE
+        return self.read_record(path, int) or self.read_record(default_path, int)
+
+    def record_delivered_version(self, manifest: Manifest, site_name: str) -> None:
+        directory = self.get_site_directory(manifest.cluster_id, site_name)
+        with self.lock_directory(directory):
+            if manifest.version > (
+                self.read_delivered_version(manifest.cluster_id, site_name) or 0
+            ):
+                self.write_record(directory / DELIVERED_FILE, manifest.version)
+
+    def _migrate_download(self, newest: Manifest) -> None:
+        """Before 0.4.0, `newest.json` also stood for the last download of every site."""
+        if newest.version in self._list_teachers(newest.cluster_id):
+            directory = self._get_cluster_directory(newest.cluster_id)
+            self.write_record(directory / DELIVERED_FILE, newest.version)
+            self.write_record(directory / DOWNLOADED_FILE, newest)
+
+    def _delete_unused_codes(self, cluster_id: str) -> None:
+        downloaded = self.read_downloaded_manifest(cluster_id)
+        for version, path in sorted(self._list_teachers(cluster_id).items())[:-1]:
+            if downloaded is None or version != downloaded.version:
+                with suppress(OSError):
+                    path.unlink()
 
     def _list_teachers(self, cluster_id: str) -> dict[int, Path]:
         paths = self._get_cluster_directory(cluster_id).glob("*.codes")

@@ -1,16 +1,22 @@
 """Checking a site's predictions and preparing their upload. Client documents the calls."""
 
+import hashlib
 import logging
 import math
+from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+from petrel.client.array_order import Enrolment
 from petrel.client.download import ProgressCallback
-from petrel.client.enrolment import Enrolment, EnrolmentReader
+from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import (
+    ArrayOrderError,
     HistoryForkError,
     NotSavedError,
+    OutcomeUnknownError,
     PredictionError,
     ProblemError,
     StateError,
@@ -25,11 +31,33 @@ from petrel.client.teacher import Teacher
 from petrel.client.teacher_reader import TeacherReader
 from petrel.client.transport import Transport
 from petrel.client.upload import select_body, upload_body
+from petrel.client.upload_records import (
+    EARLIER_RUN_ADVICE,
+    ReceiptCallback,
+    has_unresolved_upload,
+    is_unresolved,
+    list_pending_records,
+)
+from petrel.client.upload_transfer import UploadRecord
 from petrel.client.validation import ValidationReport, build_report
 from petrel.protocol.errors import PetrelError
-from petrel.protocol.messages import Receipt
+from petrel.protocol.messages import Receipt, SiteInfo
 
 logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class PreparedUpload:
+    """`body` encodes `predictions` in the order of `proxy_set_id`."""
+
+    site: SiteInfo
+    predictions: Predictions
+    proxy_set_id: str
+    body: bytes
+
+    @property
+    def sha256(self) -> str:
+        return hashlib.sha256(self.body).hexdigest()
 
 
 class Submitter:
@@ -46,30 +74,124 @@ class Submitter:
         self._enrolments = enrolments
         self._history = history
         self._teachers = teachers
+        self._returned_set_ids: list[str] = []
+        """The accepted set that the caller last received, and the sets that it received since."""
+
+    def record_returned_set(self, proxy_set: ProxySet, *, is_accepted: bool) -> ProxySet:
+        """Return `proxy_set`, whose order the caller may give its next arrays."""
+        if is_accepted:
+            self._returned_set_ids = [proxy_set.id]
+        elif self._returned_set_ids and proxy_set.id not in self._returned_set_ids:
+            self._returned_set_ids.append(proxy_set.id)
+        return proxy_set
 
     def upload_predictions(
         self,
-        predictions: Any,
+        source: Any,
         options: ReadOptions,
         round_number: int | None,
         wait_seconds: float,
         should_validate: bool,
         on_progress: ProgressCallback,
+        on_receipt: ReceiptCallback,
     ) -> Receipt:
         retry_seconds = max(self._transport.retry_seconds, wait_seconds)
         try:
             with self._transport.override_retry_seconds(retry_seconds):
                 enrolment = self._enrolments.refresh_enrolment()
-                proxy_set = self._enrolments.load_accepted_set(enrolment)
+                for warning in enrolment.list_warnings():
+                    logger.warning("%s", warning)
+                upload = self._prepare_upload(source, options, enrolment)
+        except NotSavedError:
+            raise
         except PetrelError as error:
+            if self._may_be_saved(source, options):
+                raise OutcomeUnknownError(f"{error}. {EARLIER_RUN_ADVICE}") from error
             raise NotSavedError(str(error)) from error
-        if enrolment.site is None:
+        self._log_warnings(upload.predictions, upload.site, should_validate)
+        with self._transport.override_retry_seconds(retry_seconds):
+            return upload_body(
+                self._transport,
+                self._state,
+                upload.site,
+                upload.proxy_set_id,
+                upload.body,
+                scored_set_id=upload.predictions.proxy_set.id,
+                round_number=round_number,
+                wait_seconds=wait_seconds,
+                on_progress=on_progress,
+                on_receipt=on_receipt,
+            )
+
+    def _prepare_upload(
+        self, source: Any, options: ReadOptions, enrolment: Enrolment
+    ) -> PreparedUpload:
+        """Raises NotSavedError only if `source` is not that of a pending upload."""
+        if (site := enrolment.site) is None:
             raise NotSavedError("these are an operator's credentials; uploads need a site's")
-        for warning in enrolment.list_warnings():
-            logger.warning("%s", warning)
-        if not isinstance(predictions, Predictions):
-            predictions = load_predictions(predictions, proxy_set, options)
-        warnings = predictions.list_warnings(enrolment.site.findings)
+        accepted = self._enrolments.load_accepted_set(enrolment)
+        records = list_pending_records(self._state, site)
+
+        def encode_predictions(predictions: Predictions) -> PreparedUpload:
+            # The upload may be saved in the next round, where the scores on added cells must count.
+            target_id = predictions.proxy_set.id
+            if target_id not in enrolment.later_ids:
+                target_id = enrolment.current_id or accepted.id
+            convert = partial(self._convert_predictions, predictions)
+            return PreparedUpload(
+                site, predictions, *select_body(records, site, target_id, convert)
+            )
+
+        if isinstance(source, Predictions):
+            return encode_predictions(source)
+        # A retry keeps the order of its first attempt, although the site has accepted a set since.
+        pending_bodies = {(record.proxy_set, record.sha256) for record in records}
+        for proxy_set in self._iterate_scored_sets(records, accepted.id):
+            with suppress(PredictionError):
+                upload = encode_predictions(load_predictions(source, proxy_set, options))
+                if (upload.proxy_set_id, upload.sha256) in pending_bodies:
+                    return upload
+        order_error = enrolment.describe_conflict() or self._describe_order_change(accepted.id)
+        return encode_predictions(load_predictions(source, accepted, options, order_error))
+
+    def _iterate_scored_sets(
+        self, records: list[UploadRecord], accepted_id: str
+    ) -> Iterator[ProxySet]:
+        """Yield the other sets on which the predictions of `records` may have been read."""
+        set_ids = {record.scored_set or record.proxy_set for record in records}
+        if any(record.scored_set is None for record in records):
+            set_ids.update(self._state.list_proxy_set_ids())
+        for set_id in sorted(set_ids - {accepted_id}):
+            try:
+                yield self._enrolments.load_set(set_id)
+            except ProblemError as error:
+                # The cluster has no upload of a set that it lacks.
+                if error.status != 404:
+                    raise
+
+    def _describe_order_change(self, accepted_id: str) -> str | None:
+        if not self._returned_set_ids or accepted_id in self._returned_set_ids:
+            return None
+        return (
+            "the order of the array is uncertain: this Client returned proxy set "
+            f"{self._returned_set_ids[0]}, and the site has since accepted {accepted_id}; call "
+            "get_proxy_set() again, and use its order"
+        )
+
+    def _may_be_saved(self, source: Any, options: ReadOptions) -> bool:
+        """Whether `source` may be that of an unresolved upload, judged by the state directory."""
+        site = None
+        with suppress(PetrelError), self._transport.override_retry_seconds(0):
+            stored = self._enrolments.read_stored()
+            if stored and (site := stored.site) and has_unresolved_upload(self._state, site):
+                sha256 = self._prepare_upload(source, options, stored).sha256
+                return is_unresolved(self._state, self._state.get_upload_directory(site) / sha256)
+        return has_unresolved_upload(self._state, site)
+
+    def _log_warnings(
+        self, predictions: Predictions, site: SiteInfo, should_validate: bool
+    ) -> None:
+        warnings = predictions.list_warnings(site.findings)
         if should_validate:
             report = build_report(predictions, warnings, self._find_any_teacher())
             warnings = [*report.problems, *report.warnings, *list_lasting_problems(self._transport)]
@@ -78,66 +200,40 @@ class Submitter:
         # Evidence of a fork must arrive before the round closes. The upload is saved regardless.
         try:
             with suppress(ProblemError, TransportError, StateError):
-                seen = self._state.read_newest_manifest(cluster_id := enrolment.site.cluster_id)
+                seen = self._state.read_newest_manifest(site.cluster_id)
                 if seen and seen.signature != self._enrolments.latest_signature:
-                    self._history.present_newest(cluster_id, retry_seconds=0)
+                    self._history.present_newest(site.cluster_id, retry_seconds=0)
         except HistoryForkError as error:
             logger.warning("%s", error)
-        with self._transport.override_retry_seconds(retry_seconds):
-            target_id = self._select_upload_set(predictions.proxy_set, enrolment).id
-            convert = partial(self._convert_predictions, predictions)
-            proxy_set_id, body = select_body(self._state, enrolment.site, target_id, convert)
-            return upload_body(
-                self._transport,
-                self._state,
-                enrolment.site,
-                proxy_set_id,
-                body,
-                round_number=round_number,
-                wait_seconds=wait_seconds,
-                on_progress=on_progress,
-            )
-
-    def _select_upload_set(self, scored_set: ProxySet, enrolment: Enrolment) -> ProxySet:
-        """Return the open round's set, unless the site has scored a later one.
-
-        The upload may be saved in the next round, where the scores on added cells must count.
-        """
-        current = self._load_upload_set(enrolment.current_id or enrolment.proxy_set.id)
-        return scored_set if scored_set.number > current.number else current
-
-    def _load_upload_set(self, proxy_set_id: str) -> ProxySet:
-        try:
-            return self._enrolments.load_set(proxy_set_id)
-        except PetrelError as error:
-            raise NotSavedError(str(error)) from error
 
     def _convert_predictions(self, predictions: Predictions, proxy_set_id: str) -> Predictions:
         """The cluster could do this too, at three times the cost of an upload."""
         if proxy_set_id == predictions.proxy_set.id:
             return predictions
-        target = self._load_upload_set(proxy_set_id)
+        target = self._enrolments.load_set(proxy_set_id)
         mapping = predictions.proxy_set.build_mapping(target)
         converted = mapping.convert_cells(predictions.probabilities.T.copy(), math.nan)
         return Predictions(target, converted.T.copy())
 
     def validate_predictions(self, predictions: Any, **options: Any) -> ValidationReport:
-        enrolment = self._enrolments.refresh_enrolment()
+        enrolment = self._enrolments.find_enrolment()
         proxy_set = self._enrolments.load_accepted_set(enrolment)
         try:
-            loaded = load_predictions(predictions, proxy_set, ReadOptions(**options))
+            loaded = load_predictions(
+                predictions, proxy_set, ReadOptions(**options), enrolment.describe_conflict()
+            )
         except PredictionError as error:
             return ValidationReport(False, [str(error)], enrolment.list_warnings(), None, [])
         warnings = loaded.list_warnings(enrolment.site.findings if enrolment.site else None)
         warnings += enrolment.list_warnings()
         try:
             teacher = self._teachers.get_latest_teacher()
-        except HistoryForkError as error:
+        except (ArrayOrderError, HistoryForkError) as error:
             warnings.append(f"Cannot get the latest teacher: {error}")
             teacher = None
         except (ProblemError, TransportError) as error:
             warnings.append(f"Cannot get the latest teacher: {error}")
-            teacher = self._teachers.get_cached_teacher()
+            teacher = None if enrolment.conflicting_id else self._teachers.get_cached_teacher()
         if teacher is None:
             warnings.append("There is no teacher to compare with.")
         return build_report(loaded, warnings, teacher)

@@ -5,8 +5,9 @@ import math
 from contextlib import closing, suppress
 from dataclasses import replace
 
+from petrel.client.array_order import Enrolment
 from petrel.client.download import ProgressCallback, StartedDownload, ignore_progress
-from petrel.client.enrolment import Enrolment, EnrolmentReader
+from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import (
     HistoryForkError,
     ProblemError,
@@ -25,6 +26,21 @@ from petrel.protocol.messages import Manifest
 logger = logging.getLogger(__name__)
 
 
+def fetch_latest_manifest(transport: Transport) -> tuple[Manifest | None, bytes]:
+    """Return the cluster's verified answer and its bytes, which may be older than one seen."""
+    try:
+        return _fetch_manifest(transport, "latest")
+    except ProblemError as error:
+        if error.code is not ErrorCode.NO_TEACHER:
+            raise
+        return None, b""
+
+
+def _fetch_manifest(transport: Transport, version: int | str) -> tuple[Manifest, bytes]:
+    document = transport.send_request("GET", f"/v1/teachers/{version}").body
+    return transport.verifier.verify_document(document, Manifest), document
+
+
 class TeacherReader:
     def __init__(
         self,
@@ -35,42 +51,38 @@ class TeacherReader:
     ) -> None:
         self._transport = transport
         self._state = state
-        self._verifier = transport.verifier
         self._enrolments = enrolments
         self._history = history
         self._store = TeacherStore(transport, state)
 
     def get_latest_manifest(self) -> Manifest | None:
-        try:
-            return self._fetch_manifest("latest")[0]
-        except ProblemError as error:
-            if error.code is not ErrorCode.NO_TEACHER:
-                raise
-            return None
+        manifest, document = fetch_latest_manifest(self._transport)
+        if manifest is None:
+            newest = self._read_newest_manifest(self._enrolments.find_enrolment())
+            self._require_usable_answer(None)
+            return newest
+        self._require_usable_answer(manifest)
+        return self._state.record_manifest(manifest, document)
 
     def get_cached_teacher(self, include_provisional: bool = False) -> Teacher | None:
         enrolment = self._enrolments.read_stored()
         newest = self._read_newest_manifest(enrolment) if enrolment else None
         if enrolment is None or newest is None:
             return None
-        if (codes := self._store.read_cached_codes(newest)) is None:
+        manifest = self._state.read_downloaded_manifest(newest.cluster_id) or newest
+        if retraction := newest.find_retraction(manifest.version):
+            logger.warning("%s", describe_retraction(manifest.version, retraction))
             return None
-        return self._build_teacher(newest, codes, include_provisional, ignore_progress, enrolment)
+        if (codes := self._store.read_cached_codes(manifest)) is None:
+            return None
+        enrolment.require_certain_order()
+        return self._build_teacher(manifest, codes, include_provisional, ignore_progress, enrolment)
 
     def get_latest_teacher(
         self, include_provisional: bool = False, on_progress: ProgressCallback = ignore_progress
     ) -> Teacher | None:
-        try:
-            manifest, document = self._fetch_manifest("latest")
-        except ProblemError as error:
-            if error.code is not ErrorCode.NO_TEACHER:
-                raise
-            newest = self._read_newest_manifest(self._enrolments.refresh_enrolment())
-            self._require_usable_answer(None)
-            return self._fetch_teacher(newest, include_provisional, on_progress) if newest else None
-        self._require_usable_answer(manifest)
-        manifest = self._history.record_manifest(manifest, document)
-        return self._fetch_teacher(manifest, include_provisional, on_progress)
+        manifest = self.get_latest_manifest()
+        return self._fetch_teacher(manifest, include_provisional, on_progress) if manifest else None
 
     def get_teacher(
         self,
@@ -78,16 +90,17 @@ class TeacherReader:
         include_provisional: bool = False,
         on_progress: ProgressCallback = ignore_progress,
     ) -> Teacher:
-        manifest, document = self._fetch_manifest(version)
+        manifest, document = _fetch_manifest(self._transport, version)
         if manifest.version != version:
             raise VerificationError(f"got version {manifest.version}; expected {version}")
-        latest, _ = self._fetch_manifest("latest")
-        self._require_usable_answer(latest)
-        self._history.record_manifest(manifest, document)
+        self.get_latest_manifest()
+        latest = self._state.record_manifest(manifest, document)
         if retraction := latest.find_retraction(version):
             logger.warning("%s", describe_retraction(version, retraction))
         codes = self._store.fetch_codes(manifest, on_progress)
         teacher = self._build_teacher(manifest, codes, include_provisional, on_progress, None)
+        if retraction is None:
+            self._state.record_download(manifest)
         return replace(teacher, retraction=retraction)
 
     def wait_for_teacher(
@@ -108,17 +121,13 @@ class TeacherReader:
         )
         served = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
         with closing(served):
-            manifest = self._history.record_manifest(served.manifest, served.document)
+            manifest = self._state.record_manifest(served.manifest, served.document)
             patch = served.patch if manifest.signature == served.manifest.signature else None
             return self._fetch_teacher(manifest, include_provisional, on_progress, patch)
 
-    def _fetch_manifest(self, version: int | str) -> tuple[Manifest, bytes]:
-        document = self._transport.send_request("GET", f"/v1/teachers/{version}").body
-        return self._verifier.verify_document(document, Manifest), document
-
     def _prepare_base(self, served: ServedManifest) -> bool:
         if has_codes := self._store.prepare_base(served.manifest):
-            self._history.record_manifest(served.manifest, served.document)
+            self._state.record_manifest(served.manifest, served.document)
         return has_codes
 
     def _get_lost_version(
@@ -150,10 +159,12 @@ class TeacherReader:
         patch: StartedDownload | None = None,
     ) -> Teacher:
         codes = self._store.fetch_codes(manifest, on_progress, patch)
-        enrolment = self._enrolments.confirm_enrolment(manifest.proxy_set)
+        enrolment = self._enrolments.confirm_enrolment()
         for warning in enrolment.list_warnings():
             logger.warning("%s", warning)
-        return self._build_teacher(manifest, codes, include_provisional, on_progress, enrolment)
+        teacher = self._build_teacher(manifest, codes, include_provisional, on_progress, enrolment)
+        self._state.record_download(manifest)
+        return teacher
 
     def _build_teacher(
         self,
@@ -164,14 +175,17 @@ class TeacherReader:
         enrolment: Enrolment | None,
     ) -> Teacher:
         """Return the teacher on the set that `enrolment` has accepted, or else on its own."""
-        tiers = [codes]
-        if include_provisional and any(manifest.provisional_coverage):
-            tiers.insert(0, self._store.add_provisional_codes(manifest, codes, on_progress))
         if enrolment is None or enrolment.site is None:
             proxy_set = self._enrolments.load_set(manifest.proxy_set)
         else:
             proxy_set = self._enrolments.load_accepted_set(enrolment)
+        mapping = None
         if proxy_set.id != manifest.proxy_set:
             mapping = self._enrolments.load_mapping(manifest.proxy_set, proxy_set)
+        tiers = [codes]
+        # This is the last request, since it replaces the previous download's provisional labels.
+        if include_provisional and any(manifest.provisional_coverage):
+            tiers.insert(0, self._store.add_provisional_codes(manifest, codes, on_progress))
+        if mapping is not None:
             tiers = [mapping.convert_cells(tier, NAN_CODE) for tier in tiers]
         return Teacher(manifest, proxy_set, tiers[0], tiers[1] if len(tiers) > 1 else None)

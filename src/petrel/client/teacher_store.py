@@ -95,8 +95,8 @@ class TeacherStore:
 
     def _load_cache(self, manifest: Manifest) -> CachedCodes | None:
         """Another job may have cached a later version than this one has in memory."""
-        if (self._cached is None or self._cached.version < manifest.version) and (
-            stored := self._state.read_teacher_codes(manifest.cluster_id)
+        if (self._cached is None or self._cached.version != manifest.version) and (
+            stored := self._state.read_teacher_codes(manifest.cluster_id, manifest.version)
         ):
             self._cached = CachedCodes(stored[0], np.frombuffer(stored[1], np.uint8))
         return self._cached

@@ -5,24 +5,36 @@ import logging
 import secrets
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from petrel.client.download import ProgressCallback
-from petrel.client.errors import NotSavedError, OutcomeUnknownError, ProblemError, StateError
+from petrel.client.endpoint import Endpoint
+from petrel.client.errors import (
+    NotSavedError,
+    OutcomeUnknownError,
+    ProblemError,
+    StateError,
+    TransportError,
+)
 from petrel.client.predictions import Predictions
 from petrel.client.receipts import look_up_receipt
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
+from petrel.client.upload_records import (
+    ReceiptCallback,
+    delete_old_records,
+    deliver_receipt,
+    read_upload_record,
+)
 from petrel.client.upload_transfer import UploadRecord, UploadTransfer
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Receipt, RoundInfo, SiteInfo
 from petrel.protocol.upload_body import build_codes_body, build_votes_body
 
-MAX_RECORD_COUNT = 64
 MIN_ROUND_POLL_SECONDS = 0.2
 MAX_ROUND_POLL_SECONDS = 30
 
@@ -30,7 +42,7 @@ logger = logging.getLogger(__name__)
 
 
 def select_body(
-    state: StateDirectory,
+    pending_records: list[UploadRecord],
     site: SiteInfo,
     proxy_set_id: str,
     convert_predictions: Callable[[str], Predictions],
@@ -41,15 +53,8 @@ def select_body(
     that sent it. Its record is named after its body. Another body would get a new idempotency
     key, and could count a second time.
     """
-    pending_digests, pending_set_ids = set(), set()
-    for path in state.get_upload_directory(site).glob("[!.]*"):
-        with suppress(StateError):
-            record = state.read_record(path, UploadRecord)
-            if record is None or record.receipt is not None:
-                continue
-            if record.unresolved_round is not None:
-                pending_set_ids.add(record.proxy_set)
-        pending_digests.add(path.name)
+    pending_digests = {record.sha256 for record in pending_records}
+    pending_set_ids = {r.proxy_set for r in pending_records if r.unresolved_round is not None}
     for pending_set_id in sorted(pending_set_ids - {proxy_set_id}):
         body = build_body(convert_predictions(pending_set_id), site, pending_digests)
         if hashlib.sha256(body).hexdigest() in pending_digests:
@@ -74,13 +79,15 @@ def upload_body(
     proxy_set_id: str,
     body: bytes,
     *,
+    scored_set_id: str,
     round_number: int | None,
     wait_seconds: float,
     on_progress: ProgressCallback,
+    on_receipt: ReceiptCallback,
 ) -> Receipt:
     """Return the verified receipt, or raise NotSavedError or OutcomeUnknownError.
 
-    A body keeps its idempotency key until a receipt is obtained. The jobs of one site that share
+    A body keeps its idempotency key until `on_receipt` returns. The jobs of one site that share
     the state directory upload one at a time, and concurrent ones with one body share the receipt.
     """
     sha256 = hashlib.sha256(body).hexdigest()
@@ -97,23 +104,22 @@ def upload_body(
         if record is not None and record.receipt is not None and record != earlier_record:
             return record.receipt
         if record is None or record.receipt is not None or record.proxy_set != proxy_set_id:
-            record = UploadRecord(_create_idempotency_key(), proxy_set_id, sha256)
+            record = UploadRecord(
+                _create_idempotency_key(), proxy_set_id, sha256, scored_set=scored_set_id
+            )
         save_record = partial(state.write_record, path)
         transfer = UploadTransfer(transport, body, record, save_record, report_transfer)
         try:
             receipt = Uploader(transport, transfer, site).obtain_receipt(round_number, wait_seconds)
         except PetrelError as error:
-            if transfer.record.unresolved_round is None and not isinstance(
-                error, VerificationError
-            ):
+            if transfer.record.unresolved_round is None:
                 raise NotSavedError(str(error)) from error
             raise OutcomeUnknownError(
                 f"{error}. The upload may be saved in round {transfer.record.round}; upload the "
                 "same predictions again to find out, they will not count twice"
             ) from error
-        with suppress(StateError, OSError):
-            transfer.update_record(receipt=receipt, unresolved_round=None)
-            _delete_old_records(directory)
+        delete_old_records(state, site)
+        deliver_receipt(state, path, transfer.record, receipt, on_receipt)
         return receipt
 
 
@@ -143,17 +149,11 @@ def _create_idempotency_key() -> str:
 
 def _read_record(state: StateDirectory, path: Path) -> UploadRecord | None:
     try:
-        return state.read_record(path, UploadRecord)
+        return read_upload_record(state, path)
     except StateError as error:
         raise OutcomeUnknownError(
             f"an earlier run may have saved these predictions: {error}"
         ) from error
-
-
-def _delete_old_records(directory: Path) -> None:
-    paths = sorted(directory.glob("[!.]*"), key=lambda path: path.stat().st_mtime)
-    for path in paths[:-MAX_RECORD_COUNT]:
-        path.unlink()
 
 
 class Uploader:
@@ -164,6 +164,7 @@ class Uploader:
         self._transfer = transfer
         self._site = site
         self._verifier = transport.verifier
+        self._closed_round = 0
 
     def obtain_receipt(self, requested_round: int | None, wait_seconds: float) -> Receipt:
         """Return a receipt that counts. An upload of an abandoned round is sent again."""
@@ -197,7 +198,12 @@ class Uploader:
                 return receipt
             if error.code is ErrorCode.ALREADY_UPLOADED or requested_round is not None:
                 raise
+            self._closed_round = round_number
             return None
+        # The answer to a repeated key is a receipt too, although no chunk was sent.
+        self._transfer.record = msgspec.structs.replace(
+            self._transfer.record, unresolved_round=round_number
+        )
         receipt = self._verifier.verify_document(document, Receipt)
         if not self._is_own_receipt(receipt):
             raise VerificationError("the receipt describes another upload")
@@ -218,11 +224,22 @@ class Uploader:
             self._transfer.update_record(unresolved_round=None)
         return None
 
+    def _fetch_current_round(self, endpoint: Endpoint) -> RoundInfo:
+        """Verify it, so that no holder of a retired key receives the predictions."""
+        response = self._transport.send_once(endpoint, "GET", "/v1/rounds/current")
+        current = self._verifier.verify_document(response.body, RoundInfo)
+        if current.round <= self._closed_round:
+            raise TransportError(
+                f"{endpoint.url} reports round {current.round} as current, although round "
+                f"{self._closed_round} is closed; a proxy must not cache /v1/rounds/current"
+            )
+        return current
+
     def _select_round(self, requested_round: int | None, deadline: float) -> int:
         """Return the round to upload to, once its window begins if it does before `deadline`."""
         announced_round = None
         while True:
-            current = self._transport.send_request("GET", "/v1/rounds/current").decode(RoundInfo)
+            current = self._transport.call_with_retries(self._fetch_current_round)
             round_number = current.round if requested_round is None else requested_round
             if round_number > current.round:
                 raise PetrelError(

@@ -40,6 +40,8 @@ class UploadRecord(msgspec.Struct, frozen=True):
     upload_id: str | None = None
     unresolved_round: int | None = None
     receipt: Receipt | None = None
+    scored_set: str | None = None
+    """The set on which the predictions were read. Releases before 0.4.0 did not record it."""
 
 
 class UploadTransfer:

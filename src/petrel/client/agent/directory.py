@@ -5,15 +5,19 @@
     best/               a copy of the checkpoint with the highest score
     report.json         each checkpoint's score and versions, and the gain
     health.json         what the agent is doing, and what needs attention
+    .owned/<N>          an empty file that marks checkpoints/<N> as the agent's
 
 Invariant: replacing `state.json` commits a change. A checkpoint is synced before the state names
 it, and all else is derived from the state, so a kill at any point loses only unfinished work.
+Only a rollback deletes checkpoints first, because a full disk may prevent its commit.
 """
 
 import os
 import shutil
+import stat
+import sys
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import datetime
 from pathlib import Path
 
@@ -21,14 +25,17 @@ import msgspec
 from msgspec import Struct
 
 from petrel.client.agent.lineage import Lineage
+from petrel.client.agent.trees import delete_tree, make_writable, sync_tree
 from petrel.client.errors import StateError
-from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
+from petrel.client.state import delete_old_temporary_files
+from petrel.files.atomic_writes import replace_atomically
 from petrel.files.directories import create_directory, open_descriptor, sync_directory
 from petrel.files.locks import LockTimeoutError, lock_file
 
 FORMAT_VERSION = 1
 LOCK_TIMEOUT_SECONDS = 10
-"""The data loader processes of a killed agent hold its lock for a few seconds."""
+"""A killed agent holds its lock until the kernel has freed its memory."""
+GROUP_READABLE_MODE = 0o750
 NUMBER_FILE_NAME = ".petrel-checkpoint"
 
 
@@ -65,6 +72,9 @@ class AgentDirectory:
         self.path = path.absolute()
         self.best_path = self.path / "best"
         self._checkpoints_path = self.path / "checkpoints"
+        self._markers_path = self.path / ".owned"
+        self._copy_path = self.path / ".best-new"
+        self._deleted_path = self.path / ".best-old"
 
     @contextmanager
     def lock_agent(self) -> Iterator[None]:
@@ -73,15 +83,43 @@ class AgentDirectory:
             try:
                 create_directory(self._checkpoints_path)
                 lock = lock_file(self.path / ".lock", timeout_seconds=LOCK_TIMEOUT_SECONDS)
-                stack.enter_context(lock)
+                stack.enter_context(_detach_in_children(stack.enter_context(lock)))
             except (LockTimeoutError, OSError) as error:
                 raise StateError(f"cannot use the agent's directory: {error}") from error
             yield
 
+    def inherit_group_access(self, state_directory: Path) -> None:
+        """Let the group read `agent/SITE` if the state directory has the service's mode, 0750."""
+        with suppress(OSError):
+            if stat.S_IMODE(state_directory.stat().st_mode) == GROUP_READABLE_MODE:
+                for path in (self.path.parent, self.path):
+                    path.chmod(GROUP_READABLE_MODE)
+
     def read_state(self) -> AgentState:
+        """Raises StateError, also if a file of unknown origin has one of the agent's names."""
         path = self.path / "state.json"
-        if not path.exists():
-            return AgentState()
+        state = self._decode_state(path) if path.exists() else AgentState()
+        if not state.lineage.checkpoints and (unknown_paths := self._list_unknown_paths()):
+            raise StateError(
+                f"{self.path} has {unknown_paths[0].relative_to(self.path)}, but no state.json "
+                "that describes it, so the agent will not replace it. Choose another directory "
+                "with --agent-directory or, if this one was an agent's, restore its state.json"
+            )
+        return state
+
+    def _list_unknown_paths(self) -> list[Path]:
+        """Return what an agent cannot have written before the commit of its first checkpoint."""
+        health_path = self.path / "health.json"
+        paths = {*self._checkpoints_path.glob("[!.]*"), self.best_path, health_path}
+        paths |= {self.path / "report.json", self._copy_path, self._deleted_path}
+        with suppress(OSError, msgspec.DecodeError):
+            msgspec.json.decode(health_path.read_bytes(), type=Health)
+            paths.remove(health_path)
+        if health_path not in paths or 0 in self._list_owned_numbers():
+            paths.discard(self.get_checkpoint_path(0))
+        return sorted(filter(os.path.lexists, paths))
+
+    def _decode_state(self, path: Path) -> AgentState:
         try:
             version = msgspec.json.decode(path.read_bytes(), type=_FormatVersion).format_version
             if version > FORMAT_VERSION:
@@ -97,38 +135,82 @@ class AgentDirectory:
         self._write_json("state.json", state)
 
     def write_health(self, health: Health) -> None:
-        self._write_json("health.json", health, should_sync=False)
+        """After a failure, delete the outdated file. On a full disk, that may free a block."""
+        try:
+            self._write_json("health.json", health, should_sync=False)
+        except OSError:
+            (self.path / "health.json").unlink(missing_ok=True)
+            self._write_json("health.json", health, should_sync=False)
 
     def get_checkpoint_path(self, number: int) -> Path:
         return self._checkpoints_path / str(number)
 
+    def find_unused_number(self, lineage: Lineage) -> int:
+        """Return the next checkpoint's number. It skips the names of other programs' files."""
+        self._mark_checkpoints(lineage)
+        number, owned_numbers = lineage.next_number, self._list_owned_numbers()
+        while number not in owned_numbers and os.path.lexists(self.get_checkpoint_path(number)):
+            number += 1
+        return number
+
     def write_checkpoint(self, number: int, save: Callable[[Path], None]) -> None:
-        """Replace what an interrupted attempt left under this number, which no state names."""
+        """Replace what an interrupted attempt left under this result of `find_unused_number`."""
         path = self.get_checkpoint_path(number)
-        _delete_tree(path)
-        path.mkdir()
-        save(path)
-        _sync_tree(path)
+        (self._markers_path / str(number)).touch()
+        sync_directory(self._markers_path)
+        delete_tree(path)
+        try:
+            path.mkdir()
+            save(path)
+            sync_tree(path)
+        except Exception:
+            self._delete_checkpoint(number)
+            raise
+
+    def recover_checkpoint(self, number: int) -> bool:
+        """Return whether the checkpoint exists. A missing one is copied from `best` if possible."""
+        path = self.get_checkpoint_path(number)
+        if not path.exists() and self._read_best_number() == number:
+            with self._copy_tree(self.best_path) as copy_path:
+                (copy_path / NUMBER_FILE_NAME).unlink()
+                sync_tree(copy_path)
+                copy_path.rename(path)
+        return path.exists()
+
+    def delete_descendants(self, lineage: Lineage, last_number: int) -> None:
+        """Delete the checkpoints after `last_number`, also in `best`. It needs no disk space."""
+        if (self._read_best_number() or 0) > last_number:
+            (self.path / "report.json").unlink(missing_ok=True)
+            self._delete_atomically(self.best_path)
+        numbers = self._list_owned_numbers() | self._list_implied_numbers(lineage)
+        for number in sorted((each for each in numbers if each > last_number), reverse=True):
+            self._delete_checkpoint(number)
 
     def update_derived_files(self, lineage: Lineage) -> None:
         """Make `best`, the report and the set of checkpoints agree with the committed lineage."""
-        self._update_best(lineage.best.number)
-        kept_paths = {self.get_checkpoint_path(each.number) for each in lineage.checkpoints}
-        for path in set(self._checkpoints_path.glob("[0-9]*")) - kept_paths:
-            _delete_tree(path)
-        for path in self.path.glob(f".*{TEMPORARY_SUFFIX}"):
-            path.unlink()
-        self._write_json("report.json", self.build_report(lineage))
+        self.delete_descendants(lineage, lineage.latest.number)
+        self._mark_checkpoints(lineage)
+        for number in self._list_owned_numbers() - {each.number for each in lineage.checkpoints}:
+            self._delete_checkpoint(number)
+        for directory in (self.path, self._checkpoints_path):
+            delete_tree(directory / self._deleted_path.name)
+        delete_tree(self._copy_path)
+        delete_old_temporary_files(self.path)
+        try:
+            self._update_best(lineage.best.number)
+        finally:
+            self._write_json("report.json", self.build_report(lineage))
 
     def build_report(self, lineage: Lineage) -> dict[str, object]:
         initial = lineage.checkpoints[0]
+        has_best = self._read_best_number() == lineage.best.number
         return {
             "initial_score": initial.score,
             "latest_score": lineage.latest.score,
             "best_score": lineage.best.score,
             "gain": lineage.best.score - initial.score,
             "best_checkpoint": lineage.best.number,
-            "best_directory": str(self.best_path),
+            "best_directory": str(self.best_path) if has_best else None,
             "checkpoints": [
                 {
                     "number": each.number,
@@ -141,34 +223,83 @@ class AgentDirectory:
 
     def _update_best(self, number: int) -> None:
         """`best` is whole or, between two renames, absent."""
-        new_path, old_path = self.path / ".best-new", self.path / ".best-old"
-        _delete_tree(new_path)
-        _delete_tree(old_path)
-        number_path = self.best_path / NUMBER_FILE_NAME
-        if number_path.exists() and number_path.read_text() == str(number):
+        if (previous_number := self._read_best_number()) == number:
             return
-        shutil.copytree(self.get_checkpoint_path(number), new_path)
-        (new_path / NUMBER_FILE_NAME).write_text(str(number))
-        _sync_tree(new_path)
-        if self.best_path.exists():
-            self.best_path.rename(old_path)
-        new_path.rename(self.best_path)
-        _delete_tree(old_path)
+        if previous_number is None and os.path.lexists(self.best_path):
+            raise StateError(
+                f"{self.best_path} lacks {NUMBER_FILE_NAME}, so it is not the agent's; move it"
+            )
+        with self._copy_tree(self.get_checkpoint_path(number)) as copy_path:
+            (copy_path / NUMBER_FILE_NAME).write_text(str(number))
+            sync_tree(copy_path)
+            if previous_number is not None:
+                self.best_path.rename(self._deleted_path)
+            copy_path.rename(self.best_path)
+        delete_tree(self._deleted_path)
+
+    def _read_best_number(self) -> int | None:
+        with suppress(FileNotFoundError, NotADirectoryError, ValueError):
+            return int((self.best_path / NUMBER_FILE_NAME).read_text())
+        return None
+
+    @contextmanager
+    def _copy_tree(self, source: Path) -> Iterator[Path]:
+        """Yield a writable copy, which is deleted unless the block renames it."""
+        delete_tree(self._copy_path)
+        try:
+            shutil.copytree(source, self._copy_path)
+            make_writable(self._copy_path)
+            yield self._copy_path
+        finally:
+            delete_tree(self._copy_path)
+
+    def _list_owned_numbers(self) -> set[int]:
+        return {int(path.name) for path in self._markers_path.glob("*") if path.name.isdecimal()}
+
+    def _list_implied_numbers(self, lineage: Lineage) -> set[int]:
+        """Releases before 0.4.0 wrote no markers, and used every number up to the next one."""
+        if self._markers_path.exists():
+            return {each.number for each in lineage.checkpoints}
+        numbers = range(lineage.next_number + 1)
+        return {number for number in numbers if self.get_checkpoint_path(number).exists()}
+
+    def _mark_checkpoints(self, lineage: Lineage) -> None:
+        numbers = self._list_implied_numbers(lineage) - self._list_owned_numbers()
+        create_directory(self._markers_path)
+        for number in numbers:
+            (self._markers_path / str(number)).touch()
+
+    def _delete_checkpoint(self, number: int) -> None:
+        self._delete_atomically(self.get_checkpoint_path(number))
+        (self._markers_path / str(number)).unlink(missing_ok=True)
+
+    def _delete_atomically(self, path: Path) -> None:
+        """A kill must not leave a part of a model under its name."""
+        deleted_path = path.with_name(self._deleted_path.name)
+        delete_tree(deleted_path)
+        with suppress(FileNotFoundError):
+            path.rename(deleted_path)
+        delete_tree(deleted_path)
 
     def _write_json(self, name: str, document: object, should_sync: bool = True) -> None:
         with replace_atomically(self.path / name, should_sync=should_sync) as file:
             file.write(msgspec.json.format(msgspec.json.encode(document)) + b"\n")
 
 
-def _delete_tree(path: Path) -> None:
-    if path.exists():
-        shutil.rmtree(path)
+@contextmanager
+def _detach_in_children(descriptor: int) -> Iterator[None]:
+    """Keep forked children from sharing a lock, since a pool's workers can outlive the agent."""
+    descriptors = [descriptor]
 
+    def detach_descriptor() -> None:
+        # Closing it would let the child's file object close a reused number later.
+        while descriptors:
+            with open_descriptor(os.devnull, os.O_WRONLY) as null_descriptor:
+                os.dup2(null_descriptor, descriptors.pop(), inheritable=False)
 
-def _sync_tree(root: Path) -> None:
-    for path in [*root.rglob("*"), root, root.parent]:
-        if path.is_dir():
-            sync_directory(path)
-        else:
-            with open_descriptor(path, os.O_RDWR) as descriptor:
-                os.fsync(descriptor)
+    if sys.platform != "win32":
+        os.register_at_fork(after_in_child=detach_descriptor)
+    try:
+        yield
+    finally:
+        descriptors.clear()

@@ -42,11 +42,13 @@ class LearnerError(PetrelError):
 
 
 @contextmanager
-def translate_learner_errors(description: str) -> Iterator[None]:
+def translate_learner_errors(description: str, remedy: str = "") -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        raise LearnerError(f"{description} failed: {type(error).__name__}: {error}") from error
+        raise LearnerError(
+            f"{description} failed: {type(error).__name__}: {error}{remedy}"
+        ) from error
 
 
 def create_learner(name: str) -> Learner:

@@ -94,13 +94,14 @@ def apply_retractions(lineage: Lineage, retractions: Sequence[Retraction]) -> Li
         (i for i, version in enumerate(lineage.versions) if any(version in r for r in ranges)),
         len(lineage.versions),
     )
-    checkpoints = [each for each in lineage.checkpoints if each.version_count <= clean_count]
-    return replace(
-        lineage,
-        checkpoints=checkpoints,
-        versions=lineage.versions[: checkpoints[-1].version_count],
-        last_retracted_version=retractions[-1].last_version,
-    )
+    lineage = filter_checkpoints(lineage, lambda each: each.version_count <= clean_count)
+    return replace(lineage, last_retracted_version=retractions[-1].last_version)
+
+
+def filter_checkpoints(lineage: Lineage, is_kept: Callable[[Checkpoint], bool]) -> Lineage:
+    checkpoints = list(filter(is_kept, lineage.checkpoints))
+    version_count = checkpoints[-1].version_count if checkpoints else 0
+    return replace(lineage, checkpoints=checkpoints, versions=lineage.versions[:version_count])
 
 
 def drop_lost_checkpoints(lineage: Lineage, is_lost: Callable[[Manifest], bool]) -> Lineage:

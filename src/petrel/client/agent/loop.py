@@ -16,15 +16,23 @@ from petrel.client.agent.lineage import (
     Lineage,
     apply_retractions,
     drop_lost_checkpoints,
+    filter_checkpoints,
 )
 from petrel.client.agent.model import CheckpointedModel
 from petrel.client.agent.steps import Step, compute_retry_seconds, select_step
-from petrel.client.errors import ProblemError, RoundAbandonedError, TeacherTimeoutError
+from petrel.client.errors import (
+    ArrayOrderError,
+    ProblemError,
+    RoundAbandonedError,
+    StateError,
+    TeacherTimeoutError,
+)
 from petrel.client.predictions import Predictions
 from petrel.client.proxy_set import fetch_proxy_set_info
 from petrel.client.site import Client
 from petrel.client.site_report import list_lasting_problems
 from petrel.client.teacher import Teacher
+from petrel.client.teacher_reader import fetch_latest_manifest
 from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.messages import Manifest, RoundInfo
@@ -59,6 +67,8 @@ class Agent:
         self.state = directory.read_state()
         self.skipped_teacher_count = 0
         """The teachers on which every attempt of the learner failed."""
+        self.storage_error: str | None = None
+        """Set while the directory does not agree with `state`. The site votes regardless."""
         self._client = client
         self._directory = directory
         self._model = CheckpointedModel(learner, directory, max_checkpoint_count)
@@ -73,7 +83,7 @@ class Agent:
         """Return once the site's uploads have counted in `round_count` published rounds.
 
         Every failure is retried. A finite run raises AgentError instead if the cluster refuses the
-        token, or the learner keeps failing.
+        token, or the learner or the disk keeps failing.
         """
         failure_count = refusal_count = 0
         try:
@@ -92,14 +102,17 @@ class Agent:
                     time.sleep(compute_retry_seconds(failure_count))
             # The last teacher may have been retracted during the training.
             with suppress(PetrelError):
-                self._roll_back(self._client.get_latest_manifest())
+                self._check_history()
         finally:
             self._write_health("stopped")
 
     def _run_step(self) -> None:
         if not self._is_prepared:
             self._prepare_state()
-        self._roll_back(self._client.get_latest_manifest())
+        elif self.storage_error:
+            self._store_state()
+        self._check_history()
+        self._drop_missing_checkpoints()
         current = self._client.get_current_round()
         number = self.state.round or current.round
         receipt = self._client.get_receipt(number)
@@ -137,12 +150,30 @@ class Agent:
             )
         if self.state.lineage.checkpoints:
             # A poisoned model must leave `best` even if the learner fails from here on.
-            self._roll_back(self._client.get_latest_manifest())
-            self._directory.update_derived_files(self.state.lineage)
+            self._check_history()
+            self._drop_missing_checkpoints()
+            self._store_state()
         lineage = self._model.prepare_lineage(self.state.lineage)
         self._commit_state(cluster_id=site.cluster_id, site=site.site, lineage=lineage)
-        self._directory.update_derived_files(lineage)
         self._is_prepared = True
+
+    def _drop_missing_checkpoints(self) -> None:
+        """A rollback that was not committed has deleted them, or a person has."""
+        recover, lineage = self._directory.recover_checkpoint, self.state.lineage
+        if not recover(initial_number := lineage.checkpoints[0].number):
+            raise AgentError(
+                f"the initial checkpoint {self._directory.get_checkpoint_path(initial_number)} is "
+                "missing; restore it, or move the agent's directory aside to start again"
+            )
+        remaining = filter_checkpoints(lineage, lambda each: recover(each.number))
+        if remaining != lineage:
+            logger.warning("Checkpoints are missing; the latest is %d.", remaining.latest.number)
+            self._predictions = None
+            self._commit_state(lineage=remaining)
+
+    def _check_history(self) -> None:
+        """After a restore, the site must vote before a version follows the newest one seen."""
+        self._roll_back(fetch_latest_manifest(self._client.transport)[0])
 
     def _roll_back(self, latest: Manifest | None) -> None:
         """Raises HistoryForkError while the operator could still bring a missing version back."""
@@ -165,6 +196,7 @@ class Agent:
                 cause,
                 lineage.latest.number,
             )
+            self._directory.delete_descendants(self.state.lineage, lineage.latest.number)
         self._commit_state(lineage=lineage)
 
     def _predict_scores(self) -> None:
@@ -212,16 +244,19 @@ class Agent:
         return True
 
     def _commit_state(self, **changes: Any) -> None:
-        previous, state = self.state, replace(self.state, **changes)
-        if state == previous:
-            return
-        # After a failed write, the next step derives the other files again.
-        was_prepared, self._is_prepared = self._is_prepared, False
-        self._directory.write_state(state)
-        self.state = state
-        if state.lineage != previous.lineage:
-            self._directory.update_derived_files(state.lineage)
-        self._is_prepared = was_prepared
+        previous, self.state = self.state, replace(self.state, **changes)
+        if self.state != previous:
+            self._store_state()
+
+    def _store_state(self) -> None:
+        """Each step repeats a failed attempt."""
+        try:
+            self._directory.write_state(self.state)
+            self._directory.update_derived_files(self.state.lineage)
+            self.storage_error = None
+        except (OSError, StateError) as error:
+            self.storage_error = f"cannot update {self._directory.path}: {error}"
+            logger.error("%s", self.storage_error)
 
     def _report_failure(self, error: Exception) -> None:
         self._error = str(error)
@@ -230,9 +265,10 @@ class Agent:
         self._write_health("retrying")
 
     def _write_health(self, activity: str) -> None:
-        error = self._error or self._distill_error
+        error = self._error or self._distill_error or self.storage_error
         rounds = self.state.last_round, self.state.last_round_at
-        health = Health(error is None, activity, datetime.now(UTC), *rounds, error, self._warnings)
+        warnings = [*self._warnings, *self._model.warnings]
+        health = Health(error is None, activity, datetime.now(UTC), *rounds, error, warnings)
         try:
             self._directory.write_health(health)
         except OSError as write_error:
@@ -247,4 +283,5 @@ def _wait_for_window(current: RoundInfo) -> None:
 def _is_refusal(error: Exception) -> bool:
     """Whether only a change at the site can end the failure, as opposed to an outage."""
     is_denied = isinstance(error, ProblemError) and error.status in (401, 403)
-    return is_denied or isinstance(error, LearnerError)
+    is_local = isinstance(error, ArrayOrderError | LearnerError | OSError | StateError)
+    return is_denied or is_local or isinstance(error.__cause__, StateError)

@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -16,6 +17,8 @@ from petrel.client.proxy_set import ProxySet
 from petrel.client.teacher import Teacher
 from petrel.protocol.messages import Manifest
 
+DAMAGED_CHECKPOINT_REMEDY = ". If that directory is damaged, delete it; the agent then continues"
+
 logger = logging.getLogger(__name__)
 
 
@@ -26,19 +29,41 @@ class CheckpointedModel:
     """
 
     def __init__(self, learner: Learner, directory: AgentDirectory, max_count: int) -> None:
+        self.warnings: list[str] = []
+        self._failure_counts = Counter[int]()
         self._learner = learner
         self._directory = directory
         self._max_count = max_count
         self._loaded_number: int | None = None
 
     def prepare_lineage(self, lineage: Lineage) -> Lineage:
-        """Save the initial model, or score the checkpoints again if the validation has changed."""
+        """Save the initial model, or score every checkpoint on the current validation data.
+
+        An unusable earlier checkpoint keeps its score, unless another's score has changed.
+        """
         if not lineage.checkpoints:
             return self._save_checkpoint(lineage, None)
-        if math.isclose(self._score_checkpoint(lineage.latest), lineage.latest.score, rel_tol=1e-6):
-            return lineage
-        logger.info("The latest checkpoint's score has changed, so all are evaluated again.")
-        checkpoints = [replace(c, score=self._score_checkpoint(c)) for c in lineage.checkpoints]
+        checkpoints: list[Checkpoint] = []
+        errors = []
+        for checkpoint in reversed(lineage.checkpoints):
+            try:
+                score = self._score_checkpoint(checkpoint)
+            except LearnerError as error:
+                self._failure_counts[checkpoint.number] += 1
+                is_lasting = self._failure_counts[checkpoint.number] > 1
+                if checkpoint == lineage.latest or not is_lasting:
+                    raise
+                errors.append(error)
+                score = checkpoint.score
+            is_same = math.isclose(score, checkpoint.score, rel_tol=1e-6)
+            checkpoints.insert(0, checkpoint if is_same else replace(checkpoint, score=score))
+        if checkpoints != lineage.checkpoints:
+            if errors:
+                raise errors[0]
+            logger.info("The checkpoints' scores have changed.")
+        self.warnings = [f"A checkpoint keeps its earlier score: {error}" for error in errors]
+        for warning in self.warnings:
+            logger.warning("%s", warning)
         return replace(lineage, checkpoints=checkpoints)
 
     def predict_scores(self, lineage: Lineage, proxy_set: ProxySet) -> Predictions:
@@ -62,7 +87,8 @@ class CheckpointedModel:
         loaded_number, self._loaded_number = self._loaded_number, None
         if loaded_number != checkpoint.number:
             path = self._directory.get_checkpoint_path(checkpoint.number)
-            with translate_learner_errors(f"load({path})"):
+            remedy = DAMAGED_CHECKPOINT_REMEDY if checkpoint.version_count else ""
+            with translate_learner_errors(f"load({path})", remedy):
                 self._learner.load(path)
         yield
         self._loaded_number = checkpoint.number
@@ -79,7 +105,9 @@ class CheckpointedModel:
         return score
 
     def _save_checkpoint(self, lineage: Lineage, manifest: Manifest | None) -> Lineage:
-        lineage = add_checkpoint(lineage, manifest, self._evaluate_learner(), self._max_count)
+        score = self._evaluate_learner()
         with translate_learner_errors("save"):
+            lineage = replace(lineage, next_number=self._directory.find_unused_number(lineage))
+            lineage = add_checkpoint(lineage, manifest, score, self._max_count)
             self._directory.write_checkpoint(lineage.latest.number, self._learner.save)
         return lineage

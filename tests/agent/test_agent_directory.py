@@ -1,0 +1,117 @@
+"""The agent deletes only its own files, and recovers from what happens to them."""
+
+import json
+import os
+import shutil
+import signal
+import stat
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from petrel.client.agent.directory import AgentDirectory
+from tests.admin.small_network import start_small_network
+from tests.agent.test_agents import AgentSite, train_for_one_round
+
+SCORES_FROM_FILE = """
+RecordingLearner.evaluate = lambda self: json.loads(Path("scores").read_text())[len(self.versions)]
+"""
+FORK_INSIDE_LOCK = """
+import os, sys
+from pathlib import Path
+from petrel.client.agent.directory import AgentDirectory
+with AgentDirectory(Path(sys.argv[1])).lock_agent():
+    if os.fork() == 0:
+        print("forked", flush=True)
+    sys.stdin.read()
+"""
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with start_small_network(tmp_path_factory.mktemp("directories"), 1) as network:
+        yield network
+
+
+@pytest.fixture
+def site(network, tmp_path):
+    with ExitStack() as cleanup:
+        yield AgentSite(tmp_path / "site", network.cluster.add_sites([tmp_path.name])[0], cleanup)
+
+
+def write_file(path, text="another run's"):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+    return path
+
+
+@pytest.mark.parametrize(
+    "name", ["checkpoints/0/model", "checkpoints/5000/model", "best/model", "report.json"]
+)
+def test_directory_with_unknown_files_and_no_state_is_refused(site, name):
+    path = write_file(site.agent_directory / name)
+    (site.directory / "kill-predict").touch()
+    site.start_agent()
+    site.process.wait(120)
+    assert path.exists() and path.read_text() == "another run's"
+    assert site.process.returncode == 1 and "no state.json" in site.read_log()
+
+
+@pytest.mark.slow
+def test_checkpoints_that_another_program_adds_are_kept(network, site):
+    (site.directory / "state").mkdir()
+    (site.directory / "state").chmod(0o750)
+    first = train_for_one_round(network, site)
+    names = ("2", "5000", "2026-11-03")
+    paths = [write_file(site.agent_directory / "checkpoints" / name / "model") for name in names]
+
+    second = train_for_one_round(network, site)
+
+    assert all(path.exists() for path in paths)
+    assert site.list_saved_models() == [[], [first], [first, second], [first, second]]
+    for directory in (site.agent_directory, site.agent_directory.parent):
+        assert stat.S_IMODE(directory.stat().st_mode) == 0o750
+
+
+@pytest.mark.slow
+def test_new_validation_data_is_noticed_if_the_latest_score_is_unchanged(network, site):
+    with (site.directory / "recording_learner.py").open("a") as file:
+        file.write(SCORES_FROM_FILE)
+    write_file(site.directory / "scores", "[1.0, 0.75]")
+    version = train_for_one_round(network, site)
+    write_file(site.directory / "scores", "[0.5, 0.75]")
+    (site.directory / "kill-predict").touch()
+    site.start_agent()
+    assert site.process.wait(120) == -signal.SIGKILL
+    assert site.read_json("report.json")["initial_score"] == 0.5
+    assert site.read_json("best/model.json") == [version]
+
+
+@pytest.mark.slow
+def test_agent_continues_without_damaged_checkpoints(network, site):
+    versions = [train_for_one_round(network, site) for _ in range(3)]
+    checkpoints = site.agent_directory / "checkpoints"
+    write_file(checkpoints / "1" / "model.json", "[")
+    for number in "23":
+        shutil.rmtree(checkpoints / number)
+    (site.directory / "kill-predict").touch()
+
+    site.start_agent("--rounds=1")
+
+    assert site.process.wait(120) == -signal.SIGKILL
+    # Checkpoint 2 is the best, so it has a copy.
+    assert site.list_predictions()[-1]["versions"] == versions[:2]
+    assert json.loads((checkpoints / "2" / "model.json").read_text()) == versions[:2]
+    assert "delete it" in site.read_json("health.json")["warnings"][0]
+
+
+def test_forked_worker_of_a_killed_agent_does_not_hold_its_lock(tmp_path):
+    command = [sys.executable, "-c", FORK_INSIDE_LOCK, os.fspath(tmp_path)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"forked\n"
+        process.kill()
+        process.wait()
+        with AgentDirectory(tmp_path).lock_agent():
+            assert str(os.getpid()) in (tmp_path / ".lock").read_text()

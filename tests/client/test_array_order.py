@@ -1,0 +1,261 @@
+"""A site's arrays keep their order until it accepts a proxy set that it has seen."""
+
+import random
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from petrel import PetrelError, PredictionError
+from petrel.client.errors import ProblemError
+from tests.client.ordered_network import FINDINGS, IMAGE_IDS, start_ordered_network
+
+
+@pytest.fixture(scope="module")
+def ordered(tmp_path_factory):
+    with start_ordered_network(tmp_path_factory.mktemp("ordered")) as network:
+        network.network.publish_round()
+        yield network
+
+
+def enrol_site(ordered, **options):
+    """Return a site and its template, which both of its machines have exported."""
+    site = ordered.add_site(**options)
+    ordered.call_client(site, 1, "get_proxy_set")
+    return site, ordered.call_client(site, 0, "get_proxy_set")
+
+
+@pytest.mark.parametrize("call", ["upload", "export"])
+def test_call_that_starts_in_an_outage_uses_another_machines_acceptance(ordered, call):
+    site, _ = enrol_site(ordered)
+    accepted = ordered.call_client(site, 1, "accept_proxy_set", ordered.update_proxy_set())
+    ordered.drop_requests(2)
+    if call == "upload":
+        ordered.check_upload(site, 0, accepted)
+    else:
+        assert ordered.call_client(site, 0, "get_proxy_set").id == accepted.id
+
+
+def test_running_client_downloads_in_the_order_that_another_machine_accepted(ordered):
+    ordered.abandon_round()
+    ordered.network.publish_round()
+    site, _ = enrol_site(ordered)
+    with ordered.create_client(site) as client:
+        client.get_latest_teacher()
+        accepted = ordered.call_client(site, 1, "accept_proxy_set", ordered.update_proxy_set())
+        assert client.get_latest_teacher().image_ids == accepted.image_ids
+
+
+def test_array_of_a_running_job_is_refused_after_an_acceptance_elsewhere(ordered):
+    site, _ = enrol_site(ordered)
+    with ordered.create_client(site) as client:
+        scores = ordered.create_scores(client.get_proxy_set(), 0)
+        ordered.call_client(site, 1, "accept_proxy_set", ordered.update_proxy_set())
+        with pytest.raises(PredictionError, match="has since accepted"):
+            client.upload_predictions(scores)
+        client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
+
+
+def test_scheduled_site_keeps_the_order_of_its_template(ordered):
+    site, template = enrol_site(ordered, first_round=ordered.get_round_number() + 1)
+    ordered.update_proxy_set()
+    ordered.abandon_round()
+    ordered.check_upload(site, "new", template)
+
+
+def test_returning_site_keeps_its_order(ordered):
+    site, template = enrol_site(ordered)
+    number = ordered.get_round_number()
+    ordered.operator.schedule_sites([site.name], last_round=number)
+    ordered.update_proxy_set()
+    ordered.abandon_round()
+    [details] = ordered.operator.schedule_sites(
+        [site.name], first_round=number + 1, cancel_departure=True
+    )
+    ordered.check_download(site, "new", template)
+    ordered.check_upload(site, 0, template)
+    assert not details.has_newest_proxy_set
+
+
+def test_acceptance_of_an_undo_holds_on_another_machine(ordered):
+    ordered.abandon_round()
+    site, template = enrol_site(ordered)
+    ordered.call_client(site, 1, "accept_proxy_set", ordered.update_proxy_set())
+    ordered.call_client(site, 0, "get_proxy_set")
+    ordered.update_proxy_set((template.image_ids, template.findings))
+    ordered.call_client(site, 1, "accept_proxy_set")
+    ordered.check_upload(site, 0, template)
+
+
+@pytest.mark.parametrize("machine", [0, 1])
+def test_acceptance_without_id_refuses_a_set_that_replaced_the_exported_one(ordered, machine):
+    site, template = enrol_site(ordered)
+    ordered.update_proxy_set()
+    exported = ordered.call_client(site, 0, "get_newest_proxy_set")
+    ordered.update_proxy_set()
+    with pytest.raises(PetrelError, match="nothing was accepted"):
+        ordered.call_client(site, machine, "accept_proxy_set")
+    ordered.check_download(site, machine, template)
+    ordered.call_client(site, machine, "accept_proxy_set", exported.id)
+    ordered.check_upload(site, 0, exported)
+
+
+def test_site_causes_a_bounded_number_of_writes(ordered):
+    site, template = enrol_site(ordered)
+    with ordered.create_client(site) as client:
+        path = f"/v1/proxy-sets/{template.id}/accept"
+        answers = [client.transport.send_request("POST", path).decode(dict) for _ in range(34)]
+        assert len({each["array_order"]["timestamp"] for each in answers}) == 32
+        order = answers[0]["array_order"] | {"timestamp": 2**63 - 1}
+        with pytest.raises(ProblemError, match="timestamp"):
+            client.transport.send_request("POST", "/v1/site/array-order", json=order)
+
+
+@pytest.mark.slow
+def test_restore_changes_no_order(ordered):
+    accepting_site, _ = enrol_site(ordered)
+    backup = ordered.create_backup()
+    new_site, template = enrol_site(ordered)
+    table = ordered.create_table()
+    set_id = ordered.update_proxy_set(table)
+    accepted = ordered.call_client(accepting_site, 0, "accept_proxy_set", set_id)
+    ordered.restore_backup(backup)
+    accepting_site = ordered.operator.rotate_site_token(accepting_site.name)
+
+    # The cluster lacks the accepted set until the operator repeats the update.
+    ordered.check_upload(accepting_site, 0, accepted)
+    ordered.check_download(accepting_site, 0, accepted)
+    ordered.update_proxy_set(table)
+    ordered.abandon_round()
+    ordered.check_download(accepting_site, 0, accepted)
+    ordered.check_upload(accepting_site, 1, accepted)
+
+    ordered.operator.add_sites([new_site.name], tokens=[new_site.token])
+    other_template = ordered.call_client(new_site, "new", "get_proxy_set")
+    ordered.check_upload(new_site, 0, template)
+    ordered.abandon_round()
+    with ordered.create_client(new_site, "new") as client:
+        scores = ordered.create_scores(other_template, 0)
+        path = ordered.network.directory / "scores.npz"
+        np.savez(path, scores=scores, findings=other_template.findings)
+        for source in (scores, path):
+            with pytest.raises(PredictionError, match="never accepted"):
+                client.upload_predictions(source)
+        with pytest.raises(PetrelError, match="never accepted"):
+            client.get_latest_teacher()
+        columns = dict(zip(other_template.findings, scores.T, strict=True))
+        client.upload_predictions({"image_id": other_template.image_ids, **columns})
+        client.accept_proxy_set(template.id)
+    ordered.check_download(new_site, "new", template)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="neither the restored cluster nor this state directory has seen the acceptance",
+)
+def test_acceptance_that_only_an_idle_machine_knows_survives_a_restore(ordered):
+    site, _ = enrol_site(ordered)
+    set_id = ordered.update_proxy_set()
+    backup = ordered.create_backup()
+    accepted = ordered.call_client(site, 1, "accept_proxy_set", set_id)
+    ordered.restore_backup(backup)
+    ordered.check_upload(site, 0, accepted)
+
+
+class RandomHistory:
+    """`orders` has the set that each site scores. Each site has two state directories."""
+
+    def __init__(self, ordered, seed):
+        self.ordered, self.random = ordered, random.Random(seed)
+        self.sites, self.orders = {}, {}
+        self.tables = [(IMAGE_IDS, FINDINGS)]
+        ordered.network.publish_round()
+        self.enrol_site()
+        self.create_backup()
+
+    def select_machine(self):
+        return self.random.choice(list(self.sites.values())), self.random.randrange(2)
+
+    def enrol_site(self):
+        first_round = self.ordered.get_round_number() + self.random.randrange(2)
+        site, template = enrol_site(self.ordered, first_round=first_round)
+        self.sites[site.name], self.orders[site.name] = site, template
+
+    def update_set(self):
+        self.tables.append(self.ordered.create_table())
+        self.ordered.update_proxy_set(self.tables[-1])
+
+    def undo_update(self):
+        self.update_set()
+        self.accept_set()
+        self.tables.append(self.tables[-2])
+        self.ordered.update_proxy_set(self.tables[-1])
+
+    def accept_set(self):
+        site, machine = self.select_machine()
+        exported = self.ordered.call_client(site, machine, "get_newest_proxy_set")
+        if self.random.random() < 0.3:
+            self.update_set()
+            with suppress(PetrelError):
+                self.ordered.call_client(site, machine, "accept_proxy_set")
+                self.orders[site.name] = exported
+        else:
+            self.ordered.call_client(site, machine, "accept_proxy_set")
+            self.orders[site.name] = exported
+
+    def leave_and_return(self):
+        site, _ = self.select_machine()
+        self.ordered.abandon_round()
+        number, operator = self.ordered.get_round_number(), self.ordered.operator
+        operator.schedule_sites([site.name], last_round=number)
+        self.ordered.abandon_round()
+        operator.schedule_sites([site.name], first_round=number + 1, cancel_departure=True)
+
+    def rotate_token(self):
+        site, _ = self.select_machine()
+        self.sites[site.name] = self.ordered.operator.rotate_site_token(site.name)
+
+    def create_backup(self):
+        self.backup = self.ordered.create_backup(), set(self.sites)
+
+    def restore_backup(self):
+        # An acceptance is lost for a state directory that has not seen it; see the test above.
+        for site in self.sites.values():
+            for machine in range(2):
+                self.ordered.call_client(site, machine, "get_proxy_set")
+        path, saved_names = self.backup
+        self.ordered.restore_backup(path)
+        if self.random.random() < 0.5:
+            self.ordered.update_proxy_set(self.tables[-1])
+            self.ordered.abandon_round()
+        for name, site in self.sites.items():
+            if name in saved_names:
+                self.sites[name] = self.ordered.operator.rotate_site_token(name)
+            else:
+                self.ordered.operator.add_sites([name], tokens=[site.token])
+        self.ordered.network.publish_round()
+
+    def check_sites(self):
+        self.ordered.abandon_round()
+        for name, site in self.sites.items():
+            for check in (self.ordered.check_upload, self.ordered.check_download):
+                self.ordered.drop_requests(self.random.choice([0, 0, 1, 2]))
+                check(site, self.random.randrange(2), self.orders[name])
+        if self.random.random() < 0.4:
+            self.ordered.network.publish_round()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [1, 2])
+def test_random_history_keeps_every_score_and_label_in_its_cell(tmp_path, seed):
+    with start_ordered_network(tmp_path) as ordered:
+        history = RandomHistory(ordered, seed)
+        steps = [history.accept_set, history.check_sites] * 7 + [history.update_set] * 4
+        steps += [history.enrol_site, history.undo_update, history.restore_backup] * 2
+        steps += [history.leave_and_return, history.rotate_token, history.create_backup]
+        history.random.shuffle(steps)
+        for step in [*steps, history.check_sites]:
+            print(step.__name__)
+            step()

@@ -1,0 +1,195 @@
+"""What the state directory tells a later call: upload outcomes, and the teachers seen."""
+
+import itertools
+import signal
+import sys
+
+import numpy as np
+import pytest
+
+from petrel import Client, HistoryForkError, NotSavedError, OutcomeUnknownError, PetrelError
+from petrel.client.upload_transfer import UploadRecord
+from tests.admin.operator_support import wait_until
+from tests.client.network import SiteShell
+from tests.client.ordered_network import drop_receipt, start_ordered_network
+
+FILL_STDOUT_AND_UPLOAD = """
+import fcntl, os, sys
+read_descriptor, write_descriptor = os.pipe()
+os.write(write_descriptor, bytes(fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ)))
+os.dup2(write_descriptor, 1)
+os.set_inheritable(read_descriptor, True)
+os.execv(sys.executable, [sys.executable, "-m", "petrel", "upload", "scores.npy"])
+"""
+
+
+@pytest.fixture(scope="module")
+def ordered(tmp_path_factory):
+    with start_ordered_network(tmp_path_factory.mktemp("repeated")) as network:
+        network.network.publish_round()
+        yield network
+
+
+@pytest.fixture
+def site(ordered):
+    return ordered.add_site()
+
+
+@pytest.fixture
+def client(ordered, site):
+    with ordered.create_client(site) as client:
+        yield client
+
+
+def upload_without_answer(ordered, client):
+    """Return the scores and the receipt of an upload that is saved, with an unknown outcome."""
+    scores = ordered.create_scores(client.get_proxy_set(), 0)
+    with (
+        ordered.intercept_requests(drop_receipt),
+        client.transport.override_retry_seconds(0),
+        pytest.raises(OutcomeUnknownError),
+    ):
+        client.upload_predictions(scores, should_validate=False)
+    return scores, client.get_receipt(ordered.get_round_number())
+
+
+def test_upload_that_is_killed_before_it_prints_its_receipt_counts_once(
+    ordered, site, client, tmp_path
+):
+    shell = SiteShell(tmp_path, site)
+    np.save(tmp_path / "scores.npy", ordered.create_scores(client.get_proxy_set(), 0))
+    number = ordered.get_round_number()
+    with shell.start(sys.executable, "-c", FILL_STDOUT_AND_UPLOAD) as process:
+        try:
+            pattern = "state/v1/clusters/*/uploads/*/[!.]*"
+            wait_until(
+                lambda: any(b'"receipt":{' in p.read_bytes() for p in tmp_path.glob(pattern))
+            )
+        finally:
+            process.send_signal(signal.SIGKILL)
+    ordered.network.publish_round()
+
+    assert f"Saved in round {number}" in shell.run_petrel("upload", "scores.npy").stdout
+    assert client.get_receipt(number + 1) is None
+    assert f"Saved in round {number + 1}" in shell.run_petrel("upload", "scores.npy").stdout
+
+
+def test_retry_after_an_acceptance_returns_the_original_receipt(ordered, client):
+    scores, saved = upload_without_answer(ordered, client)
+    client.accept_proxy_set(ordered.update_proxy_set())
+    ordered.network.publish_round()
+    assert client.upload_predictions(scores).signature == saved.signature
+
+
+def test_retry_with_a_new_token_in_an_outage_is_unknown(ordered, site, client):
+    scores, saved = upload_without_answer(ordered, client)
+    with ordered.create_client(ordered.operator.rotate_site_token(site.name)) as rotated:
+        with (
+            ordered.intercept_requests(lambda _: None),
+            rotated.transport.override_retry_seconds(0),
+        ):
+            with pytest.raises(OutcomeUnknownError):
+                rotated.upload_predictions(scores)
+            with pytest.raises(NotSavedError):
+                rotated.upload_predictions(scores / 2)
+        assert rotated.upload_predictions(scores).signature == saved.signature
+
+
+def test_retry_with_unreadable_credentials_is_unknown(ordered, site, client, tmp_path):
+    shell = SiteShell(tmp_path, site)
+    np.save(tmp_path / "scores.npy", upload_without_answer(ordered, client)[0])
+    (tmp_path / "site.toml").write_text("token =")
+    options = ["--state-directory", ordered.get_state_directory(site)]
+    assert shell.run_petrel("upload", "scores.npy", *options).returncode == 75
+
+
+def test_unresolved_record_outlasts_any_number_of_later_uploads(ordered, client):
+    scores, saved = upload_without_answer(ordered, client)
+    ordered.network.publish_round()
+    directory = client.state.get_upload_directory(client.get_site())
+    for digest in (f"{index:064x}" for index in range(70)):
+        client.state.write_record(directory / digest, UploadRecord("key", saved.proxy_set, digest))
+    client.upload_predictions(scores / 2)
+    assert len(list(directory.glob("[!.]*"))) < 70
+    assert client.upload_predictions(scores).signature == saved.signature
+
+
+def test_replayed_current_round_ends_the_upload_after_the_retry_period(ordered, client):
+    scores = ordered.create_scores(client.get_proxy_set(), 0)
+    document = client.transport.send_request("GET", "/v1/rounds/current").body
+    ordered.abandon_round()
+    counter = itertools.count()
+
+    def replay_round(exchange):
+        if exchange.path == "/v1/rounds/current" and next(counter) < 20:
+            exchange.reply(200, document, {"Content-Type": "application/json"})
+        else:
+            exchange.relay()
+
+    with (
+        ordered.intercept_requests(replay_round),
+        client.transport.override_retry_seconds(1),
+        pytest.raises(NotSavedError, match="must not cache"),
+    ):
+        client.upload_predictions(scores)
+
+
+@pytest.mark.parametrize("call", ["get_latest_manifest", "get_teacher"])
+def test_cached_teacher_is_not_returned_once_a_call_has_seen_its_retraction(ordered, client, call):
+    version = ordered.network.publish_round()
+    client.get_latest_teacher()
+    ordered.operator.retract_teachers(version, "poisoned")
+    getattr(client, call)(*([version] if call == "get_teacher" else []))
+    assert client.get_cached_teacher() is None
+
+
+def test_each_site_of_a_shared_state_directory_is_warned_once(ordered, site, client, caplog):
+    version = ordered.network.publish_round()
+    with Client(ordered.add_site(), state_directory=ordered.get_state_directory(site)) as other:
+        for each in (client, other):
+            each.get_latest_teacher()
+        ordered.operator.retract_teachers(version, "poisoned")
+        for each, is_warned in [(client, True), (other, True), (client, False), (other, False)]:
+            caplog.clear()
+            each.get_latest_teacher()
+            assert (f"version {version} is retracted" in caplog.text) == is_warned
+
+
+def test_interrupted_download_keeps_the_cached_teacher(ordered, site, client):
+    first = client.get_latest_teacher()
+    ordered.network.publish_round()
+    with (
+        ordered.intercept_requests(lambda e: e.path == "/v1/teachers/latest" and e.relay()),
+        client.transport.override_retry_seconds(0),
+    ):
+        with pytest.raises(PetrelError):
+            client.get_latest_teacher()
+        cached = ordered.call_client(site, 0, "get_cached_teacher")
+    assert cached is not None and np.array_equal(cached.codes, first.codes)
+
+
+def test_cache_needs_no_cluster_after_an_acceptance(ordered):
+    ordered.abandon_round()
+    ordered.network.publish_round()
+    site = ordered.add_site()
+    version = ordered.call_client(site, 0, "get_latest_teacher").version
+    accepted = ordered.call_client(site, 0, "accept_proxy_set", ordered.update_proxy_set())
+    with (
+        ordered.intercept_requests(lambda _: None),
+        ordered.create_client(site, retry_seconds=0) as client,
+    ):
+        assert client.get_cached_teacher().image_ids == accepted.image_ids
+        report = client.validate_predictions(ordered.create_scores(accepted, 0))
+    assert report.is_valid and report.teacher_version == version
+
+
+@pytest.mark.slow
+def test_latest_manifest_never_goes_backwards(ordered, client):
+    backup = ordered.create_backup()
+    version = ordered.network.publish_round()
+    assert client.get_latest_teacher().version == version
+    ordered.restore_backup(backup)
+    with pytest.raises(HistoryForkError):
+        client.get_latest_manifest()
+    assert ordered.network.publish_round() == client.get_latest_manifest().version
+    assert client.get_cached_teacher() is None
