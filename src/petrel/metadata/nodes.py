@@ -20,9 +20,9 @@ from petrel.metadata.membership import get_membership
 from petrel.metadata.records import BlobConfirmation, MembershipChange, Round
 from petrel.metadata.rounds import get_newest_round, list_rounds
 from petrel.placement.membership import Membership
-from petrel.protocol.errors import ConflictError, NotFoundError, UnavailableError
+from petrel.protocol.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from petrel.protocol.node_messages import MAX_NODE_COUNT
-from petrel.rpc.addresses import NodeAddress
+from petrel.rpc.addresses import NodeAddress, has_valid_labels
 from petrel.rpc.node_list import NodeList
 
 
@@ -51,6 +51,9 @@ def add_node(
     present_nodes = node_list.present_nodes
     if node_index in present_nodes and node_list.addresses[node_index] == address:
         return
+    for host in (address.host, address.endpoint.removeprefix("https://").partition(":")[0]):
+        if not has_valid_labels(host):
+            raise InvalidInputError(f"host {host!r} has an empty or overlong DNS label")
     if node_index != len(node_list.addresses):
         raise ConflictError(f"node_id is {node_index}; the next ID is {len(node_list.addresses)}")
     if len(present_nodes) >= MAX_NODE_COUNT:

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from petrel.protocol.node_messages import MAX_NODE_COUNT
-from petrel.rpc.addresses import EVERY_ADDRESS, NodeAddress, format_url
+from petrel.rpc.addresses import EVERY_ADDRESS, NodeAddress, format_url, has_valid_labels
 from petrel.server.config import ConfigError
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -58,8 +58,10 @@ def plan_addresses(
 
 
 def _is_host(host: str) -> bool:
+    if re.fullmatch(_HOST, host):
+        return has_valid_labels(host)
     try:
-        return bool(re.fullmatch(_HOST, host)) or ipaddress.IPv6Address(host).scope_id is None
+        return ipaddress.IPv6Address(host).scope_id is None
     except ValueError:
         return False
 

@@ -19,6 +19,11 @@ def format_url(host: str, port: int) -> str:
     return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
 
 
+def has_valid_labels(host: str) -> bool:
+    """Whether each DNS label has 1 to 63 characters. Every IP address passes."""
+    return all(1 <= len(label) <= 63 for label in host.removesuffix(".").split("."))
+
+
 def resolve_bind_host(bind_host: str) -> str:
     """Return the IP address to listen on. Raises OSError."""
     if bind_host == EVERY_ADDRESS and not socket.has_dualstack_ipv6():

@@ -9,8 +9,9 @@ from contextlib import ExitStack
 
 import aiohappyeyeballs
 import msgspec
+import structlog
 
-from petrel.protocol.errors import UnavailableError
+from petrel.protocol.errors import ApiError, UnavailableError
 from petrel.rpc import handshake
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.channel import open_channel
@@ -21,6 +22,8 @@ from petrel.rpc.tasks import spawn_task
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 SUSPENSION_SECONDS = 10.0
+
+logger = structlog.get_logger()
 
 
 class PeerTimeoutError(UnavailableError):
@@ -76,9 +79,7 @@ class PeerClient:
         try:
             async with asyncio.timeout(method.timeout_seconds):
                 if node_index == self.node_index:
-                    handler = self.handlers.get_handler(method)
-                    reply, parts = await handler(request, memoryview(b"".join(payload)))
-                    return reply, memoryview(b"".join(parts))
+                    return await self._call_own_handler(method, request, payload)
                 connection = await self._get_connection(node_index, method.connection_kind)
                 return await send_request(connection, method, request, payload)
         except TimeoutError:
@@ -89,6 +90,22 @@ class PeerClient:
             raise PeerTimeoutError(
                 f"node {node_index} did not answer method {method.id} in {method.timeout_seconds} s"
             ) from None
+
+    async def _call_own_handler(
+        self, method: Method[Request, Reply], request: Request, payload: Payload
+    ) -> tuple[Reply, memoryview]:
+        """Raises only ApiError, as a remote call does, so that no defect ends the calling loop."""
+        try:
+            handler = self.handlers.get_handler(method)
+            reply, parts = await handler(request, memoryview(b"".join(payload)))
+        except ApiError:
+            raise
+        except Exception as error:
+            logger.exception("task failed", method=method.id)
+            raise UnavailableError(
+                f"method {method.id} failed on node {self.node_index}; see its log"
+            ) from error
+        return reply, memoryview(b"".join(parts))
 
     async def _get_connection(self, node_index: int, kind: ConnectionKind) -> Connection:
         """Raises UnavailableError."""
@@ -146,7 +163,10 @@ async def open_connection(
     loop = asyncio.get_running_loop()
     with ExitStack() as cleanup:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-            addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            try:
+                addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            except UnicodeError as error:
+                raise OSError(f"host {host!r} is not a valid DNS name") from error
             peer_socket = cleanup.enter_context(await aiohappyeyeballs.start_connection(addresses))
             channel = await open_channel(peer_socket, context, host, kind)
         cleanup.pop_all()

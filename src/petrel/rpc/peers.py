@@ -163,13 +163,17 @@ class Peers(PeerTransport):
 
     async def _monitor_node(self, node_index: int) -> None:
         while True:
-            with suppress(ApiError, OSError), ExitStack() as cleanup:
-                connections = await self.connect_node(node_index, cleanup)
-                for connection in connections:
-                    connection.report_loss = self._exchange_requests[node_index].set
-                await self._exchange_statuses(
-                    node_index, FailureDetector(self, node_index, *connections)
-                )
+            try:
+                with suppress(ApiError, OSError), ExitStack() as cleanup:
+                    connections = await self.connect_node(node_index, cleanup)
+                    for connection in connections:
+                        connection.report_loss = self._exchange_requests[node_index].set
+                    await self._exchange_statuses(
+                        node_index, FailureDetector(self, node_index, *connections)
+                    )
+            except Exception:
+                # Every node has the same node list, so an error that ended one would end all.
+                logger.exception("task failed", peer=node_index)
             if self.statuses.pop(node_index, None):
                 logger.warning("peer unreachable", peer=node_index)
                 self._notify_subscribers()
