@@ -11,6 +11,12 @@ from tests.admin.operator_support import wait_until
 from tests.metadata.member_cluster import copy_sparse_file
 
 
+def delete_stamps(node_path, data_path):
+    """Make a copy as undetectable for its node as a snapshot of the whole machine is."""
+    for path in (node_path / "data-stamp", data_path / "etcd" / "stamp"):
+        path.unlink(missing_ok=True)
+
+
 def copy_while_stopped(cluster, list_paths):
     """`list_paths` maps a node directory to the source and the destination."""
     for index in range(cluster.node_count):
@@ -19,6 +25,7 @@ def copy_while_stopped(cluster, list_paths):
         source, destination = list_paths(cluster.get_node_directory(index))
         shutil.rmtree(destination, ignore_errors=True)
         shutil.copytree(source, destination, copy_function=copy_sparse_file)
+        delete_stamps(cluster.get_node_directory(index), destination)
         cluster.start_node(index)
     cluster.wait_until_ready()
 

@@ -15,6 +15,7 @@ from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials, write_credentials
 from petrel.protocol.errors import PetrelError
+from tests.admin.disk_copies import delete_stamps
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
@@ -54,8 +55,11 @@ async def grow_cluster(run):
     async def get_problem():
         operation = await run.recorder.read_as_operator(0, "/v1/admin/nodes")
         report = json.loads(operation.response) if operation.is_successful else {}
-        is_complete = report.get("fault_tolerance") == len(original_nodes) // 2 + 1
-        return None if is_complete and not report["pending_steps"] else str(report)
+        # A stopped original node holds back only the promise of a higher fault tolerance.
+        expected_steps = ["4 of the required 5 have all."] if original_nodes[2:] else []
+        steps = [step.rpartition(": ")[2] for step in report.get("pending_steps", [])]
+        is_settled = report.get("fault_tolerance") == 1 and steps == expected_steps
+        return None if is_settled else str(report)
 
     await wait_until_resolved(get_problem)
     await run.require_publication(run.progress.open_round + 1)
@@ -67,6 +71,7 @@ async def start_branch(run, original_nodes, restart_count=1):
     kill_nodes([node for node in original_nodes if node.is_running])
     for node in original_nodes[:2]:
         node.disk.restore_backup()
+        delete_stamps(run.cluster_directory / f"node-{node.index}", node.disk.data_directory)
     for index in range(restart_count):
         kill_nodes(original_nodes if index else [])
         for node in original_nodes:
@@ -131,6 +136,33 @@ async def wait_until_rejoined(run, nodes):
 
     await wait_until_resolved(get_problem)
     await wait_until_ready(run.sender)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_copied_disks_start_no_branch(tmp_path, node_count):
+    """The clients send no endpoints version, so only the nodes can prevent the branch."""
+
+    async def run_steps(run):
+        async def get_problem():
+            operation = await run.recorder.read_as_operator(0, "/readyz")
+            assert not operation.is_successful, "the earlier cluster serves"
+            return None if "are copies" in operation.response else str(operation)
+
+        original_nodes, new_nodes = await grow_cluster(run)
+        run.recorder.endpoints_version = None
+        with isolate_nodes(original_nodes, new_nodes):
+            kill_nodes(original_nodes[:2])
+            for node in original_nodes[:2]:
+                node.disk.restore_backup()
+            for node in original_nodes:
+                node.start()
+            await wait_until_resolved(get_problem)
+            await asyncio.sleep(10)
+            await wait_until_resolved(get_problem)
+        await run.require_recovery()
+        await check_alert(run, [])
+
+    check_scenario(run_steps, tmp_path, node_count)
 
 
 def test_branch_reaches_no_current_member_through_the_etcd_ports(tmp_path):

@@ -105,6 +105,7 @@ class MemberCluster:
                 self.certificates,
                 self.get_etcd_path(index).parent,
                 self.get_token_path(index),
+                self.path / f"witness-{index}",
                 None,
                 lambda *arguments, source=index: self._call_peer(source, *arguments),
             )

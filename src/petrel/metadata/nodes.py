@@ -113,6 +113,18 @@ def select_confirmed_nodes(transaction: Transaction) -> set[int]:
     return membership.select_members(select_current_nodes(transaction, epochs))
 
 
+def count_required_confirmations(snapshot: Snapshot) -> int:
+    """Return how many members must confirm the pending change.
+
+    A higher fault tolerance needs all. Otherwise the members that missed the change, and a
+    tolerated number of old disks, could together be a whole earlier cluster.
+    """
+    membership = get_membership(snapshot)
+    if membership.fault_tolerance > get_fault_tolerance(snapshot):
+        return membership.node_count
+    return membership.copy_count
+
+
 def advance_membership(transaction: Transaction, now: datetime) -> None:
     """Take the step of a change that is due, if any."""
     node_list = transaction.get(NODE_LIST)
@@ -123,7 +135,8 @@ def advance_membership(transaction: Transaction, now: datetime) -> None:
         _update_empty_round(transaction, membership)
         return
     if transaction.get(records.MEMBERSHIP_CHANGE):
-        if len(select_confirmed_nodes(transaction)) < membership.copy_count:
+        required_count = count_required_confirmations(transaction.snapshot)
+        if len(select_confirmed_nodes(transaction)) < required_count:
             return
         transaction.delete(records.MEMBERSHIP_CHANGE, "")
         transaction.delete_all(records.BLOB_CONFIRMATIONS)

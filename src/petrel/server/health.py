@@ -13,6 +13,7 @@ from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import migrations, records
 from petrel.metadata.bootstrap import initialize_cluster
 from petrel.metadata.publication import get_latest_version
+from petrel.metadata.rollbacks import record_rollback
 from petrel.metadata.rounds import RoundRule, has_upload_activity, is_backlog_full, list_backlog
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError
@@ -160,6 +161,7 @@ async def join_cluster(
     data: DataDirectory,
     store: MetadataStore,
     rule: RoundRule,
+    supervisor: MemberSupervisor,
     now: datetime,
 ) -> None:
     """Create the cluster on the first start. Raises ConfigError if etcd holds another one."""
@@ -188,3 +190,5 @@ async def join_cluster(
         )
     if replace(stored, format_version=records.FORMAT_VERSION) != expected:
         raise ConfigError(f"etcd holds {stored}, but this node is configured for {expected}")
+    if recovery_id := supervisor.find_last_rollback():
+        await store.run_transaction(record_rollback, recovery_id, now)

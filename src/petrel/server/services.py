@@ -8,6 +8,7 @@ from petrel.etcd.client import EtcdClient
 from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
+from petrel.etcd.supervisor.disk_stamp import WITNESS_FILE
 from petrel.metadata import records
 from petrel.placement.membership import Membership
 from petrel.rpc.node_list import NodeRegistry
@@ -78,6 +79,7 @@ def create_connections(
         certificates,
         data_path,
         directory.path / BOOTSTRAP_TOKEN_FILE,
+        directory.path / WITNESS_FILE,
         config.etcd_binary,
         peers.call,
     )
@@ -186,7 +188,12 @@ class Services:
             self.get_membership,
             self.gateway.count_waiting_uploads,
             lambda: join_cluster(
-                directory, data, store, planner.rule, self.schedule_monitor.get_time()
+                directory,
+                data,
+                store,
+                planner.rule,
+                self.supervisor,
+                self.schedule_monitor.get_time(),
             ),
         )
         self.node_reporter = NodeReporter(directory, peers, self.health, data_path)

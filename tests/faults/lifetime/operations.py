@@ -10,6 +10,7 @@ from pathlib import Path
 from petrel.client.errors import HistoryForkError
 from petrel.protocol.node_messages import EndpointList
 from petrel.server.config import read_secrets
+from tests.admin.disk_copies import delete_stamps
 from tests.admin.operator_support import run_command, run_json_command, wait_until
 from tests.admin.small_network import NAMES, SITE_INDICES, start_small_network
 from tests.admin.test_proxy_set_update import OLD_IDS, write_table
@@ -166,6 +167,7 @@ class Operations:
             destination = self.cluster.get_data_directory(index)
             shutil.rmtree(destination, ignore_errors=True)
             shutil.copytree(copy.path / str(index), destination, copy_function=copy_sparse_file)
+            delete_stamps(self.cluster.get_node_directory(index), destination)
         self._start_nodes()
         wait_until(lambda: self.operator.get_status().fork)
         # The first answer that proves the commit of the evidence may be a site's.

@@ -8,6 +8,7 @@ from pathlib import Path
 import structlog
 
 from petrel.etcd.supervisor import branches, timelines, wal
+from petrel.etcd.supervisor.disk_stamp import DiskStamp
 from petrel.etcd.supervisor.etcd_process import COPYING_MEMBER_ARGUMENTS, EtcdOptions, EtcdProcess
 from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
 from petrel.etcd.supervisor.messages import ConfirmRecovery, RecoveryReport, StartMember
@@ -21,9 +22,15 @@ class LocalMember:
     """Methods that touch the disk raise OSError when it is full or failing."""
 
     def __init__(
-        self, options: EtcdOptions, directory: MemberDirectory, binary: Path, lock_descriptor: int
+        self,
+        options: EtcdOptions,
+        directory: MemberDirectory,
+        stamp: DiskStamp,
+        binary: Path,
+        lock_descriptor: int,
     ) -> None:
         self.directory = directory
+        self.stamp = stamp
         self.process: EtcdProcess | None = None
         self.gate = StartGate()
         # Why the data is unusable. It is deleted only after the other members commit a barrier.
@@ -58,6 +65,11 @@ class LocalMember:
     def has_usable_log(self) -> bool:
         is_intact = self.corruption_reason is None and not self.is_excluded
         return is_intact and self.directory.has_voter_log()
+
+    def has_outdated_log(self) -> bool:
+        """Return whether the log is known to be from a copy of the data directory."""
+        is_committed = self.has_usable_log() and not self.directory.can_bootstrap()
+        return self.stamp.is_outdated and is_committed
 
     def get_timeline(self) -> tuple[int, str]:
         """Return the number and the recovery ID of the newest known timeline."""
@@ -126,6 +138,7 @@ class LocalMember:
         """Record that `process` has applied a commit as the member `member_id`."""
         async with self._lock:
             if process is self.process and not process.has_exited:
+                await asyncio.to_thread(self.stamp.mark_current)
                 await asyncio.to_thread(self.directory.record_first_commit, member_id)
 
     async def join_recovery(self, recovery_id: str) -> RecoveryReport:
@@ -142,6 +155,7 @@ class LocalMember:
                 self.history,
                 tail.commit_index if tail else 0,
                 tail.cluster_id if tail else 0,
+                self.has_outdated_log(),
             )
 
     async def confirm_recovery(self, request: ConfirmRecovery) -> bool:

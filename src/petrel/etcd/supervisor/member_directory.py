@@ -9,6 +9,7 @@ etcd/diverged      present only if member/ holds commits that the cluster lacks;
 etcd/branch        present only if member/ holds a branch, which the node's next start moves away
 etcd/blank         present from that move, or a start without a log, until the next commit
 etcd/probe         synced at intervals, to time the disk
+etcd/stamp         counts up while the member runs, to show that the directory is an earlier copy
 etcd/member/       etcd's own files
 """
 
@@ -50,13 +51,9 @@ class VoterMarker(msgspec.Struct, frozen=True):
 
 
 class StoredHistory(msgspec.Struct, frozen=True):
-    history: History
+    history: msgspec.Raw
     checksum: int
     format_version: Literal[1] = 1
-
-
-def _compute_checksum(history: History) -> int:
-    return zlib.crc32(msgspec.json.encode(history))
 
 
 class MemberDirectory:
@@ -91,11 +88,13 @@ class MemberDirectory:
     def read_history(self) -> History:
         """Return an empty history if the file is missing or damaged."""
         stored = _read_json(self._history_path, StoredHistory)
-        is_intact = stored is not None and stored.checksum == _compute_checksum(stored.history)
-        return stored.history if stored and is_intact else {}
+        if stored is None or stored.checksum != zlib.crc32(stored.history):
+            return {}
+        return msgspec.json.decode(stored.history, type=History)
 
     def write_history(self, history: History) -> None:
-        stored = StoredHistory(history, _compute_checksum(history))
+        content = msgspec.json.encode(history)
+        stored = StoredHistory(msgspec.Raw(content), zlib.crc32(content))
         self._write_file(self._history_path, msgspec.json.encode(stored))
 
     def read_divergence(self) -> str | None:

@@ -31,6 +31,7 @@ class SupervisorStatus(msgspec.Struct):
     lost_nodes: set[int]
     sync_seconds: float
     timeline: tuple[int, str]
+    is_outdated: bool
 
 
 class RecoveryReport(msgspec.Struct):
@@ -39,6 +40,7 @@ class RecoveryReport(msgspec.Struct):
     history: History
     commit_index: int
     cluster_id: int
+    is_outdated: bool
 
 
 class ConfirmRecovery(msgspec.Struct):

@@ -12,6 +12,7 @@ from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.branches import is_branch
 from petrel.etcd.supervisor.damage import is_damage_report
+from petrel.etcd.supervisor.disk_stamp import STAMP_INTERVAL_SECONDS
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_process import EtcdProcess
 from petrel.etcd.supervisor.hangs import wait_for_hang
@@ -104,6 +105,7 @@ class MemberMonitor:
             self._verify_data,
             self._detect_stall,
             self._detect_hang,
+            self._advance_stamp,
             self._guard_timeline,
             self._guard_node_list,
             self._reset_stalled_streams,
@@ -179,6 +181,12 @@ class MemberMonitor:
                 await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             else:
                 await asyncio.sleep(LEADERLESS_PROBE_INTERVAL_SECONDS)
+
+    async def _advance_stamp(self) -> None:
+        while True:
+            await asyncio.sleep(STAMP_INTERVAL_SECONDS)
+            if self.has_committed:
+                await asyncio.to_thread(self._member.stamp.mark_current)
 
     async def _guard_timeline(self) -> None:
         """The next start compares the member's log with the cluster's history."""

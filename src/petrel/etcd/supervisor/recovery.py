@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable, Set
+from collections.abc import Callable
 from contextlib import suppress
 
 import structlog
@@ -26,6 +26,7 @@ from petrel.etcd.supervisor.start_rules import (
     RecoveryPlan,
     get_quorum_size,
     list_unreachable_nodes,
+    may_have_lost_commits,
     plan_recovery,
     rank_logs,
 )
@@ -54,9 +55,10 @@ def collect_lost_nodes(statuses: dict[int, SupervisorStatus]) -> set[int]:
 
 
 def get_blocking_reason(
-    voters: Set[int], statuses: dict[int, SupervisorStatus], lost_nodes: set[int]
+    node_list: NodeList, statuses: dict[int, SupervisorStatus], lost_nodes: set[int]
 ) -> MemberStatus | None:
     """Return why a recovery would fail, so that no member is stopped for it."""
+    voters = node_list.voters
     unreachable_nodes = list_unreachable_nodes(voters, statuses.keys(), lost_nodes)
     if all(status.can_bootstrap for status in statuses.values()):
         if missing_nodes := list_unreachable_nodes(voters, statuses.keys(), set()):
@@ -68,6 +70,10 @@ def get_blocking_reason(
     vote_count = log_count + len(lost_nodes.intersection(empty_nodes)) if log_count else 0
     quorum_size = get_quorum_size(len(voters))
     if vote_count >= quorum_size and not unreachable_nodes:
+        current_nodes = {i for i, s in statuses.items() if s.has_log and not s.is_outdated}
+        undeclared_nodes = {i for i, s in statuses.items() if s.is_outdated} - lost_nodes
+        if undeclared_nodes and may_have_lost_commits(node_list, current_nodes):
+            return _describe_outdated_nodes(undeclared_nodes)
         return None
     if vote_count >= quorum_size:
         return MemberStatus(MemberState.WAITING_FOR_NEWEST_DATA, str(unreachable_nodes))
@@ -85,6 +91,10 @@ def get_blocking_reason(
         MemberState.WAITING_FOR_QUORUM,
         f"{log_count} of the required {quorum_size} nodes have etcd data; {details}",
     )
+
+
+def _describe_outdated_nodes(node_indices: set[int]) -> MemberStatus:
+    return MemberStatus(MemberState.WAITING_FOR_CURRENT_DATA, str(sorted(node_indices)))
 
 
 def share_commit_index(
@@ -114,7 +124,7 @@ class RecoveryCoordinator:
         self._peers = peers
         self._get_admin = get_admin
         self._possible_since: float | None = None
-        self._lacks_changed_log = False
+        self._refusal: MemberStatus | None = None
 
     def reset_timer(self) -> None:
         self._possible_since = None
@@ -125,7 +135,7 @@ class RecoveryCoordinator:
         """`statuses` are of the voters of `node_list`, include this node and show no leader."""
         voters = node_list.voters
         lost_nodes = collect_lost_nodes(statuses)
-        if blocking_reason := get_blocking_reason(voters, statuses, lost_nodes):
+        if blocking_reason := get_blocking_reason(node_list, statuses, lost_nodes):
             self.reset_timer()
             return blocking_reason
         now = time.monotonic()
@@ -147,9 +157,7 @@ class RecoveryCoordinator:
         if is_first and now > self._member.last_report_time + RETRY_DELAY_SECONDS * backoff_factor:
             lost_nodes -= {index for index, status in statuses.items() if status.is_diverged}
             await self._recover(node_list, list(statuses), lost_nodes)
-        if self._lacks_changed_log:
-            return MemberStatus(MemberState.WAITING_FOR_CHANGED_LOG, str(sorted(voters)))
-        return MemberStatus(MemberState.COMPARING_LOGS)
+        return self._refusal or MemberStatus(MemberState.COMPARING_LOGS)
 
     async def _recover(
         self, node_list: NodeList, node_indices: list[int], lost_nodes: set[int]
@@ -164,9 +172,17 @@ class RecoveryCoordinator:
             {index: report.history for index, report in reports.items()},
             node_list,
         )
-        self._lacks_changed_log = logs is None
         if logs is None:
+            self._refusal = MemberStatus(MemberState.WAITING_FOR_CHANGED_LOG, str(sorted(voters)))
             return
+        usable_nodes = {i for i, report in reports.items() if report.log not in (None, BLANK_LOG)}
+        outdated_nodes = {index for index, report in reports.items() if report.is_outdated}
+        current_nodes = usable_nodes - outdated_nodes
+        is_rollback = bool(outdated_nodes) and may_have_lost_commits(node_list, current_nodes)
+        if is_rollback and (undeclared_nodes := outdated_nodes - lost_nodes):
+            self._refusal = _describe_outdated_nodes(undeclared_nodes)
+            return
+        self._refusal = None
         if any(logs.values()):
             logs |= {i: BLANK_LOG for i in lost_nodes & logs.keys() if logs[i] is None}
         ranking = [index for index in rank_logs(logs) if logs[index] != BLANK_LOG]
@@ -183,7 +199,9 @@ class RecoveryCoordinator:
             return
         if number := get_timeline_number(plan.term):
             unreachable_nodes = tuple(list_unreachable_nodes(voters, reports.keys(), set()))
-            timeline = Timeline(recovery_id, base.last_term, base.last_index, unreachable_nodes)
+            timeline = Timeline(
+                recovery_id, base.last_term, base.last_index, unreachable_nodes, is_rollback
+            )
             history = history | {number: timeline}
         confirmations = await peers.collect_replies(
             reports, messages.CONFIRM_RECOVERY, confirmation

@@ -49,7 +49,7 @@ class MemberStarter:
         # A barrier counts only if the member was stopped, at this generation, before it began.
         generation, node_list = member.gate.generation, self._peers.registry.node_list
         statuses, peer_index = await self._select_peer(lambda status: status.has_leader)
-        member.lost_nodes -= {index for index, status in statuses.items() if status.has_log}
+        member.lost_nodes -= {i for i, s in statuses.items() if s.has_log and not s.is_outdated}
         if not member.gate.is_barrier_valid(generation) or member.is_running:
             return
         if peer_index is not None:

@@ -23,6 +23,11 @@ class MemberState(Enum):
         "No node has data from after the last change of the nodes {}; see 'Disks from before a "
         "change of the nodes' in docs/recovery.md"
     )
+    WAITING_FOR_CURRENT_DATA = (
+        "The data directories of nodes {} are copies, and may lack commits: start the newer nodes, "
+        "return to the newer directories or, if there are none, run `petrel node declare-lost` for "
+        "these nodes. See 'Copies of data directories' in docs/recovery.md"
+    )
     COMPARING_LOGS = "The nodes are comparing their etcd logs"
     JOINING = "The node is joining the etcd cluster as a new member"
     COPYING_LOG = "The etcd member is copying the log of the other members"

@@ -12,6 +12,7 @@ import structlog
 
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, DiskStamp
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
 from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
@@ -55,6 +56,7 @@ class MemberSupervisor:
         certificates: PeerCertificates,
         data_directory: Path,
         bootstrap_token_path: Path,
+        witness_path: Path,
         etcd_binary: str | None,
         call_peer: messages.PeerCall,
     ) -> None:
@@ -79,6 +81,7 @@ class MemberSupervisor:
         self.handlers[messages.CALL_ETCD] = self._call_etcd
         self._options = EtcdOptions(cluster_id, node_index, registry, bind_host, certificates)
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
+        self._witness_path = witness_path
         self._etcd_binary = etcd_binary
         self._peers = messages.SupervisorPeers(node_index, registry, call_node)
         self._changer = VoterChanger(self._peers, self._get_admin, lambda: self.is_serving)
@@ -120,6 +123,12 @@ class MemberSupervisor:
     def is_removed(self) -> bool:
         return self._peers.registry.node_list.states[self._peers.node_index] == "removed"
 
+    def find_last_rollback(self) -> str | None:
+        """Return the ID of the last recovery that continued from copies of the data directories."""
+        history = self._member.history if self._member else {}
+        numbers = [number for number, timeline in history.items() if timeline.is_rollback]
+        return history[max(numbers)].recovery_id if numbers else None
+
     def describe_outage(self) -> str:
         """Say why the member does not serve, without details for operators."""
         if self.is_removed:
@@ -148,21 +157,22 @@ class MemberSupervisor:
     def declare_lost(self, node_indices: list[int]) -> None:
         """Let the pending recovery go ahead without these nodes. Raises ApiError.
 
-        The declaration ends with the outage, and has no effect on a node that answers with a log.
-        It can be repeated, also after the recovery that it has allowed.
+        The declaration ends with the outage, and has no effect on a node that answers with a log,
+        unless that is from a copy. It can be repeated, also after the recovery that it has allowed.
         """
-        has_log = self._member is None or self._member.has_usable_log()
-        candidates = self._peers.other_indices if has_log else sorted(self._peers.voters)
-        if not node_indices or not set(node_indices) <= set(candidates):
+        # A declaration that was not enough at first takes effect once further nodes answer.
+        if self.has_leader and node_indices and self._last_declaration.issuperset(node_indices):
+            return
+        member = self._member
+        is_intact = member is None or (member.has_usable_log() and not member.has_outdated_log())
+        candidates = self._peers.other_indices if is_intact else sorted(self._peers.voters)
+        if not node_indices or not set(node_indices) <= {*candidates, *self._last_declaration}:
             raise InvalidInputError(
                 f"node_indices is {node_indices}; expected some of {candidates}"
             )
         if self._member is None:
             raise UnavailableError(self._status.format_message())
         if self.has_leader:
-            # A declaration that was not enough at first takes effect once further nodes answer.
-            if self._last_declaration.issuperset(node_indices):
-                return
             raise ConflictError("etcd has a quorum, so no recovery is waiting")
         logger.warning("nodes declared lost", node_indices=node_indices)
         self._member.lost_nodes |= set(node_indices)
@@ -170,10 +180,11 @@ class MemberSupervisor:
 
     async def require_possible_recovery(self) -> None:
         """Raise ConflictError if too few nodes have data or are declared lost for a quorum."""
-        voters = self._peers.voters
-        statuses = await self._peers.collect_replies(voters, messages.GET_STATUS, Empty())
-        reason = get_blocking_reason(voters, statuses, collect_lost_nodes(statuses))
-        if reason and reason.state is MemberState.WAITING_FOR_QUORUM:
+        node_list = self._peers.registry.node_list
+        statuses = await self._peers.collect_replies(node_list.voters, messages.GET_STATUS, Empty())
+        reason = get_blocking_reason(node_list, statuses, collect_lost_nodes(statuses))
+        blocked_states = MemberState.WAITING_FOR_QUORUM, MemberState.WAITING_FOR_CURRENT_DATA
+        if reason and reason.state in blocked_states:
             raise ConflictError(
                 f"the declaration is recorded, but not enough. {reason.format_message()}"
             )
@@ -187,7 +198,8 @@ class MemberSupervisor:
         binary = await asyncio.to_thread(find_etcd_binary, self._etcd_binary)
         self._status = MemberStatus(MemberState.WAITING_FOR_LOCK)
         async with self._directory.acquire_lock() as lock_descriptor:
-            member = LocalMember(self._options, self._directory, binary, lock_descriptor)
+            stamp = DiskStamp(self._directory.path / STAMP_FILE, self._witness_path)
+            member = LocalMember(self._options, self._directory, stamp, binary, lock_descriptor)
             address = self._peers.registry.node_list.addresses[self._peers.node_index]
             self._client = EtcdClient(address.etcd_client_url, self._ssl_context)
             self._member = member
@@ -301,6 +313,7 @@ class MemberSupervisor:
             lost_nodes=set(member.lost_nodes),
             sync_seconds=self._slow_disk.get_sync_seconds(),
             timeline=member.get_timeline(),
+            is_outdated=member.has_outdated_log(),
         )
 
     def _get_live_monitor(self) -> MemberMonitor | None:

@@ -13,12 +13,16 @@ TERMS_PER_TIMELINE = 10**13
 
 
 class Timeline(NamedTuple):
-    """It continues the log that ends at (`base_term`, `base_index`), without `lost_nodes`."""
+    """It continues the log that ends at (`base_term`, `base_index`), without `lost_nodes`.
+
+    With `is_rollback`, an operator let it continue from copies of the data directories.
+    """
 
     recovery_id: str
     base_term: int
     base_index: int
     lost_nodes: tuple[int, ...]
+    is_rollback: bool = False
 
 
 class LogEnd(NamedTuple):

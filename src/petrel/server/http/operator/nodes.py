@@ -88,10 +88,11 @@ def list_pending_steps(snapshot: Snapshot) -> list[str]:
             f"{list(round_.membership.node_ids)} until it is published."
         )
     elif snapshot.get(records.MEMBERSHIP_CHANGE):
+        required_count = nodes.count_required_confirmations(snapshot)
         confirmed_count = len(nodes.select_confirmed_nodes(Transaction(snapshot)))
         steps.append(
             f"The nodes {list(membership.node_ids)} are copying the teachers and archives: "
-            f"{confirmed_count} of the required {membership.copy_count} have all."
+            f"{confirmed_count} of the required {required_count} have all."
         )
     elif set(membership.node_ids) != node_list.select_nodes("active"):
         steps.append("The coordinator is adding the new voters to the next round.")

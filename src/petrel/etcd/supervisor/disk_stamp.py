@@ -1,0 +1,88 @@
+"""Recognizing a data directory that is an earlier copy, before its node recovers from it.
+
+A running node counts up in two files: first the *stamp* in the data directory, then the *witness*
+in the node directory. Each also has the generation of its own inode, which no copy of the file
+keeps. So a copy of the files shows by the generation, and a snapshot of the data volume by the
+witness. A snapshot of the whole machine shows by neither.
+"""
+
+import fcntl
+import os
+import struct
+import threading
+import zlib
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from petrel.etcd.supervisor.resource_errors import is_resource_error
+from petrel.files.directories import sync_directory
+
+STAMP_FILE = "stamp"
+WITNESS_FILE = "data-stamp"
+STAMP_INTERVAL_SECONDS = 2.0
+FS_IOC_GETVERSION = 0x80087601
+STAMP_FIELDS = struct.Struct("<QQ")
+
+
+class Stamp(NamedTuple):
+    counter: int = 0
+    is_copy: bool = False
+
+
+class DiskStamp:
+    """`is_outdated` holds until the member has applied a new commit of the cluster."""
+
+    def __init__(self, path: Path, witness_path: Path) -> None:
+        stamp, witness = _read_stamp(path), _read_stamp(witness_path)
+        self.is_outdated = stamp.is_copy or stamp.counter < witness.counter
+        self._counter = max(stamp.counter, witness.counter)
+        self._paths = path, witness_path
+        self._lock = threading.Lock()
+
+    def mark_current(self) -> None:
+        """A full disk or a read-only node directory leaves the witness behind, which is safe."""
+        self.is_outdated = False
+        with self._lock, suppress(OSError):
+            self._counter += 1
+            for path in self._paths:
+                _write_stamp(path, self._counter)
+
+
+def _encode_stamp(counter: int, generation: int) -> bytes:
+    fields = STAMP_FIELDS.pack(counter, generation)
+    return fields + zlib.crc32(fields).to_bytes(4, "little")
+
+
+def _read_stamp(path: Path) -> Stamp:
+    """A missing or damaged file has the counter 0."""
+    try:
+        with path.open("rb") as file:
+            counter, generation = STAMP_FIELDS.unpack_from(content := file.read())
+            if content.startswith(_encode_stamp(counter, generation)):
+                return Stamp(counter, generation != _read_inode_generation(file.fileno()))
+    except (OSError, struct.error) as error:
+        if is_resource_error(error):
+            raise
+    return Stamp()
+
+
+def _write_stamp(path: Path, counter: int) -> None:
+    """Overwrite one sector, which keeps the inode and needs no free space."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    try:
+        is_new = os.fstat(descriptor).st_size == 0
+        os.write(descriptor, _encode_stamp(counter, _read_inode_generation(descriptor)))
+        os.fdatasync(descriptor)
+    finally:
+        os.close(descriptor)
+    if is_new:
+        sync_directory(path.parent)
+
+
+def _read_inode_generation(descriptor: int) -> int:
+    """Return 0 on a file system that reports none."""
+    try:
+        return int.from_bytes(fcntl.ioctl(descriptor, FS_IOC_GETVERSION, bytes(8)), "little")
+    except OSError:
+        return 0

@@ -1,0 +1,111 @@
+"""Nodes recognize data directories that were put back from copies, without any witness outside."""
+
+import shutil
+import ssl
+
+import pytest
+import urllib3
+
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.disk_copies import declare_lost
+from tests.admin.operator_support import run_command, wait_until
+from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network
+from tests.metadata.member_cluster import copy_sparse_file
+
+
+def restart_nodes(cluster, change_directory):
+    for index in range(cluster.node_count):
+        cluster.kill_node(index)
+    for index in range(cluster.node_count):
+        change_directory(cluster.get_node_directory(index))
+        cluster.start_node(index)
+
+
+def copy_directory(source, destination):
+    shutil.copytree(source, destination, copy_function=copy_sparse_file)
+
+
+def save_copy(path):
+    copy_directory(path, path.parent.with_name(path.name))
+
+
+def restore_node_directory(path):
+    """The witness goes back too, so only the inodes differ."""
+    shutil.rmtree(path)
+    copy_directory(path.parent.with_name(path.name), path)
+
+
+def restore_volume_snapshot(path):
+    """The stamp keeps its inode, so only the witness differs."""
+    stamp_path, original_path = path / "data/etcd/stamp", path / "newer/etcd/stamp"
+    (path / "data").rename(path / "newer")
+    copy_directory(path.parent.with_name(path.name) / "data", path / "data")
+    if stamp_path.exists():
+        original_path.write_bytes(stamp_path.read_bytes())
+        original_path.replace(stamp_path)
+
+
+def wait_until_copies_are_refused(cluster):
+    context = ssl.create_default_context(cadata=cluster.admin_credentials.ca_certificate)
+
+    def is_refusing(address):
+        try:
+            response = pool.request("GET", f"{address.endpoint}/readyz")
+        except urllib3.exceptions.HTTPError:
+            return False
+        assert response.status != 200, "the node serves its earlier history"
+        return b"are copies" in response.data
+
+    with urllib3.PoolManager(ssl_context=context, retries=False, timeout=5) as pool:
+        wait_until(lambda: all(map(is_refusing, cluster.addresses)))
+
+
+@pytest.fixture(params=[1, 3])
+def network(tmp_path, request):
+    """The copies have version 1, and the cluster has version 2."""
+    shape = IMAGE_COUNT, FINDING_COUNT
+    with LocalCluster(tmp_path / "cluster", request.param, *shape, SETTINGS) as cluster:
+        network = Network(cluster, tmp_path)
+        network.publish_round()
+        restart_nodes(cluster, save_copy)
+        cluster.wait_until_ready()
+        assert network.publish_round().version == 2
+        shutil.rmtree(tmp_path / "voters")
+        yield network
+
+
+@pytest.mark.parametrize("restore", [restore_node_directory, restore_volume_snapshot])
+def test_rollback_needs_a_declaration_and_reuses_no_version(network, restore):
+    cluster = network.cluster
+    restart_nodes(cluster, restore)
+    wait_until_copies_are_refused(cluster)
+    restart_nodes(cluster, lambda _: None)
+    wait_until_copies_are_refused(cluster)
+
+    declare_lost(cluster, 0, range(cluster.node_count))
+    cluster.wait_until_ready()
+    assert cluster.operator.get_status().fork is not None
+    declare_lost(cluster, 0, range(cluster.node_count))
+    run_command(cluster.admin_credentials_path, "teacher", "acknowledge-fork", "--yes")
+    run_command(cluster.admin_credentials_path, "round", "resume")
+    assert network.publish_round().version > 1000
+
+    restart_nodes(cluster, lambda _: None)
+    cluster.wait_until_ready()
+    assert cluster.operator.get_status().fork is None
+
+
+def test_return_to_the_newer_directories_needs_no_command(network):
+    def put_copy_back(path):
+        (path / "data").rename(path / "newer")
+        (path.parent.with_name(path.name) / "data").rename(path / "data")
+
+    def put_original_back(path):
+        shutil.rmtree(path / "data")
+        (path / "newer").rename(path / "data")
+
+    restart_nodes(network.cluster, put_copy_back)
+    wait_until_copies_are_refused(network.cluster)
+    restart_nodes(network.cluster, put_original_back)
+    network.cluster.wait_until_ready()
+    assert network.publish_round().version == 3
