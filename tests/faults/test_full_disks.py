@@ -1,5 +1,6 @@
-"""`petrel status` on real nodes whose disks are all full."""
+"""Real nodes whose disks are full."""
 
+import asyncio
 import os
 import subprocess
 import sys
@@ -8,8 +9,10 @@ from contextlib import ExitStack
 import pytest
 
 from tests.admin.operator_support import wait_until
+from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.deployment import initialize_cluster
-from tests.faults.local_run import BASE_PORT
+from tests.faults.local_run import BASE_PORT, run_scenario
+from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
 from tests.faults.testbed.isolation import mount_runtime_directory
 from tests.faults.testbed.network import create_network, get_host
 from tests.faults.testbed.node import Node, compile_clock_library, kill_nodes
@@ -52,3 +55,19 @@ def test_status_fails_and_names_the_disks(tmp_path):
             node.start()
         wait_until(lambda: "disk is full" in run_status())
     assert run_status("--wait=300") == ""
+
+
+@pytest.mark.isolated
+def test_restart_of_all_nodes_recovers_without_the_full_one(tmp_path):
+    async def run_steps(run):
+        await complete_round(run, 1)
+        with run.nodes[0].disk.allocate_free_space():
+            await asyncio.sleep(10)  # The logs of an idle cluster are equal.
+            kill_nodes(run.nodes)
+            for node in run.nodes:
+                node.start()
+            await wait_until_ready(run.sender, [1, 2])
+        await complete_round(run, 2)
+
+    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    assert not report.violations, str(report)

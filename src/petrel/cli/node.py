@@ -41,7 +41,8 @@ def declare_lost(node_directory: Path, node_indices: tuple[int, ...]) -> None:
     """Let a recovery go ahead without silent nodes that are gone for good.
 
     NODE_DIRECTORY is that of a running node. The lost nodes, and those whose disk was erased or
-    restored from an older copy, must together be a minority; see docs/recovery.md.
+    restored from an older copy, must together be a minority; see docs/recovery.md. The command
+    also lets a recovery go ahead from data directories that are copies, which records a fork.
     """
     from petrel.rpc.client import call_once
     from petrel.server.methods import DECLARE_LOST

@@ -45,6 +45,8 @@ class LocalMember:
         self.is_copying = False
         self.history = directory.read_history()
         self.last_report_time = float("-inf")
+        # The successive recoveries that named this member, and after which it did not keep running.
+        self.failed_start_count = 0
         self.recovery_count = 0
         self.lost_nodes: set[int] = set()
         self._options = options
@@ -81,7 +83,7 @@ class LocalMember:
         self.corruption_reason = cause
 
     def end_outage(self) -> None:
-        self.recovery_count = 0
+        self.recovery_count = self.failed_start_count = 0
         self.lost_nodes.clear()
 
     async def close(self) -> None:
@@ -138,11 +140,14 @@ class LocalMember:
         """Record that `process` has applied a commit as the member `member_id`."""
         async with self._lock:
             if process is self.process and not process.has_exited:
+                self.failed_start_count = 0
                 await asyncio.to_thread(self.stamp.mark_current)
                 await asyncio.to_thread(self.directory.record_first_commit, member_id)
 
     async def join_recovery(self, recovery_id: str) -> RecoveryReport:
         async with self._lock:
+            if self.is_running:
+                self.failed_start_count = 0
             if self.process is not None:
                 await self.process.kill()
             self.gate = self.gate.join_recovery(recovery_id)
@@ -156,6 +161,7 @@ class LocalMember:
                 tail.commit_index if tail else 0,
                 tail.cluster_id if tail else 0,
                 self.has_outdated_log(),
+                self.failed_start_count,
             )
 
     async def confirm_recovery(self, request: ConfirmRecovery) -> bool:
@@ -183,6 +189,7 @@ class LocalMember:
             expected_log = None if is_blank else request.log
             if (tail.state if tail else None) != expected_log or self.is_excluded:
                 return False
+            self.failed_start_count += 1
             await self._store_history(request.history)
             if tail is not None:
                 tail = replace(tail, commit_index=max(tail.commit_index, request.commit_index))

@@ -32,6 +32,7 @@ class SupervisorStatus(msgspec.Struct):
     sync_seconds: float
     timeline: tuple[int, str]
     is_outdated: bool
+    failed_start_count: int
 
 
 class RecoveryReport(msgspec.Struct):
@@ -41,6 +42,7 @@ class RecoveryReport(msgspec.Struct):
     commit_index: int
     cluster_id: int
     is_outdated: bool
+    failed_start_count: int
 
 
 class ConfirmRecovery(msgspec.Struct):

@@ -190,7 +190,12 @@ class RecoveryCoordinator:
         history = select_history((reports[i].history for i in ranking), base.last_term) or {}
         confirmation = ConfirmRecovery(recovery_id, history, base.last_term, node_list.version)
         is_first_start = {i for i in reports if reports[i].can_bootstrap} == voters
-        plan = plan_recovery(voters, logs, lost_nodes, pending_node) if ranking else None
+        failure_counts = {index: report.failed_start_count for index, report in reports.items()}
+        plan = (
+            plan_recovery(voters, logs, lost_nodes, pending_node, failure_counts)
+            if ranking
+            else None
+        )
         cluster_id = draw_cluster_id(reports[ranking[0]].cluster_id, recovery_id) if plan else None
         if plan is None and is_first_start:
             term = max(log.current_term if log else 0 for log in logs.values()) + 1
@@ -221,7 +226,7 @@ class RecoveryCoordinator:
         blank_requests = {i: r for i, r in requests.items() if r.log == BLANK_LOG}
         await self._start_members({i: r for i, r in requests.items() if i not in blank_requests})
         if blank_requests:
-            voter_ids = await self._read_voter_ids(ranking[0])
+            voter_ids = await self._read_voter_ids(next(i for i in ranking if i in requests))
             for index, request in blank_requests.items():
                 request.member_id = voter_ids.get(node_list.addresses[index].etcd_peer_url)
             await self._start_members({i: r for i, r in blank_requests.items() if r.member_id})

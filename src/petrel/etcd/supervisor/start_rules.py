@@ -107,11 +107,24 @@ def rank_logs(logs: Mapping[int, LogState | None]) -> list[int]:
     return sorted(present_logs, key=present_logs.__getitem__, reverse=True)
 
 
+def demote_failing_nodes(
+    logs: Mapping[int, LogState], failure_counts: Mapping[int, int], kept_count: int
+) -> list[int]:
+    """Order the nodes by their failed starts, except that the `kept_count` highest logs stay first.
+
+    `logs` is ordered from the highest to the lowest. Equal logs can stand in for each other.
+    """
+    ranking = sorted(logs, key=lambda index: failure_counts.get(index, 0))
+    kept_nodes = sorted(ranking, key=lambda index: logs[index][:2], reverse=True)[:kept_count]
+    return kept_nodes + [index for index in ranking if index not in kept_nodes]
+
+
 def plan_recovery(
     voters: Set[int],
     logs: Mapping[int, LogState | None],
     lost_nodes: Set[int],
     pending_node: int | None = None,
+    failure_counts: Mapping[int, int] | None = None,
 ) -> RecoveryPlan | None:
     """Choose the members to start, or return None to wait. `logs` has one entry per reporter.
 
@@ -122,12 +135,20 @@ def plan_recovery(
     `pending_node` is one of `voters`, but may be none in etcd. A bare quorum of the others starts,
     and it adds the one vote by which its quorum may be larger. If it has no log, it is one of the
     f faulty disks, so the two highest logs are complete and any node may add that vote.
+
+    So any node can replace one with `failure_counts`, unless that has the only highest log. The two
+    highest are needed if etcd may have one voter less and a smaller quorum.
     """
     ranking, quorum_size = rank_logs(logs), get_quorum_size(len(voters))
-    if pending_node in ranking:
-        ranking.remove(pending_node)
-        if len(ranking) >= (position := get_quorum_size(len(voters) - 1)):
-            ranking.insert(position, pending_node)
+    has_pending_log = pending_node in ranking
+    ranking = demote_failing_nodes(
+        {index: log for index in ranking if index != pending_node and (log := logs[index])},
+        failure_counts or {},
+        kept_count=1 if pending_node is None and len(voters) % 2 else 2,
+    )
+    position = get_quorum_size(len(voters) - 1)
+    if pending_node is not None and has_pending_log and len(ranking) >= position:
+        ranking.insert(position, pending_node)
     if list_unreachable_nodes(voters, logs.keys(), lost_nodes) or len(ranking) < quorum_size:
         return None
     highest_term = max(log.current_term for log in logs.values() if log)

@@ -183,6 +183,14 @@ class MemberSupervisor:
         node_list = self._peers.registry.node_list
         statuses = await self._peers.collect_replies(node_list.voters, messages.GET_STATUS, Empty())
         reason = get_blocking_reason(node_list, statuses, collect_lost_nodes(statuses))
+        if reason and reason.state is MemberState.WAITING_FOR_FIRST_START:
+            raise ConflictError(f"a declaration has no effect. {reason.format_message()}")
+        for index in self._last_declaration & statuses.keys():
+            if statuses[index].failed_start_count and not statuses[index].is_outdated:
+                raise ConflictError(
+                    f"node {index} answers, but its etcd member cannot start. Repair that node, or "
+                    "stop it and repeat this command"
+                )
         blocked_states = MemberState.WAITING_FOR_QUORUM, MemberState.WAITING_FOR_CURRENT_DATA
         if reason and reason.state in blocked_states:
             raise ConflictError(
@@ -314,6 +322,7 @@ class MemberSupervisor:
             sync_seconds=self._slow_disk.get_sync_seconds(),
             timeline=member.get_timeline(),
             is_outdated=member.has_outdated_log(),
+            failed_start_count=0 if member.is_running else member.failed_start_count,
         )
 
     def _get_live_monitor(self) -> MemberMonitor | None:
