@@ -1,0 +1,20 @@
+# Two nodes lost saved uploads although one disk was intact
+
+**Found by** a model that tested the core.
+
+**Symptom.** On two nodes, one byte worker hung while three sites uploaded. After the other node's disk
+was erased and declared lost, two uploads were gone, and the round could never be published.
+
+**Cause.** With N = 2, f is 0, so one synced copy counted as durable. `node declare-lost` promises
+nevertheless that either disk suffices. Teachers and archives had the same single copy.
+
+**Fix.** `Membership.copy_count` is 2 on two nodes, and `Layout.is_durable` derives from it. That one
+number governs uploads, teachers, archives and the completion of a change of the nodes. The stored
+layout is unchanged. No other attempt was made.
+
+**Cost.** On two nodes, one full disk refuses every upload, and a hung worker delays uploads until it
+is replaced. A round of two nodes needs both until it is published, also after a third has joined. An
+upload that 0.3.0 saved with one copy keeps one copy.
+
+**Tests.** `faults/test_two_nodes.py` fails on 900b096, and `storage/test_layout.py` covers every set of
+holders. The finder's script passes.
