@@ -8,11 +8,14 @@ import pytest
 from msgspec.structs import replace
 from scipy.special import expit
 
+from petrel.client.site_report import fetch_report
 from petrel.metadata.retention import find_first_kept_version
 from petrel.protocol.settings import RoundSettings
+from petrel.server.history.quality import assess_version, create_baseline
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import publish_round, wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
+from tests.admin.small_network import start_small_network
 from tests.aggregation.synthetic_votes import generate_logits
 from tests.metadata.test_forks import create_manifest
 
@@ -59,3 +62,41 @@ def test_retention_counts_no_skipped_round():
     assert find_first_kept_version(manifests, retention, settings) == 2
     ordinals = {1: 1, 63_000_000: 3}
     assert find_first_kept_version(manifests, retention, settings, ordinals.get) == 1
+
+
+@pytest.mark.slow
+def test_site_report_has_the_receipts_from_before_a_restore(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        network.publish_round()
+        create_backup(network)
+        first_round = restore_backup(network)["next_round"]
+        network.upload_round([0])
+
+        with network.create_client() as client:
+            for round_count, expected in ((2, []), (3, [1]), (100, [1])):
+                receipts = fetch_report(client.transport, round_count).receipts
+                assert [receipt.round for receipt in receipts] == [*expected, first_round]
+
+
+def test_drift_limit_counts_no_skipped_version():
+    def list_drift_alerts(skipped_count):
+        generator, baseline, parent, alerts = np.random.default_rng(0), None, None, []
+        values = generator.normal(120, 20, (2000, 1))
+        for index in range(1, 50):
+            manifest = replace(
+                create_manifest(index),
+                version=index + skipped_count * (index > 20),
+                parent_version=parent,
+                image_count=len(values),
+                findings=["finding"],
+                coverage=[1.0],
+            )
+            values += generator.normal(0, 3, values.shape)
+            baseline, parent = baseline or create_baseline(manifest, b"seed"), manifest.version
+            codes = values.clip(0, 250).astype(np.uint8)
+            baseline, _, found = assess_version(baseline, manifest, codes, None)
+            alerts.append(any(alert.kind == "drift" for alert in found))
+        return alerts
+
+    assert any(expected := list_drift_alerts(0))
+    assert list_drift_alerts(63_000_000) == expected

@@ -18,8 +18,10 @@ class _SignedReceipts(msgspec.Struct):
 def fetch_report(transport: Transport, round_count: int) -> SiteReport:
     """Return the report with the verified receipts of the last `round_count` rounds."""
     report = _fetch_page(transport, round_count, {})
-    first_round = max(1, report.last_round - round_count + 1)
-    while (remaining_count := report.first_round - first_round) > 0:
+    remaining_count = round_count
+    while (
+        remaining_count := remaining_count - MAX_REPORTED_ROUND_COUNT
+    ) > 0 and report.first_round > 1:
         page = _fetch_page(transport, remaining_count, {"before": report.first_round})
         receipts = page.receipts + report.receipts
         report = replace(report, first_round=page.first_round, receipts=receipts)

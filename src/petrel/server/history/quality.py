@@ -77,6 +77,8 @@ class Baseline(Struct, frozen=True):
     """On the labelled images: each finding's codes in the version that ranked them best."""
     previous_reference_codes: bytes = b""
     """On the labelled images: each finding's codes in the last version that had a score."""
+    skipped_number_count: int = 0
+    """Of the version numbers that restores and forks have skipped since `version`."""
 
     def get_image_indices(self) -> NDArray[np.int64]:
         return np.frombuffer(self.image_indices, "<i8")
@@ -91,6 +93,7 @@ class Baseline(Struct, frozen=True):
             version=self.previous_version,
             codes=self.previous_codes,
             noise_levels={},
+            skipped_number_count=0,
             best_reference_codes=b"",
         )
 
@@ -148,7 +151,8 @@ def assess_version(
         drift = compute_distance(column, base[:, index])
         noise_level = noise_levels.get(finding, MAX_NOISE_LEVEL)
         max_change = get_max_change(noise_level)
-        max_drift = get_max_drift(noise_level, manifest.version - baseline.version)
+        version_count = manifest.version - baseline.version - baseline.skipped_number_count
+        max_drift = get_max_drift(noise_level, version_count)
         if change and (finding not in noise_levels or baseline.version == manifest.version):
             noise_levels[finding] = min(change.pattern, MAX_NOISE_LEVEL)
         details: dict[AlertKind, str | None] = {
@@ -198,7 +202,10 @@ def _discard_outdated(
     """The first versions correct the first release, so the baseline follows them."""
     is_early = baseline.version_count < EARLY_VERSION_COUNT
     if is_early or manifest.find_retraction(baseline.version):
-        baseline = replace(baseline, version=manifest.version, codes=b"")
+        baseline = replace(baseline, version=manifest.version, codes=b"", skipped_number_count=0)
+    elif manifest.parent_version and manifest.parent_version >= baseline.version:
+        count = baseline.skipped_number_count + manifest.version - manifest.parent_version - 1
+        baseline = replace(baseline, skipped_number_count=count)
     labels_id = reference.id if reference else ""
     if labels_id != baseline.reference_labels_id:
         baseline = replace(baseline, previous_reference_codes=b"")

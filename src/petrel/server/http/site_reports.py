@@ -8,6 +8,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
+from petrel.metadata.round_ordinals import get_round_number, get_round_ordinal
 from petrel.metadata.rounds import get_newest_round
 from petrel.protocol.admin_messages import Ordinal
 from petrel.protocol.site_report import MAX_REPORTED_ROUND_COUNT, SiteReport
@@ -38,9 +39,11 @@ class SiteReportHandlers:
         """
         snapshot = self.store.snapshot
         end = min(before or 2**31, get_newest_round(snapshot).number + 1)
-        numbers = range(max(1, end - count), end)
+        last_ordinal = get_round_ordinal(snapshot, end - 1)
+        ordinals = range(max(1, last_ordinal - count + 1), last_ordinal + 1)
+        numbers = [get_round_number(snapshot, ordinal) for ordinal in ordinals]
         found = [(await self.receipts.find_receipt(caller.name, number))[1] for number in numbers]
         problems = await self.checker.list_problems(snapshot, caller.name)
-        report = SiteReport(caller.name, numbers.start, end - 1, [], problems)
+        report = SiteReport(caller.name, min(numbers, default=end), end - 1, [], problems)
         receipts = [msgspec.Raw(receipt.encode_with_state()) for receipt in found if receipt]
         return create_json_response(msgspec.structs.replace(report, receipts=receipts))
