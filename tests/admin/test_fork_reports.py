@@ -4,6 +4,7 @@ import pytest
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
+from petrel.protocol.admin_messages import ForkAcknowledgement
 from petrel.provisioning.recoveries import read_recoveries
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import run_json_command
@@ -64,3 +65,61 @@ def test_changes_can_be_repeated_after_a_rollback_past_a_newer_list_of_endpoints
     run_operator_command(network, "round", "abandon", 2)
     run_operator_command(network, *ACKNOWLEDGE)
     assert "revoked" in run_operator_command(network, "site", "list")
+
+
+def test_declared_fork_covers_the_lost_history_after_a_second_restart(network):
+    lower_noise_for_one_round(network)
+    lost_rho = get_cumulative_rho(network)
+    roll_back_disks(network.cluster)
+    for _ in range(4):
+        network.publish_round()
+    copy_disks(network.cluster)  # This restarts every node.
+
+    run_operator_command(network, *ACKNOWLEDGE, "--declare")
+
+    assert get_cumulative_rho(network) > lost_rho
+
+
+def test_repeated_command_records_an_acknowledgement_that_was_interrupted(network):
+    network.operator.declare_fork()
+    lost = network.operator.acknowledge_fork(ForkAcknowledgement(0))
+
+    for _ in range(2):
+        run_operator_command(network, *ACKNOWLEDGE)
+
+    recoveries = read_recoveries(network.cluster.directory)
+    assert [(marks.round, marks.cumulative_rho) for marks in recoveries] == [
+        (lost.last_round, get_cumulative_rho(network))
+    ]
+
+
+@pytest.fixture(scope="module")
+def unconfirmed(tmp_path_factory):
+    """A lost manifest whose key was retired after the rollback, and the next one published."""
+    with start_small_network(tmp_path_factory.mktemp("unconfirmed"), 1) as network:
+        copy_disks(network.cluster)
+        for _ in range(3):
+            network.publish_round()
+        [lost] = network.operator.list_teachers(1)
+        roll_back_disks(network.cluster)
+        run_operator_command(network, "cluster", "rotate-keys", network.cluster.directory)
+        network.operator.abandon_round(1)
+        with pytest.raises(ProblemError, match="no current key"):
+            network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+        network.publish_round()
+        return lost, network.operator.list_teachers(1)[0]
+
+
+def test_manifest_of_a_retired_key_ends_the_reuse_of_round_numbers(unconfirmed):
+    lost, latest = unconfirmed
+    assert latest.round > lost.round + 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only the acknowledgement charges an unconfirmed fork",
+)
+def test_manifest_of_a_retired_key_raises_the_privacy_loss(unconfirmed):
+    lost, latest = unconfirmed
+    assert latest.privacy.cumulative_rho > lost.privacy.cumulative_rho

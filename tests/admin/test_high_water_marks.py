@@ -367,7 +367,8 @@ def test_second_restore_of_one_backup_reuses_no_number(network, has_witness):
     restore_backup(network)
     network.publish_round()
     [first] = network.operator.list_teachers(1)
-    if not has_witness:  # As in another copy of the cluster directory.
+    if not has_witness:  # As with other copies of the cluster directory and the backup.
+        (network.directory / "backup" / "petrel-restores.json").unlink()
         (network.cluster.directory / "recoveries.json").unlink(missing_ok=True)
 
     restore_backup(network)

@@ -33,7 +33,7 @@ from petrel.provisioning import key_files, recoveries
     "--last-common-version",
     type=click.IntRange(0, 2**31),
     help="The last version of both histories. Default: the last one before the site's, or "
-    "else before the nodes started.",
+    "else before the nodes started or before the longest interval without a version.",
 )
 @click.option(
     "--declare",
@@ -73,6 +73,12 @@ def acknowledge_fork(
         last_lost_version, last_common_version, witnesses, events, started_at
     )
     if (report := client.assess_fork(assumptions)) is None:
+        if (
+            cluster_path
+            and not is_dry_run
+            and recoveries.finish_acknowledgement(cluster_path, client)
+        ):
+            return None, f"The fork was already acknowledged. Recorded that in {cluster_path}."
         return None, (
             "No site has presented a version that the cluster lacks. If the data directories were "
             "restored from copies, add --declare."
@@ -141,6 +147,11 @@ def _describe_report(report: ForkReport) -> str:
     lines = [f"Evidence: {fork.describe_evidence()}."]
     if fork.manifest is not None:
         lines.append(f"That version was published {format_time(fork.manifest.published_at)}.")
+    else:
+        lines.append(
+            "No site has shown where the histories diverge. If the copies are older than the time "
+            "below, repeat everything since they were made."
+        )
     if not fork.is_confirmed:
         lines.append(
             "A retired key signed it, so it may be forged. Unless data directories were restored "

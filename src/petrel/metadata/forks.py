@@ -15,6 +15,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import high_water_marks, records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.high_water_marks import find_lost_history
+from petrel.metadata.lost_privacy import cover_earlier_rollback, revise_rho
 from petrel.metadata.privacy_spending import MIN_ROUND_SECONDS, SpendingBound, bound_spending
 from petrel.metadata.publication import get_latest_teacher, get_latest_version
 from petrel.metadata.records import Round
@@ -57,7 +58,7 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
     lost = find_lost_history(transaction.snapshot, fork.seen_version)
     if fork.manifest and lost and not fork.lost_key:
         # The estimate was too low if the lost history lowered its noise.
-        if (rho := fork.manifest.privacy.cumulative_rho - lost.common_rho) > lost.rho:
+        if (rho := revise_rho(lost, fork.manifest)) > lost.rho:
             transaction.put(records.LOST_HISTORIES, get_name(lost), replace(lost, rho=rho))
         return True
     merged = fork
@@ -91,15 +92,13 @@ def record_lost_version(
     recorded, round_ = transaction.get(records.FORK), get_newest_round(transaction.snapshot)
     assert fork.manifest is not None
     if not (is_acknowledged or (recorded and recorded.manifest)):
-        transaction.require_unchanged(records.ROUNDS, round_.number)
-        if not transaction.get_all(records.UPLOADS.select_round(round_.number)):
-            last_round = max(round_.number, fork.manifest.round)
-            number = high_water_marks.skip_numbers(last_round, fork.detected_at) + 1
-            _abandon_round(transaction, round_, number, rule, fork.detected_at)
+        last_used_round = max(round_.number, fork.manifest.round)
+        last_round = high_water_marks.skip_numbers(last_used_round, fork.detected_at)
+        _renumber_empty_round(transaction, last_round, rule, fork.detected_at)
     return is_acknowledged
 
 
-def record_unconfirmed_evidence(transaction: Transaction, fork: Fork) -> None:
+def record_unconfirmed_evidence(transaction: Transaction, fork: Fork, rule: RoundRule) -> None:
     """Record a manifest that the cluster lacks, and that a retired key signed. Idempotent."""
     manifest = fork.manifest
     assert manifest is not None and not fork.is_confirmed
@@ -112,6 +111,8 @@ def record_unconfirmed_evidence(transaction: Transaction, fork: Fork) -> None:
     if (recorded := transaction.get(records.UNCONFIRMED_FORK)) is None:
         transaction.put(records.UNCONFIRMED_FORK, "", fork)
         _record_report(transaction, fork)
+        if last_round := high_water_marks.get_last_unconfirmed_round(transaction.snapshot, fork):
+            _renumber_empty_round(transaction, last_round, rule, fork.detected_at)
     elif recorded.seen_version < manifest.version:
         newer = replace(fork, detected_at=recorded.detected_at)
         transaction.put(records.UNCONFIRMED_FORK, "", newer)
@@ -237,6 +238,9 @@ def assess_fork(
             used = [common.version if common else 0, *(each.last_version for each in histories)]
             round_count = max(0, last_version - max(used))
         estimate = high_water_marks.estimate_unseen_history(snapshot, bound, round_count)
+        if assumptions.last_common_version is None:
+            events = assumptions.privacy_events
+            estimate = cover_earlier_rollback(snapshot, estimate, manifests, events, created_at)
     lost = high_water_marks.extend_estimate(snapshot, estimate, bound, assumptions.recoveries, now)
     return ForkReport(fork, lost, high_water_marks.get_marks_after(snapshot, latest, lost, now))
 
@@ -296,6 +300,16 @@ def dismiss_fork(transaction: Transaction, actor: str, now: datetime) -> None:
 def get_name(lost: LostHistory) -> str:
     """Return the name of its record in LOST_HISTORIES."""
     return f"{lost.first_version}-{lost.last_version}"
+
+
+def _renumber_empty_round(
+    transaction: Transaction, last_lost_round: int, rule: RoundRule, now: datetime
+) -> None:
+    round_ = get_newest_round(transaction.snapshot)
+    transaction.require_unchanged(records.ROUNDS, round_.number)
+    has_receipts = transaction.get_all(records.UPLOADS.select_round(round_.number))
+    if round_.number <= last_lost_round and not has_receipts:
+        _abandon_round(transaction, round_, last_lost_round + 1, rule, now)
 
 
 def _abandon_round(

@@ -12,7 +12,7 @@ LOST_HISTORIES. Every later number and privacy loss comes from the getters of th
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.privacy_spending import SpendingBound
 from petrel.protocol import accounting
-from petrel.protocol.admin_messages import HighWaterMarks, LostHistory
+from petrel.protocol.admin_messages import Fork, HighWaterMarks, LostHistory
 from petrel.protocol.errors import ConflictError
 from petrel.protocol.messages import Manifest, PrivacyParameters
 from petrel.protocol.signing_keys import SigningKey
@@ -42,12 +42,28 @@ def get_next_version(snapshot: Snapshot) -> int:
 
 
 def get_next_round(snapshot: Snapshot) -> int:
-    """Return the first number that neither this history nor a proven lost one has used."""
+    """Return the first number that neither this history nor a reported lost one has used."""
     last_round = _get_last_round(snapshot)
     fork = snapshot.get(records.FORK)
     if fork is not None and fork.manifest is not None:
         last_round = max(last_round, skip_numbers(fork.manifest.round, fork.detected_at))
+    if (fork := snapshot.get(records.UNCONFIRMED_FORK)) is not None:
+        last_round = max(last_round, get_last_unconfirmed_round(snapshot, fork))
     return last_round + 1
+
+
+def get_last_unconfirmed_round(snapshot: Snapshot, fork: Fork) -> int:
+    """Return the last round number to give up for a manifest that may be forged.
+
+    That is 0 if a site's enrolment or departure is scheduled, which a forger must not advance.
+    """
+    assert fork.manifest is not None
+    last_round = _get_last_round(snapshot)
+    for site in snapshot.get_all(records.SITES).values():
+        is_departing = not site.is_revoked and (site.last_round or 0) >= last_round
+        if site.first_round > last_round or is_departing:
+            return 0
+    return skip_numbers(fork.manifest.round, fork.detected_at)
 
 
 def get_last_lost_round(snapshot: Snapshot) -> int:
@@ -168,7 +184,7 @@ def extend_estimate(
     snapshot: Snapshot,
     estimate: LostHistory,
     bound: SpendingBound,
-    witnesses: Iterable[HighWaterMarks],
+    witnesses: Sequence[HighWaterMarks],
     now: datetime,
     max_round_count: int | None = None,
 ) -> LostHistory:
@@ -179,9 +195,11 @@ def extend_estimate(
     """
     last_round = max(estimate.last_round, _get_last_round(snapshot))
     last_version, rho = max(estimate.last_version, get_next_version(snapshot) - 1), estimate.rho
+    own_rounds = {lost.last_round for lost in snapshot.get_all(records.LOST_HISTORIES).values()}
+    last_own_round = max((each.round for each in witnesses if each.round in own_rounds), default=0)
     for marks in witnesses:
-        if marks.round <= get_last_lost_round(snapshot):
-            continue  # This history descends from that recovery, or from a later one.
+        if marks.round <= last_own_round:
+            continue  # This history descends from that recovery, or from one that included it.
         count = max_round_count or bound.count_rounds(marks.time, now)
         last_round = max(last_round, marks.round + count + 1)
         last_version = max(last_version, marks.version + count)
@@ -192,6 +210,11 @@ def extend_estimate(
         last_round=skip_numbers(last_round, now),
         last_version=skip_numbers(last_version, now),
         rho=rho,
+        assumed_settings={
+            "aggregation.noise_sigma_logits": bound.aggregation.noise_sigma_logits,
+            "aggregation.clip_radius_logits": bound.aggregation.clip_radius_logits,
+            "round.period_seconds": bound.period_seconds,
+        },
     )
 
 

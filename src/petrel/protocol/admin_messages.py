@@ -356,7 +356,7 @@ class LostHistory(Struct, frozen=True):
     """The numbers that a lost history may have used, and the zCDP loss `rho` that it added.
 
     `diverged_after` and `common_rho` are the publication time and the cumulative loss of the last
-    version that both histories have.
+    version that both histories have. `rho` was estimated with `assumed_settings`, if recorded.
     """
 
     first_version: int
@@ -365,6 +365,7 @@ class LostHistory(Struct, frozen=True):
     diverged_after: datetime | None
     common_rho: float
     rho: float
+    assumed_settings: dict[str, float] = {}
 
 
 class ForkReport(Struct, frozen=True):

@@ -4,6 +4,8 @@ The list witnesses numbers and privacy loss that neither a backup nor an old dis
 """
 
 from collections.abc import Mapping
+from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal
 
@@ -27,11 +29,36 @@ from petrel.provisioning import key_files, node_changes
 from petrel.server.config import ConfigError
 
 RECOVERIES_FILE = "recoveries.json"
+RESTORES_FILE = "petrel-restores.json"
+"""In a backup directory."""
 
 
 class _Recoveries(msgspec.Struct):
     format_version: Literal[1]
     recoveries: list[HighWaterMarks]
+
+
+class _Restores(msgspec.Struct):
+    """A later index is of a history that includes these restores, or that does not follow them."""
+
+    backup_created_at: datetime
+    recoveries: list[HighWaterMarks]
+
+
+def read_restores(backup_path: Path, created_at: datetime) -> list[HighWaterMarks]:
+    """Return the earlier restores of the backup's index, by any copy of the cluster directory."""
+    with suppress(OSError, msgspec.DecodeError, UnicodeError):
+        stored = msgspec.json.decode((backup_path / RESTORES_FILE).read_bytes(), type=_Restores)
+        if stored.backup_created_at == created_at:
+            return stored.recoveries
+    return []
+
+
+def record_restore(backup_path: Path, created_at: datetime, marks: HighWaterMarks) -> None:
+    """A read-only backup must still restore."""
+    restores = _Restores(created_at, [*read_restores(backup_path, created_at), marks])
+    with suppress(OSError):
+        replace_private_file(backup_path / RESTORES_FILE, msgspec.json.encode(restores))
 
 
 def read_recoveries(cluster_path: Path) -> list[HighWaterMarks]:
@@ -85,10 +112,32 @@ def acknowledge_fork(
             first_round = report.lost_history.last_round + 1
             generation = key_files.endorse_generation(cluster_path, pair, first_round)
             request = msgspec.structs.replace(request, generation=generation)
-        lost = client.acknowledge_fork(request)
-        record_recovery(cluster_path, report.marks, client.get_settings().values)
-        node_count = len(client.get_membership().nodes)
-        node_changes.move_lost_nodes(cluster_path, node_count, str(lost.last_round))
     except OSError as error:
         raise ConfigError(f"cannot update {cluster_path}: {error}") from error
+    lost = client.acknowledge_fork(request)
+    _record_acknowledgement(cluster_path, client, report.marks)
     return lost
+
+
+def finish_acknowledgement(cluster_path: Path, client: OperatorClient) -> bool:
+    """Record the cluster's last acknowledgement, and return whether the directory lacked it."""
+    entries = [each for each in client.iterate_audit_entries() if each.action == "fork.acknowledge"]
+    last_round = max((marks.round for marks in read_recoveries(cluster_path)), default=0)
+    if not entries or (lost := entries[-1].details)["last_round"] <= last_round:
+        return False
+    privacy = client.get_privacy_report()
+    rho = privacy.cumulative_rho if privacy else lost["rho"]
+    marks = HighWaterMarks(entries[-1].time, lost["last_round"], lost["last_version"], rho)
+    _record_acknowledgement(cluster_path, client, marks)
+    return True
+
+
+def _record_acknowledgement(
+    cluster_path: Path, client: OperatorClient, marks: HighWaterMarks
+) -> None:
+    node_count = len(client.get_membership().nodes)
+    try:
+        node_changes.move_lost_nodes(cluster_path, node_count, str(marks.round))
+    except OSError as error:
+        raise ConfigError(f"cannot update {cluster_path}: {error}") from error
+    record_recovery(cluster_path, marks, client.get_settings().values)

@@ -75,6 +75,7 @@ class Restore:
                 replace_private_file(path / config.CONFIG_FILE, msgspec.toml.encode(node_config))
             settings = flatten_settings(get_settings(self.snapshot))
             recoveries.record_recovery(self.cluster_path, self.marks, settings)
+            recoveries.record_restore(self.backup.path, self.plan.backup_created_at, self.marks)
             for path in node_paths:
                 token = secrets.token_hex(32).encode()
                 replace_private_file(path / config.BOOTSTRAP_TOKEN_FILE, token)
@@ -133,6 +134,7 @@ def prepare_restore(
         snapshot, bound, metadata.created_at, now
     )
     witnesses = recoveries.read_recoveries(cluster_path)
+    witnesses += recoveries.read_restores(backup_path, metadata.created_at)
     lost = restoration.describe_lost_history(
         snapshot, bound, count, lost_round_count is not None, witnesses, now
     )

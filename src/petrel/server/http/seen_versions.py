@@ -78,7 +78,9 @@ class SeenVersionHandlers:
                 return SeenVersion(manifest.version, is_lost=True)
             if signer is not None:
                 unconfirmed = replace(fork, is_confirmed=False)
-                await self.store.run_transaction(record_unconfirmed_evidence, unconfirmed)
+                await self.store.run_transaction(
+                    record_unconfirmed_evidence, unconfirmed, self.rule
+                )
             raise ApiError(
                 ErrorCode.INVALID_SIGNATURE,
                 f"the cluster lacks version {manifest.version} as this site saw it, and no current "

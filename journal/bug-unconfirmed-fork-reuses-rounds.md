@@ -1,0 +1,21 @@
+# A rollback whose evidence had a retired key reused round numbers
+
+**Found by.** The project's own analysis, which had documented it as a limit.
+
+**How it showed.** The keys were rotated after a rollback. A site's lost manifest raised the version
+numbers, but the cluster issued receipts under the lost round numbers again, and its privacy loss
+lacked the lost history.
+
+**Cause.** Such a manifest may be forged with a leaked key, so it was given as little effect as
+possible.
+
+**Fix.** Round numbers now jump too, and an open round without receipts gives up its number. They
+stay while an enrolment or a departure is scheduled, because a jump would let a forger advance it.
+
+**The privacy loss is open** until the operator acknowledges the fork. A forged manifest and a real
+one are indistinguishable. Charging at once would let a leaked key raise the signed ledger for ever,
+and a refund at the dismissal would make the ledger go backwards.
+
+**Cost.** A forger can make one empty round be abandoned for each dismissal.
+
+**Test.** The last two tests of `tests/admin/test_fork_reports.py`. The second is expected to fail.
