@@ -142,3 +142,20 @@ def test_time_without_service_is_an_outage():
     for now in (0, 1, 2, 10, 11, 12.5):
         history.record_service(now)
     assert (history.recovered_at, history.outage_seconds) == (10, 8)
+
+
+def test_outages_of_one_window_add_up_and_each_counts_once():
+    round_ = create_round()
+    for recovered_at, expected_deadline in [(3, 12), (6, 14), (9, 16)]:
+        time = get_time(recovered_at)
+        for _ in range(2):
+            observation = Observation(time, time, timedelta(minutes=2))
+            round_ = schedule.update_window(round_, None, HOURLY, observation)
+            assert round_.deadline == get_time(expected_deadline)
+
+
+def test_outages_with_a_moment_of_service_between_them_are_one():
+    history = ServiceHistory()
+    for now in (0, 1, 2, 10, 10.5, 20):
+        history.record_service(now)
+    assert (history.recovered_at, history.outage_seconds) == (20, 18)

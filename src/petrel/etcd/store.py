@@ -84,6 +84,8 @@ class MetadataStore:
         self._next_read: asyncio.Future[int] = asyncio.Future()
         self._watch_timeout: asyncio.Timeout | None = None
         self._expected_revision = 0
+        self._read_started_at = self._commit_progress_at = math.inf
+        self._pending_commit_count = 0
 
     async def run(self) -> None:
         await asyncio.gather(self._mirror_changes(), self._serve_reads())
@@ -92,6 +94,12 @@ class MetadataStore:
     def read_age_seconds(self) -> float:
         """Since the last linearizable read; infinite if a read or the watch has failed since."""
         return asyncio.get_running_loop().time() - self._confirmed_at
+
+    @property
+    def stall_seconds(self) -> float:
+        """For how long a read has been unanswered, or commits have waited and none has ended."""
+        stalled_at = min(self._read_started_at, self._commit_progress_at)
+        return max(0.0, asyncio.get_running_loop().time() - stalled_at)
 
     @property
     def is_quorum_check_due(self) -> bool:
@@ -210,7 +218,14 @@ class MetadataStore:
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
         """Return whether the conditions held, once the mirror agrees; raise EtcdError."""
-        outcome = await self._commits.submit_item(transaction)
+        get_time = asyncio.get_running_loop().time
+        self._pending_commit_count += 1
+        self._commit_progress_at = min(self._commit_progress_at, get_time())
+        try:
+            outcome = await self._commits.submit_item(transaction)
+        finally:
+            self._pending_commit_count -= 1
+            self._commit_progress_at = get_time() if self._pending_commit_count else math.inf
         await self._wait_for_revision(outcome.revision)
         if self._loaded_revision >= outcome.revision:
             raise EtcdError(f"the mirror did not check revision {outcome.revision}")
@@ -246,6 +261,7 @@ class MetadataStore:
             self._read_requested.clear()
             read, self._next_read = self._next_read, asyncio.Future()
             self.started_read_count += 1
+            self._read_started_at = asyncio.get_running_loop().time()
             while not read.done():
                 await self._wait_for_member()
                 try:
@@ -253,6 +269,7 @@ class MetadataStore:
                 except EtcdError:
                     self._confirmed_at = float("-inf")
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
+            self._read_started_at = math.inf
             for _ in range(PAUSE_STEP_COUNT):
                 if not self._should_pace_reads():
                     break

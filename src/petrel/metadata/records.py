@@ -150,6 +150,8 @@ class Round(Struct, frozen=True):
     membership: Membership = UNRECORDED_MEMBERSHIP
     reference_labels_id: str | None = None
     proxy_set_number: int = 0
+    credited_until: datetime | None = None
+    """The end of the last outage that has moved `deadline`, with which it changes."""
 
     @property
     def window_start(self) -> datetime:

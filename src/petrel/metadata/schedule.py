@@ -81,13 +81,15 @@ def update_window(
             settings=replace(round_.settings, round=settings),
             scheduled_at=start,
             deadline=deadline,
+            credited_until=None,
         )
     latest_deadline = max(round_.window_start, now) + get_window(settings)
     if round_.deadline > latest_deadline + CLOCK_TOLERANCE:
-        return replace(round_, deadline=latest_deadline)
+        return replace(round_, deadline=latest_deadline, credited_until=now)
     deadline = _compute_deadline_after_outage(round_, observation)
-    is_extended = deadline > round_.deadline + MIN_EXTENSION
-    return replace(round_, deadline=deadline) if is_extended else round_
+    if deadline <= round_.deadline + MIN_EXTENSION:
+        return round_
+    return replace(round_, deadline=deadline, credited_until=observation.recovered_at)
 
 
 def is_deadline_final(round_: Round, observation: Observation, gateways: set[int]) -> bool:
@@ -110,10 +112,10 @@ def is_deadline_final(round_: Round, observation: Observation, gateways: set[int
 
 def _compute_deadline_after_outage(round_: Round, observation: Observation) -> datetime:
     """Give back the lost part of the window, and time to retry; at most a window from recovery."""
-    recovered_at, start = observation.recovered_at, round_.window_start
+    recovered_at, start = observation.recovered_at, round_.credited_until or round_.window_start
     if recovered_at is None or recovered_at <= start:
         return round_.deadline
     window = get_window(round_.settings.round)
     lost_time = min(observation.outage_duration, recovered_at - start)
-    deadline = max(start + window + lost_time, recovered_at + max(lost_time, RETRY_TIME))
+    deadline = max(round_.deadline + lost_time, recovered_at + max(lost_time, RETRY_TIME))
     return min(deadline, recovered_at + window)

@@ -292,6 +292,7 @@ class NodeReport(Struct, frozen=True):
     `is_diverged`: the node holds commits that the cluster lacks, and waits for an operator.
     `branch_directory` has what the node wrote on a disk from before a change of the nodes.
     `is_disk_full`: only the reserve is free, so the node stores no upload.
+    `fault` says why the node cannot store files, or has failed as the coordinator.
     """
 
     index: int
@@ -311,6 +312,7 @@ class NodeReport(Struct, frozen=True):
     disk_days_left: float | None = None
     has_slow_disk: bool | None = None
     started_at: datetime | None = None
+    fault: str | None = None
 
 
 class Fork(Struct, frozen=True):

@@ -51,6 +51,8 @@ class NodeStatus(Struct, frozen=True, array_like=True):
     is_diverged: bool = False
     waiting_upload_count: int = 0
     node_list_version: int = 1
+    has_storage_fault: bool = False
+    has_failed_step: bool = False
 
     def is_equivalent(self, other: "NodeStatus") -> bool:
         """Whether only the free space and the queue differ, and neither disk or both are full."""
@@ -59,7 +61,8 @@ class NodeStatus(Struct, frozen=True, array_like=True):
 
     def _get_flags(self) -> tuple[bool, ...]:
         is_full = self.usable_bytes == 0
-        return self.is_operational, self.is_ready, is_full, self.has_slow_disk, self.is_diverged
+        faults = self.has_slow_disk, self.is_diverged, self.has_storage_fault, self.has_failed_step
+        return self.is_operational, self.is_ready, is_full, *faults
 
 
 EXCHANGE_STATUS = Method(2, NodeStatus, NodeStatus, 2)

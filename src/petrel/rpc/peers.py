@@ -117,9 +117,10 @@ class Peers(PeerTransport):
         the role while the others defer to it.
         """
 
-        def get_rank(index: int) -> tuple[bool, bool, bool]:
+        def get_rank(index: int) -> tuple[bool, ...]:
             status = self.statuses[index]
-            return not status.is_ready, status.has_slow_disk, status.usable_bytes == 0
+            faults = status.has_failed_step, status.has_storage_fault
+            return not status.is_ready, *faults, status.has_slow_disk, status.usable_bytes == 0
 
         return min(self.list_operational_nodes(), key=get_rank, default=None)
 

@@ -18,6 +18,7 @@ from petrel.server.history.versions import VersionRecorder
 from petrel.server.publishing.publisher import Publisher
 from petrel.server.publishing.scan_coordinator import ScanCoordinator
 from petrel.server.scheduling.scheduler import Scheduler
+from petrel.server.step_failures import StepFailures
 
 
 class Coordinator:
@@ -34,6 +35,7 @@ class Coordinator:
         codes: TeacherCodes,
         versions: VersionRecorder,
         sites: SiteRecorder,
+        failures: StepFailures,
     ) -> None:
         self._peers = peers
         self._store = store
@@ -44,6 +46,7 @@ class Coordinator:
         self._codes = codes
         self._versions = versions
         self._sites = sites
+        self._failures = failures
 
     @property
     def is_active(self) -> bool:
@@ -58,14 +61,16 @@ class Coordinator:
 
     async def screen_uploads(self) -> None:
         if self.is_active:
-            await self._scheduler.screen_uploads()
+            with self._failures.track_step("screen the uploads"):
+                await self._scheduler.screen_uploads()
 
     async def publish_backlog(self) -> None:
         """A stale mirror only wastes a pass, so a new round starts without a read of etcd."""
         while self.is_active and (
             round_ := publication.find_publishable_round(self._store.snapshot)
         ):
-            await self._publisher.publish_round(self._store.snapshot, round_.number)
+            with self._failures.track_step("publish a round"):
+                await self._publisher.publish_round(self._store.snapshot, round_.number)
             await self._store.read_snapshot()
 
     async def scan_published_rounds(self) -> None:

@@ -25,8 +25,10 @@ from petrel.server.branch_data import find_branch_directory
 from petrel.server.concurrency import run_on_disk
 from petrel.server.config import ConfigError, NodeDirectory
 from petrel.server.epoch import StorageEpoch
+from petrel.server.fragments.local import LocalFragments
 from petrel.server.fragments.reconciler import FragmentReconciler
 from petrel.server.restore_loader import load_restore_plan
+from petrel.server.step_failures import StepFailures
 from petrel.storage.data_directory import DataDirectory
 from petrel.storage.disk import get_usable_bytes
 from petrel.storage.disk_forecast import DiskForecast
@@ -47,6 +49,8 @@ class NodeHealth:
         epoch: StorageEpoch,
         blob_reconciler: BlobReconciler,
         fragment_reconciler: FragmentReconciler,
+        fragments: LocalFragments,
+        step_failures: StepFailures,
         data_path: Path,
         get_membership: Callable[[], Membership],
         count_waiting_uploads: Callable[[], int],
@@ -60,6 +64,8 @@ class NodeHealth:
         self._epoch = epoch
         self._blob_reconciler = blob_reconciler
         self._fragment_reconciler = fragment_reconciler
+        self._fragments = fragments
+        self._step_failures = step_failures
         self._data_path = data_path
         self._count_waiting_uploads = count_waiting_uploads
         self._join_cluster = join_cluster
@@ -80,6 +86,10 @@ class NodeHealth:
     @property
     def is_diverged(self) -> bool:
         return self._supervisor.is_diverged
+
+    def describe_fault(self) -> str | None:
+        """Return why the other nodes avoid this one, although it may be ready."""
+        return self._fragments.storage_fault or self._step_failures.describe_failure()
 
     def get_unready_reason(self) -> str | None:
         """Return why sites should use another node, or None if this one is ready."""
@@ -118,6 +128,7 @@ class NodeHealth:
             self.disk_forecast.record_space(time.monotonic(), self._usable_bytes)
         except OSError:
             self._usable_bytes = 0
+        await self._fragments.check_storage()
 
     def get_status_interval_seconds(self) -> float:
         """Sites wait for a publication, so a peer's failure then has to be found soonest."""
@@ -153,6 +164,8 @@ class NodeHealth:
             self.is_diverged or find_branch_directory(self._data_path) is not None,
             self._count_waiting_uploads(),
             self._peers.registry.node_list.version,
+            has_storage_fault=self._fragments.storage_fault is not None,
+            has_failed_step=self._step_failures.describe_failure() is not None,
         )
 
 

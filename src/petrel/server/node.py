@@ -59,6 +59,7 @@ from petrel.server.listener.acceptor import Acceptor, create_public_socket
 from petrel.server.logs import configure_logging
 from petrel.server.loops import Loop, run_loop
 from petrel.server.processes.launcher import ForkingLauncher
+from petrel.server.scheduling.scheduler import PROBE_INTERVAL_SECONDS
 from petrel.server.services import Services
 from petrel.server.upload.writer import AttemptWriter
 
@@ -126,6 +127,7 @@ async def _serve(directory: NodeDirectory, data_directory: Path, launcher: Forki
         # A node that no longer serves must exit, so that its service manager restarts it. The
         # watchdog is a C thread, so it also covers a blocked event loop and a hung disk thread.
         faulthandler.dump_traceback_later(SHUTDOWN_TIMEOUT_SECONDS, exit=True)
+        services.gateway.is_stopping = True
         await services.byte_workers.close_connections()
         for task in tasks:
             task.cancel()
@@ -292,6 +294,12 @@ def list_steps(services: Services) -> list[Loop]:
             poll_seconds=0.1,
             idle_seconds=1,
         ),
+        Loop(
+            services.scheduler.probe_quorum,
+            is_pending=services.scheduler.is_window_active,
+            poll_seconds=PROBE_INTERVAL_SECONDS,
+            idle_seconds=2,
+        ),
         Loop(coordinator.screen_uploads, scheduling, pause_seconds=0.25),
         Loop(coordinator.publish_backlog, publishing),
         Loop(services.round_tasks.start_own_tasks, publishing),
@@ -309,7 +317,12 @@ def list_steps(services: Services) -> list[Loop]:
             is_optional=True,
         ),
         Loop(coordinator.record_site_history, [LATEST_VERSION], is_optional=True),
-        Loop(coordinator.archive_finished_rounds, [ROUNDS, HISTORY_FILES], pause_seconds=0.5),
+        Loop(
+            coordinator.archive_finished_rounds,
+            [ROUNDS, HISTORY_FILES],
+            pause_seconds=0.5,
+            is_optional=True,
+        ),
         Loop(changes.store_node_list, [NODE_LIST]),
         Loop(
             changes.advance_change,

@@ -61,6 +61,7 @@ class NodeReporter:
             disk_days_left=health.disk_forecast.estimate_days_left(),
             has_slow_disk=health.get_status().has_slow_disk,
             started_at=self._started_at,
+            fault=health.describe_fault(),
         )
 
     async def _fetch_report(self, index: int) -> NodeReport:

@@ -54,6 +54,7 @@ from petrel.server.resources import detect_budget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
+from petrel.server.step_failures import StepFailures
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
 from petrel.server.upload.resumption import ResumeRouter
@@ -176,6 +177,7 @@ class Services:
         )
         publisher = Publisher(config, peers, store, workspaces, blobs, keyring, keys, scanner)
         self.retractor = Retractor(archive, parents, blobs, keys, budget)
+        step_failures = StepFailures()
         self.health: NodeHealth = NodeHealth(
             peers,
             store,
@@ -184,6 +186,8 @@ class Services:
             epoch,
             self.blob_reconciler,
             self.fragment_reconciler,
+            fragments,
+            step_failures,
             data_path,
             self.get_membership,
             self.gateway.count_waiting_uploads,
@@ -198,14 +202,26 @@ class Services:
         )
         self.node_reporter = NodeReporter(directory, peers, self.health, data_path)
         self.schedule_monitor: ScheduleMonitor = ScheduleMonitor(
-            peers, self.gateway.measure_activity, self.health.accepts_uploads
+            peers,
+            self.gateway.measure_activity,
+            self.health.accepts_uploads,
+            lambda: store.stall_seconds,
         )
         self.membership_changes = MembershipChanges(
             peers, store, self.blob_reconciler, epoch, self.schedule_monitor.get_time
         )
         self.scheduler = scheduler = Scheduler(store, self.schedule_monitor, planner, tiles)
         self.coordinator = Coordinator(
-            peers, store, scheduler, publisher, scanner, archive, codes, versions, sites
+            peers,
+            store,
+            scheduler,
+            publisher,
+            scanner,
+            archive,
+            codes,
+            versions,
+            sites,
+            step_failures,
         )
 
     def _should_pace_reads(self) -> bool:

@@ -6,11 +6,13 @@ import math
 import mmap
 import os
 import shutil
+import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
+from petrel.files.directories import open_descriptor
 from petrel.protocol.errors import EXHAUSTION_ERRNOS, StorageFullError, UnavailableError
 
 MAX_RESERVE_BYTES = 2**30
@@ -70,6 +72,18 @@ def delete_paths(paths: Iterable[Path]) -> None:
             failures.append(f"cannot delete {path}: {error.strerror}")
     if failures:
         raise UnavailableError(min(failures))
+
+
+def check_directory(path: Path, should_write: bool) -> None:
+    """Raise OSError if no file can be stored in `path`. Only `should_write` tests the disk."""
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        status = os.fstatvfs(descriptor)
+    if status.f_files and not status.f_favail:
+        raise OSError(errno.ENOSPC, "The file system has no free inode")
+    if should_write:
+        with tempfile.TemporaryFile(dir=path, buffering=0) as file:
+            file.write(bytes(mmap.PAGESIZE))
+            os.fdatasync(file.fileno())
 
 
 def get_usable_bytes(path: Path) -> int:

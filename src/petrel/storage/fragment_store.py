@@ -19,6 +19,7 @@ import xxhash
 from petrel.files.directories import create_directory, open_descriptor, sync_directory
 from petrel.storage.disk import (
     RangeReader,
+    check_directory,
     create_reader,
     delete_paths,
     get_usable_bytes,
@@ -59,6 +60,11 @@ class FragmentStore:
         """Raises ApiError."""
         with translate_disk_errors():
             return is_nearly_full(self._directory)
+
+    def check_storage(self, should_write: bool) -> None:
+        """Raise OSError if no fragment file can be stored."""
+        create_directory(self._directory)
+        check_directory(self._directory, should_write)
 
     def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
         """Write without syncing, and adjacent records in one system call. Raises ApiError."""

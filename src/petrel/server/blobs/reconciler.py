@@ -105,7 +105,11 @@ class BlobReconciler:
             return
         snapshot = await self._store.read_snapshot()
         self._referenced = dict.fromkeys(await self.list_referenced_blobs(snapshot))
-        present = await run_on_disk(self._blobs.store.list_blobs)
+        try:
+            present = await run_on_disk(self._blobs.store.list_blobs)
+        except ApiError:
+            self.repair_backlog = max(self.repair_backlog, 1)
+            raise
         await self._delete_dispensable(snapshot, present.difference(self._referenced))
         self._corrupt.intersection_update(self._referenced)
         intact = present - self._corrupt

@@ -4,7 +4,9 @@ from collections.abc import Iterable
 from functools import partial
 from typing import Protocol
 
+from petrel.protocol.errors import ApiError
 from petrel.rpc.connection import Payload
+from petrel.rpc.tasks import spawn_task
 from petrel.server import methods
 from petrel.server.batch_executor import BatchExecutor
 from petrel.server.concurrency import run_on_disk, run_with_fsync
@@ -13,6 +15,8 @@ from petrel.storage.fragment_store import AttemptKey, Extent, FragmentStore, Fra
 
 class LossRecorder(Protocol):
     async def record_missing_fragments(self, names: set[AttemptKey]) -> None: ...
+
+    async def record_write_failure(self) -> None: ...
 
 
 class FragmentFiles:
@@ -24,7 +28,11 @@ class FragmentFiles:
         self._write_executor = BatchExecutor[None](run_on_disk, 1)
 
     async def write_fragments(self, writes: Iterable[FragmentWrite]) -> None:
-        await self._write_executor.submit_step(partial(self._store.write_fragments, writes))
+        try:
+            await self._write_executor.submit_step(partial(self._store.write_fragments, writes))
+        except ApiError:
+            spawn_task(self._losses.record_write_failure())
+            raise
 
     async def sync_file(
         self, name: AttemptKey, extents: list[Extent], bypass_cache: bool

@@ -24,6 +24,9 @@ class LocalFragments:
         verify_and_sync: Callable[[AttemptKey, list[Extent], bool], Awaitable[list[Extent]]],
     ) -> None:
         self.files = FragmentFiles(store, self)
+        self.storage_fault: str | None = None
+        """Why the last `check_storage` failed."""
+        self._has_write_failed = False
         self._verify_and_sync = verify_and_sync
         self._store = store
         self._epoch = epoch
@@ -84,7 +87,11 @@ class LocalFragments:
         async def verify_and_sync() -> list[Extent]:
             bypass_cache = not is_new or name in self._synced_files
             self._synced_files.add(name)
-            missing = await self._verify_and_sync(name, extents, bypass_cache)
+            try:
+                missing = await self._verify_and_sync(name, extents, bypass_cache)
+            except ApiError:
+                await self.record_write_failure()
+                raise
             if missing:
                 self._record_loss(name)
             else:
@@ -96,6 +103,19 @@ class LocalFragments:
     async def record_missing_fragments(self, names: set[AttemptKey]) -> None:
         for name in names:
             self._record_loss(name)
+
+    async def record_write_failure(self) -> None:
+        self._has_write_failed = True
+
+    async def check_storage(self) -> None:
+        """Update `storage_fault`. After a failure, write a probe file until that succeeds."""
+        should_write, self._has_write_failed = self._has_write_failed, False
+        try:
+            await run_on_disk(self._store.check_storage, should_write)
+            self.storage_fault = None
+        except OSError as error:
+            self._has_write_failed = True
+            self.storage_fault = f"It cannot store files: {error.strerror}."
 
     async def handle_sync(self, request: methods.SyncRequest) -> int:
         epoch = self._epoch.get_value()

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import UTC, datetime
 
+from petrel.etcd.store import READ_TIMEOUT_SECONDS
 from petrel.metadata.schedule import ARRIVAL_GRACE, Observation
 from petrel.protocol.errors import UnavailableError
 from petrel.rpc.peers import Peers
@@ -38,10 +39,12 @@ class ScheduleMonitor:
         peers: Peers,
         measure_activity: Callable[[], Awaitable[UploadActivity]],
         is_serving: Callable[[], bool],
+        get_stall_seconds: Callable[[], float] = lambda: 0,
     ) -> None:
         self._peers = peers
         self._measure_activity = measure_activity
         self._is_serving = is_serving
+        self._get_stall_seconds = get_stall_seconds
         self._history = ServiceHistory()
         self._queue_delay = RecentMaximum(MAX_SENDER_PAUSE_SECONDS)
         self._reports: dict[int, ReceivedReport] = {}
@@ -85,7 +88,9 @@ class ScheduleMonitor:
 
     def _merge_reports(self, now: float) -> Observation:
         assert self._clock_offset is not None
-        silent_nodes = self._peers.registry.node_list.voters.difference(self._reports)
+        # A node that has restarted answers before it knows which attempts it has lost.
+        serving = {i for i, r in self._reports.items() if r.report.serving_seconds is not None}
+        silent_nodes = self._peers.registry.node_list.voters - serving
         return merge_reports(
             self._reports.values(), silent_nodes, self._clock_offset, self._clock_jumped_at, now
         )
@@ -121,10 +126,20 @@ class ScheduleMonitor:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
             now = time.monotonic()
-            if self._is_serving():
-                self._history.record_service(now)
+            self._record_sample(now)
             if self._is_poll_due(now):
                 self._should_poll.set()
+
+    def _record_sample(self, now: float) -> bool:
+        """Return whether the node serves. It has done so only until etcd stopped answering it."""
+        stall_seconds = self._get_stall_seconds()
+        if stall_seconds <= READ_TIMEOUT_SECONDS:
+            # A request that waits for the check of its token has no attempt yet.
+            self._queue_delay.add_value(stall_seconds, now)
+        if not self._is_serving() or stall_seconds > MIN_OUTAGE_SECONDS:
+            return False
+        self._history.record_service(now - stall_seconds)
+        return True
 
     async def _request_report(self, node_index: int) -> ReceivedReport:
         report = await self._peers.call(node_index, GET_SCHEDULE_REPORT, Empty())
@@ -133,8 +148,7 @@ class ScheduleMonitor:
     async def create_report(self, _: Empty) -> ScheduleReport:
         activity = await self._measure_activity()
         now, history = time.monotonic(), self._history
-        if is_serving := self._is_serving():
-            history.record_service(now)
+        is_serving = self._record_sample(now)
         return ScheduleReport(
             time.time(),
             now - history.recovered_at if is_serving else None,

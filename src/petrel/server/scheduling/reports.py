@@ -44,8 +44,11 @@ class ServiceHistory:
 
     def record_service(self, now: float) -> None:
         if (gap_seconds := now - self._served_at) > MIN_OUTAGE_SECONDS:
+            if self._served_at - self.recovered_at < MIN_OUTAGE_SECONDS:
+                # The coordinator may have had no time to credit the previous outage.
+                gap_seconds = min(now - self.recovered_at + self.outage_seconds, UNKNOWN_SECONDS)
             self.recovered_at, self.outage_seconds = now, gap_seconds
-        self._served_at = now
+        self._served_at = max(self._served_at, now)
 
 
 class RecentMaximum:

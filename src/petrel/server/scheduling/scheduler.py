@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from datetime import timedelta
 
 import structlog
@@ -10,6 +11,8 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Transaction
 from petrel.metadata import records, rounds
 from petrel.metadata.records import Round, Screening
+from petrel.metadata.schedule import get_window
+from petrel.protocol.errors import UnavailableError
 from petrel.server.fragments.tiles import TileReader
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
@@ -21,6 +24,7 @@ from petrel.server.scheduling.screener import (
 )
 
 NEAR_TIME = timedelta(seconds=3)
+PROBE_INTERVAL_SECONDS = 0.5
 SCREENING_RETRY_SECONDS = 10
 SCREENING_LEAD_TIME = timedelta(seconds=60)
 SCREENING_PAUSE_FACTOR = 4
@@ -57,6 +61,22 @@ class Scheduler:
         is_near = now > round_.deadline - NEAR_TIME or abs(now - round_.window_start) < NEAR_TIME
         min_uploads = rounds.get_min_uploads(snapshot, round_, self._planner.rule)
         return is_near and upload_count >= min_uploads and not snapshot.get(records.PAUSE)
+
+    def is_window_active(self) -> bool:
+        """Whether an outage now could cost a site its round."""
+        snapshot, now = self._store.snapshot, self._monitor.get_time()
+        round_ = rounds.get_newest_round(snapshot)
+        end = round_.deadline + get_window(round_.settings.round)
+        return (
+            round_.window_start - NEAR_TIME < now < end
+            and snapshot.count_records(records.SITES) > 0
+        )
+
+    async def probe_quorum(self) -> None:
+        """Run on every node: one that sends etcd nothing would report that there was no outage."""
+        if self.is_window_active() and self._store.read_age_seconds > PROBE_INTERVAL_SECONDS / 2:
+            with suppress(UnavailableError):
+                await self._store.read_snapshot()
 
     async def advance_schedule(self) -> None:
         if self.is_deadline_near():

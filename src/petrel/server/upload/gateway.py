@@ -7,16 +7,17 @@ import asyncio
 import secrets
 import time
 from contextlib import AbstractAsyncContextManager, nullcontext
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 import structlog
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import attempts, records
+from petrel.metadata import attempts, migrations, records
 from petrel.metadata.attempts import AlreadySaved, UploadRequest
 from petrel.metadata.records import Attempt, ProxySet, Round, Site
 from petrel.metadata.rounds import get_limits, get_newest_round
+from petrel.metadata.schedule import RETRY_TIME
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import (
     ApiError,
@@ -38,6 +39,7 @@ from petrel.server.round_plans import RoundPlanner, StoredUpload
 from petrel.server.upload.activity import ActivityMonitor
 from petrel.server.upload.adoption import read_slices
 from petrel.server.upload.attempt_budget import AttemptBudget
+from petrel.server.upload.lost_attempts import LOSS_ERROR_CODES, LostAttempts
 from petrel.server.upload.messages import AttemptPlan, BodyDescription, StoragePlan, UploadActivity
 from petrel.server.upload.saving import UploadSaver
 from petrel.server.upload.session import create_missing_upload_error
@@ -79,7 +81,7 @@ class LocalAttempt:
     body: BodyDescription
     writer: AttemptWriter
     state: Registering | Storing | AlreadySaved | Saving | Aborted
-    id: str = field(default_factory=lambda: secrets.token_hex(16))
+    id: str
 
 
 class Gateway:
@@ -104,6 +106,11 @@ class Gateway:
         self._saver = saver
         self._attempts: dict[str, LocalAttempt] = {}
         """By ID, from before the registration until the writer has ended the attempt."""
+        self._id_prefix = secrets.token_hex(4)
+        """It tells this process's attempts from those that a restart has lost."""
+        self._lost_attempts = LostAttempts()
+        self.is_stopping = False
+        """The attempts that a stop ends must stay live, so that the close waits for their sites."""
         self._activity = ActivityMonitor(self._end_attempts_of)
         self._conversion_lock = asyncio.Lock()
         """A body of another proxy set is in memory as a whole while it is converted."""
@@ -116,6 +123,24 @@ class Gateway:
         return self._activity.waiting_count if self._attempts else 0
 
     async def measure_activity(self) -> UploadActivity:
+        """An attempt that the cluster has lost counts as delayed by RETRY_TIME."""
+        activity, snapshot = await self._poll_writers(), self._store.snapshot
+        if not migrations.is_current(snapshot):
+            return activity
+        self._record_orphans(snapshot)
+        if self._lost_attempts.awaits_retry(snapshot, time.monotonic()):
+            wait_seconds = max(activity.max_wait_seconds or 0, RETRY_TIME.total_seconds())
+            return UploadActivity(activity.waiting_count, wait_seconds, activity.oldest_body_at)
+        return activity
+
+    def _record_orphans(self, snapshot: Snapshot) -> None:
+        """Record the live attempts of this node's earlier processes as lost."""
+        round_number = get_newest_round(snapshot).number
+        for attempt_id, site_name in self._list_live_attempts(snapshot).items():
+            if not attempt_id.startswith(self._id_prefix):
+                self._lost_attempts.record_loss(round_number, site_name, time.monotonic())
+
+    async def _poll_writers(self) -> UploadActivity:
         """Poll the writers, which also makes them end their idle attempts."""
         if not self._attempts:
             return UploadActivity()
@@ -157,7 +182,8 @@ class Gateway:
         self._budget.charge_start(request)
         self._budget.check_attempt(request.site_name, min_length, None)
         waiting_since = time.monotonic() - queue_seconds
-        attempt = LocalAttempt(request, body, writer, Registering(waiting_since))
+        attempt_id = self._id_prefix + secrets.token_hex(12)
+        attempt = LocalAttempt(request, body, writer, Registering(waiting_since), attempt_id)
         self._attempts[attempt.id] = attempt
         try:
             state = await self._register_attempt(attempt, previous_id)
@@ -220,6 +246,9 @@ class Gateway:
         """Forget an attempt that has no writer any more. `expire_attempts` then aborts it."""
         if (attempt := self._attempts.pop(attempt_id, None)) and cause is not None:
             self._budget.record_failure(attempt.request, attempt_id, cause)
+            if cause in LOSS_ERROR_CODES:
+                request, now = attempt.request, time.monotonic()
+                self._lost_attempts.record_loss(request.round_number, request.site_name, now)
 
     async def expire_attempts(self) -> None:
         """Stop the writing of attempts that are not live, and abort live ones without a writer."""
@@ -234,7 +263,10 @@ class Gateway:
             if attempt.id not in live_attempts:
                 await self._stop_attempt(snapshot, attempt)
         round_number = get_newest_round(snapshot).number
+        self._record_orphans(snapshot)
         for attempt_id in live_attempts.keys() - self._attempts.keys():
+            if self.is_stopping:
+                return
             await self._store.run_transaction(
                 attempts.abort_attempt, round_number, live_attempts[attempt_id], attempt_id
             )
@@ -279,6 +311,7 @@ class Gateway:
     ) -> Storing | AlreadySaved:
         request = attempt.request
         holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
+        operational_nodes = self._peers.list_operational_nodes()
         body_digest = self._compute_body_digest(request, attempt.body)
         record = Attempt(attempt.id, self._peers.node_index, holders, body_digest)
         admission = await self._saver.decide_unless_saved(
@@ -288,7 +321,7 @@ class Gateway:
         if isinstance(admission, AlreadySaved):
             return admission
         round_, site = admission
-        self._check_holders(holders, round_.membership)
+        self._check_holders(holders, operational_nodes, round_.membership)
         plan = await self._plan_storage(attempt.body, round_, site, record)
         previous = attempts.find_predecessor(self._store.snapshot, request, record, previous_id)
         if previous is None:
@@ -353,18 +386,23 @@ class Gateway:
         return self._keyring.compute_digest("body", declaration)[:16].hex()
 
     def _select_holders(self, membership: Membership) -> tuple[int, ...]:
-        """Return the writable members, without the suspended ones if the others suffice."""
+        """Return the writable members, without faulty or suspended ones if the others suffice."""
         writable = [
             node for node in self._peers.list_writable_nodes() if node in membership.node_ids
         ]
-        preferred = [node for node in writable if not self._peers.is_suspended(node)]
-        return tuple(preferred if len(preferred) >= membership.copy_count else writable)
+        healthy = [node for node in writable if not self._peers.statuses[node].has_storage_fault]
+        preferred = [node for node in healthy if not self._peers.is_suspended(node)]
+        sufficient = (each for each in (preferred, healthy) if len(each) >= membership.copy_count)
+        return tuple(next(sufficient, writable))
 
-    def _check_holders(self, holders: tuple[int, ...], membership: Membership) -> None:
+    def _check_holders(
+        self, holders: tuple[int, ...], operational_nodes: list[int], membership: Membership
+    ) -> None:
+        """`operational_nodes` must be from the same view of the peers as `holders`."""
         if not set(holders).issubset(membership.node_ids):
             raise NotDurableError(f"nodes {holders} are not all in membership {membership.version}")
         if len(holders) < membership.copy_count:
-            is_full = len(self._peers.list_operational_nodes()) >= membership.copy_count
+            is_full = len(membership.select_members(operational_nodes)) >= membership.copy_count
             error_type = StorageFullError if is_full else NotDurableError
             raise error_type(
                 f"{len(holders)} nodes can store data, and an upload needs {membership.copy_count}"

@@ -19,6 +19,7 @@ def find_node_problems(status: ClusterStatus) -> Iterator[ClusterProblem]:
     yield from _find_branches(status.nodes)
     yield from _find_failures(status.nodes, status.fault_tolerance)
     yield from _find_full_disks(status.nodes)
+    yield from _find_faults(status.nodes)
     yield from _find_low_disks(status.nodes)
     yield from _find_slow_disks(status.nodes)
     yield from _find_expiring_certificates(status.nodes, status.server_time)
@@ -85,9 +86,9 @@ def _find_failures(nodes: Sequence[NodeReport], fault_tolerance: int) -> Iterato
             "warning" if margin > 0 else "critical",
             f"No answer from {_format_nodes(unreachable)}",
             [consequence],
-            f"Start {_format_nodes(unreachable)}. After a lost disk, see 'Replace a node' in "
-            "docs/operations.md.",
-            ["systemctl start petrel"],
+            f"Start {_format_nodes(unreachable)}; a node that hangs needs a restart. After a lost "
+            "disk, see 'Replace a node' in docs/operations.md.",
+            ["systemctl restart petrel"],
         )
     if unready := [node for node in nodes if node.state == "not_ready" and not node.is_diverged]:
         yield ClusterProblem(
@@ -96,6 +97,19 @@ def _find_failures(nodes: Sequence[NodeReport], fault_tolerance: int) -> Iterato
             f"Not ready: {_format_nodes(unready)}",
             [*(f"Node {node.index}: {node.detail}" for node in unready), consequence],
             "A node that has just started becomes ready by itself. Otherwise read its log.",
+            ["journalctl --unit petrel --output cat"],
+        )
+
+
+def _find_faults(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
+    if faulty := [node for node in nodes if node.fault and not node.is_disk_full]:
+        yield ClusterProblem(
+            "node_fault",
+            "warning",
+            f"Errors on {_format_nodes(faulty)}",
+            [f"Node {node.index}: {node.fault}" for node in faulty],
+            "The other nodes take over where they can. Remove the cause, which the node's log "
+            "details; the node then recovers by itself.",
             ["journalctl --unit petrel --output cat"],
         )
 

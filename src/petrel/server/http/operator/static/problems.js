@@ -5,7 +5,8 @@ import { formatCount, formatList, formatOffset, formatTime } from "./format.js";
 
 const SEVERITY_LABELS = { critical: "Critical", warning: "Warning", notice: "Notice" };
 const EXPANDED_PROBLEM_COUNT = 3;
-const START_COMMAND = "systemctl start petrel";
+// `start` would do nothing to a node that hangs.
+const START_COMMAND = "systemctl restart petrel";
 const LOG_COMMAND = "journalctl --unit petrel --output cat";
 const RETRY_REMEDY = "The page keeps trying. If it lasts, read the node's log.";
 

@@ -1,0 +1,142 @@
+"""Time that the cluster costs a site is given back, and a faulty node holds up no other."""
+
+import json
+import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from datetime import UTC, datetime, timedelta
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from petrel.client.errors import ProblemError
+from petrel.client.transport import Transport
+from tests.admin.operator_support import create_predictions, wait_until
+from tests.admin.small_network import SHAPE, start_small_network
+from tests.faults.test_round_deadlines import encode_body
+from tests.faults.testbed.tracer import tamper_with_syncs
+
+pytestmark = pytest.mark.slow
+
+MIN_UPLOADS = 3
+OUTAGE_SECONDS = 4
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    settings = {"round.min_uploads": MIN_UPLOADS}
+    with start_small_network(tmp_path_factory.mktemp("lost-time"), 3, settings) as network:
+        yield network
+
+
+def begin_round(network, window_seconds):
+    network.cluster.wait_until_ready()
+    network.operator.set_settings({"round.window_seconds": window_seconds})
+    network.operator.abandon_round(network.operator.get_current_round().round)
+    return network.operator.get_current_round()
+
+
+def find_processes(network, node_indices, name):
+    nodes = [psutil.Process(network.cluster.get_process_id(index)) for index in node_indices]
+    children = [child for node in nodes for child in node.children(recursive=True)]
+    assert (processes := [child for child in children if child.name() == name])
+    return processes
+
+
+def send_upload(network, site_index, node_index, number, is_complete=True):
+    """Send one request to one node: a whole upload, or only the start of a resumable one."""
+    body, site = encode_body(create_predictions(SHAPE, site_index)), network.credentials[site_index]
+    url = network.cluster.addresses[node_index].endpoint
+    with Transport(replace(site, endpoints=[url]), retry_seconds=60) as transport:
+        proxy_set_id = json.loads(transport.send_request("GET", "/v1/proxy-set").body)["id"]
+        headers = {"Idempotency-Key": str(number), "Petrel-Proxy-Set": proxy_set_id}
+        [endpoint] = [endpoint for endpoint in transport.endpoints if endpoint.url == url]
+        path = f"/v1/rounds/{number}/upload"
+        if is_complete:
+            return transport.send_once(endpoint, "PUT", path, headers=headers, body=body)
+        headers["Upload-Length"] = str(len(body))
+        return transport.send_once(endpoint, "POST", f"{path}s", headers=headers)
+
+
+def wait_for_extension(network, deadline, min_seconds):
+    expected = deadline + timedelta(seconds=min_seconds)
+    wait_until(lambda: network.operator.get_current_round().deadline >= expected, timeout=30)
+
+
+def list_fault_details(network):
+    problems = network.operator.get_status().problems
+    return [detail for each in problems if each.key == "node_fault" for detail in each.details]
+
+
+def test_each_short_pause_of_the_etcd_quorum_moves_the_deadline(network):
+    begin_round(network, 600)
+    for _ in range(2):
+        time.sleep(3)  # Service between the outages keeps them separate.
+        deadline = network.operator.get_current_round().deadline
+        with ExitStack() as stack:
+            for process in find_processes(network, (1, 2), "etcd"):
+                process.suspend()
+                stack.callback(process.resume)
+            time.sleep(OUTAGE_SECONDS)
+        wait_for_extension(network, deadline, OUTAGE_SECONDS / 2)
+
+
+def test_stalled_disks_of_the_etcd_quorum_move_the_deadline(network):
+    deadline = begin_round(network, 600).deadline
+    process_ids = [process.pid for process in find_processes(network, (1, 2), "etcd")]
+    with ThreadPoolExecutor(1) as executor:
+        with tamper_with_syncs(process_ids, f"delay_enter={2 * OUTAGE_SECONDS}s"):
+            upload = executor.submit(network.upload_round, [0])
+            time.sleep(2 * OUTAGE_SECONDS)
+        upload.result()
+    wait_for_extension(network, deadline, OUTAGE_SECONDS / 2)
+
+
+@pytest.mark.parametrize("fault", ["worker", "restart"])
+def test_close_waits_for_the_retry_of_a_lost_attempt(network, fault):
+    cluster, operator, number = network.cluster, network.operator, begin_round(network, 25).round
+    network.upload_round(range(MIN_UPLOADS - 1))
+    send_upload(network, MIN_UPLOADS, 2, number, is_complete=False)
+    if fault == "worker":
+        for process in find_processes(network, [2], "petrel-bytes"):
+            process.kill()
+    else:
+        cluster.kill_node(2)
+        cluster.start_node(2)
+        cluster.wait_until_ready()
+    network.upload_round([MIN_UPLOADS - 1])
+    margin = timedelta(seconds=3)
+    wait_until(lambda: datetime.now(UTC) > operator.get_round(number).deadline + margin)
+    assert network.upload_round([MIN_UPLOADS])[0].round == number
+    wait_until(lambda: operator.get_round(number).teacher_version)
+
+
+def test_coordinator_without_descriptors_is_replaced_and_named(network):
+    number = begin_round(network, 600).round
+    network.upload_round()
+    process_id = network.cluster.get_process_id(0)
+    limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+    try:
+        assert network.close_round(number)
+        expected = ["Node 0: It cannot store files: Too many open files."]
+        wait_until(lambda: list_fault_details(network) == expected)
+    finally:
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+    wait_until(lambda: not list_fault_details(network))
+
+
+def test_every_gateway_avoids_nodes_that_cannot_store_files(tmp_path):
+    with start_small_network(tmp_path, 5) as network:
+        process_ids = [process.pid for process in find_processes(network, (3, 4), "petrel-bytes")]
+        process_ids += map(network.cluster.get_process_id, (3, 4))
+        with tamper_with_syncs(process_ids, "error=EIO"):
+            with suppress(ProblemError):
+                send_upload(network, 0, 0, 1)
+            wait_until(lambda: len(list_fault_details(network)) == 2, timeout=60)
+            time.sleep(3)  # Longer than the exchange of statuses.
+            for node_index in (1, 2):
+                assert send_upload(network, node_index, node_index, 1).status == 201
+        wait_until(lambda: not list_fault_details(network))

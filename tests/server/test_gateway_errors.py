@@ -1,0 +1,30 @@
+"""The gateway names the true cause of a refusal."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from petrel.placement.membership import create_first_membership
+from petrel.protocol.errors import NotDurableError, StorageFullError
+from petrel.server.upload import gateway
+
+
+@pytest.mark.parametrize(
+    ("operational_nodes", "expected_error"), [([0], NotDurableError), ([0, 1], StorageFullError)]
+)
+async def test_peers_that_return_during_the_registration_are_not_full(
+    monkeypatch, operational_nodes, expected_error
+):
+    round_ = Mock(membership=create_first_membership(3))
+    monkeypatch.setattr(gateway, "get_newest_round", lambda _: round_)
+    peers = Mock(statuses={0: Mock(has_storage_fault=False)}, list_writable_nodes=lambda: [0])
+    peers.list_operational_nodes.return_value = operational_nodes
+
+    async def register_attempt(*_):
+        peers.list_operational_nodes.return_value = [0, 1, 2]
+        return round_, Mock()
+
+    saver = Mock(decide_unless_saved=register_attempt)
+    instance = gateway.Gateway(peers, *(Mock() for _ in range(6)), saver)
+    with pytest.raises(expected_error):
+        await instance._register_attempt(Mock(body=Mock(sha256=None)), None)
