@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 from petrel.protocol.proxy_set import join_image_ids
 from petrel.protocol.settings import Settings
-from petrel.server.http.operator.reports import _describe_finding
+from petrel.server.http.operator.gaps import describe_finding
 from tests.admin.operator_support import wait_until
 from tests.admin.small_network import NAMES, SHAPE, start_small_network
 
@@ -11,7 +11,7 @@ from tests.admin.small_network import NAMES, SHAPE, start_small_network
 def test_weak_votes_do_not_hide_that_too_few_sites_passed_screening():
     round_ = SimpleNamespace(number=1, settings=Settings())
 
-    report = _describe_finding("Mass", 0, Counter(eligible=17, weak=13), 5, round_)
+    report = describe_finding("Mass", 0, Counter(eligible=17, weak=13), 5, round_)
 
     assert (report.roster_size, report.gap_reason) == (30, "screening")
     assert report.gap_detail.startswith("The quorum is 30; eligible sites: 17.")

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from petrel.protocol.admin_messages import Fork, LimitedGroupReport, SiteDetails
+from petrel.protocol.admin_messages import Fork, LimitedGroupReport, Pause, SiteDetails
 from petrel.protocol.history_messages import CategorySpan, TeacherAlert
 from petrel.storage.disk_forecast import DiskForecast
 from tests.admin.operator_support import wait_until
@@ -305,3 +305,38 @@ def test_disks_that_fill_up_or_are_slow_are_named(page, cluster):
     cluster.open_dashboard(page)
     expect(get_problem(page, "low_disk")).to_contain_text("full in 5.0 days")
     expect(get_problem(page, "slow_disk")).to_contain_text("Slow disk on node 2")
+
+
+def read_chart_value(page, key):
+    return page.locator(f'[data-key="{key}"] .value').text_content()
+
+
+def test_change_of_all_findings_is_the_largest(page, cluster):
+    findings = cluster.versions[-1].findings
+    findings[0] = replace(findings[0], change=0.136)
+    cluster.open_dashboard(page)
+    assert read_chart_value(page, "change") == "0.136"
+
+
+@pytest.mark.parametrize(("key", "expected"), [("auroc", "0.920"), ("coverage", "100%")])
+def test_earlier_version_shows_its_own_figures(page, cluster, key, expected):
+    for version in cluster.versions:
+        auroc = 0.737 if version is cluster.versions[-1] else 0.92
+        version.findings[:] = [replace(f, auroc=auroc, auroc_change=0) for f in version.findings]
+    newest = cluster.versions[-1].findings
+    newest.append(replace(newest[0], finding="Added", coverage=0, auroc=None))
+    cluster.open_dashboard(page)
+    plot = page.locator(f'[data-key="{key}"] .plot')
+    plot.dispatch_event(
+        "pointerdown", {"pointerType": "touch", "clientX": plot.bounding_box()["x"] + 1}
+    )
+    expect(page.locator("#version-label")).to_contain_text("Version 1,")
+    assert read_chart_value(page, key) == expected
+
+
+def test_backtick_in_the_name_of_a_suspended_voter_is_text(page, cluster):
+    cluster.update_status(pause=Pause("admin", NOW, ""), suspended_votes={7: ["St Mary`s"]})
+    cluster.open_dashboard(page)
+    problem = get_problem(page, "pause")
+    assert "St Mary`s" in problem.text_content()
+    assert all(text.startswith("petrel ") for text in problem.locator("code").all_text_contents())

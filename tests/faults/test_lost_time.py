@@ -41,7 +41,8 @@ def begin_round(network, window_seconds):
 def find_processes(network, node_indices, name):
     nodes = [psutil.Process(network.cluster.get_process_id(index)) for index in node_indices]
     children = [child for node in nodes for child in node.children(recursive=True)]
-    assert (processes := [child for child in children if child.name() == name])
+    processes = [child for child in children if child.name() == name]
+    assert processes
     return processes
 
 

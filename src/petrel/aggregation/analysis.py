@@ -170,7 +170,7 @@ def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _
     if inputs.settings.enable_screening:
         categories[scores.deviations < MIN_DEVIATION_LOGITS] = Category.CONSTANT
         categories[scores.vote_shares < MIN_VOTE_SHARE] = Category.ABSTAINED
-    categories[~inputs.may_vote[:, 0]] = Category.NOT_PERMITTED
+    categories[~inputs.may_vote[:, 0] & (categories != Category.ABSTAINED)] = Category.NOT_PERMITTED
     is_candidate = categories == Category.ELIGIBLE
     screening = _screen_sites(inputs, scores, categories, MAX_WEIGHT * is_candidate)
     is_uninformed = is_candidate & find_uninformed_sites(scores)

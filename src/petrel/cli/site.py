@@ -169,6 +169,10 @@ def rotate_tokens(client: OperatorClient, names: tuple[str, ...], output_directo
 
 @site.command("approve")
 @roster_options
+@click.option("--add", "is_addition", is_flag=True, help="Add each --finding, and keep the others.")
+@click.option(
+    "--withdraw", "is_withdrawal", is_flag=True, help="Remove each --finding, and keep the others."
+)
 @pass_operator_client
 def approve_findings(
     client: OperatorClient,
@@ -176,11 +180,20 @@ def approve_findings(
     findings: tuple[str, ...],
     csv_path: Path | None,
     column_options: ColumnOptions,
+    is_addition: bool,
+    is_withdrawal: bool,
 ) -> Output:
-    """Replace the findings that sites are approved for, from the next close of a round."""
+    """Replace the findings that sites are approved for, from the next close of a round.
+
+    A site with a list of findings is not approved for a finding that is added later.
+    """
+    if is_addition + is_withdrawal > bool(findings):
+        raise click.UsageError("expected at most one of --add and --withdraw, with --finding")
     rosters = _collect_rosters(client, names, findings, csv_path, column_options)
     _check_enrolled(client, list(rosters))
     current = {site.name: site.findings for site in client.list_sites()}
+    if is_addition or is_withdrawal:
+        rosters = _edit_rosters(client, rosters, is_addition)
     changes: dict[tuple[str, ...] | None, list[str]] = {}
     for name, roster in rosters.items():
         if roster != current[name]:
@@ -261,6 +274,18 @@ def _collect_rosters(
     if len({name.casefold() for name in names}) < len(names):
         raise click.UsageError("a site name is repeated")
     return dict.fromkeys(names, match_findings(findings, known_findings) if findings else None)
+
+
+def _edit_rosters(client: OperatorClient, edits: Rosters, is_addition: bool) -> Rosters:
+    """Return the current rosters with or without the findings of `edits`. Skip revoked sites."""
+    known_findings, rosters = client.get_proxy_set().findings, Rosters()
+    for details in client.list_sites():
+        if (edited := edits.get(details.name)) and details.state != "revoked":
+            approved = set(known_findings if details.findings is None else details.findings)
+            changed = approved.union(edited) if is_addition else approved.difference(edited)
+            roster = [finding for finding in known_findings if finding in changed]
+            rosters[details.name] = details.findings if changed == approved else roster
+    return rosters
 
 
 def _check_addition(

@@ -48,6 +48,6 @@ def forecast_tiers(
             f"Without a roster: {format_names(without_roster)}. A label that fewer than "
             f"{without_roster[0].quorum} sites score will be provisional, and sites do not get it "
             "by default. For a finding that few sites know, approve only those sites, which "
-            "lowers its quorum: `petrel site approve --from-csv FILE`."
+            "lowers its quorum: `petrel site approve --from-csv FILE`, with a row for every site."
         )
     return paragraphs

@@ -27,7 +27,7 @@ def resume_rounds(
         return
     transaction.require_no_puts(records.SITES)
     if not publish_suspended and (votes := find_suspended_votes(transaction.snapshot)):
-        raise ConflictError(describe_suspended_votes(votes))
+        raise ConflictError(f"{describe_suspended_votes(votes)} {describe_resume_options(votes)}")
     transaction.delete(records.PAUSE, "")
     record_action(transaction, now, actor, "round.resume")
 
@@ -50,7 +50,14 @@ def describe_suspended_votes(votes: dict[int, list[str]]) -> str:
     others = f" and {len(names) - 3} more" if len(names) > 3 else ""
     return (
         f"Round {number} closed before the suspension of {', '.join(names[:3])}{others}, so its "
-        f"teacher would include their votes. Discard it with `petrel round abandon {number}` "
+        "teacher would include their votes."
+    )
+
+
+def describe_resume_options(votes: dict[int, list[str]]) -> str:
+    """The result has no site's name, because the dashboard reads its backticks as markup."""
+    return (
+        f"Discard that round with `petrel round abandon {min(votes)}` "
         "before you resume, or accept the votes with `petrel round resume --publish-suspended`."
     )
 

@@ -18,6 +18,7 @@ class FindingSummary(Struct, frozen=True):
     `change` is the distance from the previous version, and `drift` that from the baseline: 0 for
     equal labels, and 1 for unrelated ones. The scores are on the reference labels. Their changes
     are since the finding's previous score, on the cells that both versions published.
+    `odds_drift` is the factor by which the mean label's odds differ from the baseline's.
     """
 
     finding: str
@@ -29,6 +30,7 @@ class FindingSummary(Struct, frozen=True):
     average_precision: float | None = None
     auroc_change: float | None = None
     average_precision_change: float | None = None
+    odds_drift: float | None = None
 
 
 class VersionSummary(Struct, frozen=True):
@@ -52,7 +54,7 @@ class VersionSummary(Struct, frozen=True):
 
 
 class TeacherAlert(Struct, frozen=True):
-    """It lasts until an operator retracts or accepts `version`, the first that raised it."""
+    """It lasts until an operator retracts or accepts `version`, with which the change began."""
 
     kind: AlertKind
     finding: str
@@ -70,7 +72,7 @@ class VersionHistory(Struct, frozen=True):
 class CategorySpan(Struct, frozen=True):
     """The votes on `finding` were ignored, or down-weighted, in every upload from `since_round`.
 
-    `category` is that of the last upload.
+    All of those uploads had `category`.
     """
 
     finding: str

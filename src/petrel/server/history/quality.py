@@ -29,6 +29,7 @@ UNRELATED_MOVE = 2.576 * math.sqrt(2)
 """That quantile of the absolute difference of two independent standard normal values."""
 MAX_NOISE_LEVEL = 0.035
 """Also assumed until a finding's level is measured."""
+MAX_DRIFT_ODDS_RATIO = 10
 MAX_SCORE_FALL = 0.05
 SCORE_FALL_PER_LABEL = 0.4
 """With n labels of the rarer class, the AUROC may also fall by this over sqrt(n)."""
@@ -52,7 +53,7 @@ def get_max_change(noise_level: float) -> Distance:
 def get_max_drift(noise_level: float, version_count: int) -> Distance:
     """Distillation moves a healthy teacher away from its baseline, quickly at first."""
     allowance = min(0.35, 0.06 + 0.025 * math.sqrt(version_count))
-    return Distance(round(allowance + 3 * noise_level, 2), 10)
+    return Distance(round(allowance + 3 * noise_level, 2), MAX_DRIFT_ODDS_RATIO)
 
 
 class Baseline(Struct, frozen=True):
@@ -92,6 +93,7 @@ class Baseline(Struct, frozen=True):
             self,
             version=self.previous_version,
             codes=self.previous_codes,
+            skipped_count=0,
             noise_levels={},
             skipped_number_count=0,
             best_reference_codes=b"",
@@ -163,7 +165,12 @@ def assess_version(
             ),
             "drift": _describe_excess(drift, max_drift, baseline.version),
         }
-        summary = replace(summary, change=change and change.pattern, drift=drift and drift.pattern)
+        summary = replace(
+            summary,
+            change=change and change.pattern,
+            drift=drift and drift.pattern,
+            odds_drift=drift and round(drift.odds_ratio, 3),
+        )
         if reference and best is not None and scored is not None:
             positions, is_positive = reference.labels.select_finding(index)
             current, earlier = reference.codes[positions, index], best[positions, index]

@@ -98,10 +98,10 @@ def _get_effect(category: str) -> Effect | None:
 def _extend_spans(
     spans: list[CategorySpan], manifest: Manifest, row: list[str]
 ) -> list[CategorySpan]:
-    starts = {(span.finding, span.effect): (span.since_round, span.since) for span in spans}
+    starts = {(span.finding, span.category): (span.since_round, span.since) for span in spans}
     new_start = (manifest.round, manifest.published_at)
     return [
-        CategorySpan(finding, category, effect, *starts.get((finding, effect), new_start))
+        CategorySpan(finding, category, effect, *starts.get((finding, category), new_start))
         for finding, category in zip(manifest.findings, row, strict=True)
         if (effect := _get_effect(category))
     ]

@@ -15,7 +15,12 @@ from petrel.metadata import history, publication, records
 from petrel.metadata.history import BASELINE_FILE, HISTORY_FILES, TEACHER_QUALITY, TeacherQuality
 from petrel.protocol.accounting import DEFAULT_DELTA, compute_epsilon
 from petrel.protocol.errors import UnavailableError
-from petrel.protocol.history_messages import FindingSummary, VersionHistory, VersionSummary
+from petrel.protocol.history_messages import (
+    FindingSummary,
+    TeacherAlert,
+    VersionHistory,
+    VersionSummary,
+)
 from petrel.protocol.messages import Manifest
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsChange
 from petrel.server.blobs.archive import Archive
@@ -24,6 +29,7 @@ from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.history import quality
 from petrel.server.history.files import HistoryFiles
+from petrel.server.history.onsets import find_onset_version
 from petrel.server.history.quality import Assessment, Baseline, Reference
 from petrel.server.history.teacher_rows import read_teacher_rows
 from petrel.server.node_load import NodeLoad
@@ -31,6 +37,7 @@ from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
 from petrel.storage.encryption import Keyring
 
 VERSIONS_PER_PAGE = 128
+MAX_ONSET_VERSION_COUNT = 2048
 PAGE_PREFIX = "versions-"
 
 logger = structlog.get_logger()
@@ -85,6 +92,7 @@ class VersionRecorder:
             baseline = baseline.accept_previous()
         summaries = list(await self._read_page(snapshot, name))
         alerts = {(alert.kind, alert.finding): alert for alert in history.list_alerts(snapshot)}
+        new_alerts = []
         for manifest in manifests:
             if baseline is None or not baseline.is_comparable(manifest):
                 seed = self.keyring.compute_digest("history-sample", manifest.proxy_set)
@@ -93,16 +101,40 @@ class VersionRecorder:
             summaries.append(await self._summarize(snapshot, manifest, baseline, findings))
             alerts = {k: a for k, a in alerts.items() if not manifest.find_retraction(a.version)}
             if manifest.algorithm_version == ALGORITHM_VERSION:  # The limits are for this rule.
-                alerts |= {key: a for a in raised if (key := (a.kind, a.finding)) not in alerts}
+                for alert in (a for a in raised if (a.kind, a.finding) not in alerts):
+                    new_alerts.append(await self._date_alert(snapshot, alert, manifest, summaries))
+                    alerts[alert.kind, alert.finding] = new_alerts[-1]
         changes = {
             file: await self.files.write_file(snapshot, file, content, manifests[-1].version)
             for file, content in [(name, summaries), (BASELINE_FILE, baseline)]
         }
         result = TeacherQuality(summaries[-1], list(alerts.values()), accepted_version)
         await self.store.run_transaction(history.record_versions, changes, result)
-        for alert in alerts.values():
-            if alert.version > last_version:
-                logger.warning("teacher alert", **msgspec.structs.asdict(alert))
+        for alert in new_alerts:
+            logger.warning("teacher alert", **msgspec.structs.asdict(alert))
+
+    async def _date_alert(
+        self,
+        snapshot: Snapshot,
+        alert: TeacherAlert,
+        manifest: Manifest,
+        page: list[VersionSummary],
+    ) -> TeacherAlert:
+        """Move the alert of `manifest`, with which `page` ends, to where its change began."""
+        if alert.kind == "sudden_change":
+            return alert
+        # A retraction restores the version before the onset, which needs its files.
+        first_version = max(
+            page[-1].baseline_version or 0, publication.get_first_kept_version(snapshot)
+        )
+        if (count := min(page[0].version - first_version, MAX_ONSET_VERSION_COUNT)) > 0:
+            page = (await self.read_history(snapshot, count, page[0].version)).versions + page
+        versions = [
+            replace(summary, is_retracted=bool(manifest.find_retraction(summary.version)))
+            for summary in page
+            if summary.version >= first_version
+        ]
+        return replace(alert, version=await run_on_cpu(find_onset_version, alert, versions))
 
     async def _assess_version(
         self, snapshot: Snapshot, baseline: Baseline, manifest: Manifest

@@ -29,7 +29,8 @@ def find_remedy(
         return None
     if snapshot.get(records.PAUSE):
         if votes := incidents.find_suspended_votes(snapshot):
-            return f"Rounds are paused. {incidents.describe_suspended_votes(votes)}"
+            cause = incidents.describe_suspended_votes(votes)
+            return f"Rounds are paused. {cause} {incidents.describe_resume_options(votes)}"
         return "Rounds are paused; `petrel round resume` ends the pause."
     if not round_.is_open:
         return None

@@ -12,7 +12,7 @@ from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import Closure
 from petrel.metadata.round_ordinals import get_round_number, get_round_ordinal
-from petrel.metadata.rounds import get_finding_keys
+from petrel.metadata.rounds import get_finding_keys, get_sites_revision
 from petrel.protocol.admin_messages import FindingReport, LimitedGroupReport
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
@@ -41,7 +41,7 @@ class PublicationReader:
         self._proxy_sets = proxy_sets
         self._blobs = blobs
         self._keyring = keyring
-        self._cached: Publication | None = None
+        self._cached: tuple[object, Publication] | None = None
 
     async def list_exclusions(
         self, snapshot: Snapshot, number: int, closure: Closure
@@ -69,9 +69,10 @@ class PublicationReader:
         latest = get_latest_teacher(snapshot)
         if latest is None:
             return None
-        if self._cached is None or self._cached.manifest != latest.manifest:
-            self._cached = await self._describe_version(snapshot, latest.manifest)
-        publication, number = self._cached, latest.manifest.round
+        cache_key = latest.manifest, get_sites_revision(snapshot)
+        if self._cached is None or self._cached[0] != cache_key:
+            self._cached = cache_key, await self._describe_version(snapshot, latest.manifest)
+        publication, number = self._cached[1], latest.manifest.round
         # The round's scan ends after its publication, so its groups are not cached.
         ordinal = get_round_ordinal(snapshot, number) + 1
         groups = [
@@ -106,10 +107,14 @@ class PublicationReader:
             if (accepted := self._proxy_sets.get_accepted_set(name)).number
             < round_.proxy_set_number
         }
-        described = reports.describe_published_findings(
-            round_, findings, manifest, closure, categories, outdated_findings
-        )
         statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
+        rows = zip(
+            list_uploader_indices(snapshot, number), statistics.get_categories(), strict=True
+        )
+        refined = reports.refine_categories(snapshot, number, categories, dict(rows))
+        described = reports.describe_published_findings(
+            round_, findings, manifest, closure, refined, outdated_findings
+        )
         counts = statistics.is_in_limited_family.sum(axis=0)
         for index in np.flatnonzero(counts):
             families = LimitedGroupReport(int(counts[index]), manifest.image_count, None)

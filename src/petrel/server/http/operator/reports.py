@@ -7,9 +7,9 @@ is a category per finding.
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
-from petrel.aggregation.inputs import get_trusted_vote_count
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state
@@ -26,6 +26,12 @@ from petrel.metadata.rounds import (
 )
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 from petrel.protocol.messages import Manifest
+from petrel.server.http.operator.gaps import (
+    GAP_REMEDIES,
+    SUSPENDED_WITHOUT_VOTES,
+    UNINFORMED_CATEGORIES,
+    describe_finding,
+)
 from petrel.server.publishing.site_categories import (
     ABSTAINED,
     COUNTED_CATEGORIES,
@@ -34,23 +40,6 @@ from petrel.server.publishing.site_categories import (
     NOT_APPROVED,
     SUSPENDED,
 )
-
-ROSTER_REMEDY = (
-    "Approve only the sites that know the finding, with `petrel site approve`; that lowers "
-    "its quorum."
-)
-GAP_REMEDIES: dict[GapReason, str] = {
-    "roster": "Enrol more sites with `petrel site add`, or approve more with "
-    "`petrel site approve`. A small network can lower `aggregation.min_contributors`.",
-    "uploads": "Ask the missing sites to upload; `petrel round show {round}` lists them.",
-    "suspensions": "Resume the suspended sites with `petrel site resume` once their uploads are "
-    "correct.",
-    "proxy_set": "Ask the sites to score the new proxy set, and to run `petrel proxy-set accept`.",
-    "retraction": "Publish the next round; `petrel status` then explains any gap that remains.",
-    "abstentions": ROSTER_REMEDY,
-    "screening": "`petrel site categories` names the sites that failed; ask them to run "
-    f"`petrel report`. {ROSTER_REMEDY}",
-}
 
 
 def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, SiteDetails]:
@@ -105,15 +94,48 @@ def describe_round(snapshot: Snapshot, round_: Round, rule: RoundRule) -> RoundR
 def describe_unpublished_findings(
     snapshot: Snapshot, findings: Sequence[str], rule: RoundRule
 ) -> list[FindingReport]:
-    """Predict the gaps from the rosters alone, as if every vote of the newest round counted."""
+    """Predict the gaps of the newest round, as if every site that can vote did."""
     round_ = get_newest_round(snapshot)
     _, rosters = get_rosters(snapshot, round_)
-    sizes = rosters.sum(axis=0).tolist()
     budgets = rule.compute_fault_budgets(rosters, round_.settings.aggregation)
-    return [
-        _describe_finding(finding, None, Counter({ELIGIBLE: sizes[index]}), budgets[index], round_)
-        for index, finding in enumerate(findings)
-    ]
+    sites = get_enrolled_sites(snapshot, round_.number)
+    uploads = snapshot.get_all(records.UPLOADS.select_round(round_.number))
+    is_excluded = [s.is_revoked and (s.is_suspended or n not in uploads) for n, s in sites.items()]
+    rosters[np.array(is_excluded, np.bool_)] = False
+    is_suspended = np.array([site.is_suspended for site in sites.values()], np.bool_)
+    reports = []
+    for finding, roster, budget in zip(findings, rosters.T, budgets, strict=True):
+        masks = {
+            ELIGIBLE: roster & ~is_suspended,
+            SUSPENDED: roster & is_suspended,
+            NOT_APPROVED: ~roster,
+        }
+        counts = Counter({category: int(mask.sum()) for category, mask in masks.items()})
+        reports.append(describe_finding(finding, None, counts, budget, round_))
+    return reports
+
+
+def refine_categories(
+    snapshot: Snapshot,
+    round_number: int,
+    categories: Mapping[str, Sequence[str]],
+    rule_categories: Mapping[int, Sequence[str]],
+) -> dict[str, list[str]]:
+    """Return the categories that explain gaps: by what a remedy could still get from each site.
+
+    `rule_categories` has the combining rule's for each uploader, by site index.
+    """
+    sites, refined = snapshot.get_all(records.SITES), dict[str, list[str]]()
+    for name, row in categories.items():
+        site, refined[name] = sites[name], list(row)
+        rule_row = rule_categories.get(site.index)
+        has_left = site.is_revoked or not site.is_enrolled_in(round_number + 1)
+        for index, category in enumerate(row):
+            if category in (NO_UPLOAD, SUSPENDED) and has_left:
+                refined[name][index] = NOT_APPROVED
+            elif category == SUSPENDED and (rule_row is None or rule_row[index] == ABSTAINED):
+                refined[name][index] = SUSPENDED_WITHOUT_VOTES
+    return refined
 
 
 def describe_published_findings(
@@ -138,7 +160,8 @@ def describe_published_findings(
         coverage = manifest.coverage[manifest.findings.index(finding)]
         budget = closure.fault_budgets[index]
         is_added = any(finding not in known for known in outdated_findings.values())
-        report = _describe_finding(finding, coverage, counts, budget, round_)
+        names = [name for name, row in categories.items() if row[index] in UNINFORMED_CATEGORIES]
+        report = describe_finding(finding, coverage, counts, budget, round_, names)
         if report.gap_reason and manifest.find_retraction(manifest.version - 1):
             # This round's votes do not explain the coverage of a restored version.
             detail = "The retraction restored a version that lacks these labels."
@@ -157,43 +180,7 @@ def describe_published_findings(
 
 
 def _replace_gap(report: FindingReport, reason: GapReason, detail: str) -> FindingReport:
-    return replace(report, gap_reason=reason, gap_detail=detail, gap_remedy=GAP_REMEDIES[reason])
-
-
-def _describe_finding(
-    finding: str, coverage: float | None, counts: Counter[str], fault_budget: int, round_: Round
-) -> FindingReport:
-    roster_size = counts.total() - counts[NOT_APPROVED]
-    quorum = get_trusted_vote_count(
-        roster_size - counts[NO_UPLOAD] - counts[SUSPENDED],
-        fault_budget,
-        round_.settings.aggregation,
+    remedy = GAP_REMEDIES[reason]
+    return replace(
+        report, gap_reason=reason, gap_detail=detail, gap_remedy=remedy, gap_command=None
     )
-    has_gap = roster_size < quorum if coverage is None else coverage < 1
-    reason, detail = _explain_gap(counts, roster_size, quorum) if has_gap else (None, None)
-    remedy = GAP_REMEDIES[reason].format(round=round_.number) if reason else None
-    return FindingReport(
-        finding, coverage, roster_size, fault_budget, quorum, reason, detail, remedy
-    )
-
-
-def _explain_gap(counts: Counter[str], roster_size: int, quorum: int) -> tuple[GapReason, str]:
-    upload_count = roster_size - counts[NO_UPLOAD] - counts[SUSPENDED]
-    voter_count = upload_count - counts[ABSTAINED]
-    eligible_count = sum(counts[category] for category in COUNTED_CATEGORIES)
-    if roster_size < quorum:
-        return "roster", f"The quorum is {quorum}; approved sites: {roster_size}."
-    if eligible_count < quorum <= eligible_count + counts[SUSPENDED]:
-        detail = f"eligible sites: {eligible_count}; suspended sites: {counts[SUSPENDED]}."
-        return "suspensions", f"The quorum is {quorum}; {detail}"
-    if upload_count < quorum:
-        return "uploads", f"The quorum is {quorum}; approved sites that uploaded: {upload_count}."
-    if eligible_count >= quorum:
-        return "abstentions", "On some images, abstentions leave too few votes that agree."
-    advice = "" if counts[NOT_APPROVED] else " Without a roster, the worst-case budget applies."
-    if voter_count < quorum:
-        return (
-            "abstentions",
-            f"The quorum is {quorum}; sites that scored it: {voter_count}.{advice}",
-        )
-    return "screening", f"The quorum is {quorum}; eligible sites: {eligible_count}.{advice}"

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 
-from petrel.metadata.incidents import describe_suspended_votes
+from petrel.metadata.incidents import describe_resume_options, describe_suspended_votes
 from petrel.protocol.admin_messages import ClusterStatus, Fork, Pause, RoundReport
 from petrel.protocol.cluster_problems import ClusterProblem
 from petrel.server.http.operator.problems.wording import format_count, format_duration
@@ -58,7 +58,7 @@ def _describe_unconfirmed_fork(fork: Fork) -> ClusterProblem:
             "Publication continues with higher version numbers.",
         ],
         "Acknowledge the fork if the data directories were restored from copies. Otherwise the "
-        f"retired key has leaked: revoke {fork.reporter}, and run `petrel teacher dismiss-fork`.",
+        "retired key has leaked: revoke that reporter, and run `petrel teacher dismiss-fork`.",
         ["petrel teacher acknowledge-fork --dry-run"],
     )
 
@@ -72,8 +72,9 @@ def _describe_pause(pause: Pause, votes: dict[int, list[str]], now: datetime) ->
         [
             f"Paused by {pause.actor} {format_duration(now - pause.paused_at)} ago{reason}",
             "Uploads are saved, but no round closes or is published.",
+            *([describe_suspended_votes(votes)] if votes else []),
         ],
-        describe_suspended_votes(votes) if votes else "End the pause once its cause is resolved.",
+        describe_resume_options(votes) if votes else "End the pause once its cause is resolved.",
         [*(f"petrel round abandon {number}" for number in votes), "petrel round resume"],
     )
 

@@ -1,5 +1,6 @@
 """The problems of the published labels: alerts, retractions, group limits and gaps."""
 
+import re
 from collections.abc import Iterator, Sequence
 
 from petrel.protocol.admin_messages import ClusterStatus, FindingReport
@@ -19,12 +20,21 @@ def find_teacher_problems(
     if status.alerts:
         yield _describe_alerts(status.alerts, status.latest_version)
     # The current rosters decide these gaps, whatever the latest version shows.
-    blocked = [finding for finding in next_findings if finding.gap_reason]
+    blocked = [finding for finding in next_findings if finding.gap_reason == "roster"]
     small = [finding for finding in blocked if finding.roster_size]
     yield from _describe_gaps("roster", "warning", "Withheld until more sites are approved", small)
     # An empty roster is how an operator stops a finding's labels.
     empty = [finding for finding in blocked if not finding.roster_size]
     yield from _describe_gaps("empty_roster", "notice", "Withheld, with no approved site", empty)
+    explained = {
+        f.finding
+        for f in status.findings
+        if f.gap_reason == "suspensions" and f.coverage is not None
+    }
+    suspended = [
+        f for f in next_findings if f.gap_reason == "suspensions" and f.finding not in explained
+    ]
+    yield from _describe_gaps("roster", "warning", "Withheld until sites are resumed", suspended)
     if (teacher := status.latest_teacher) is None:
         return
     yield from _describe_limited_groups(status.findings)
@@ -105,13 +115,16 @@ def _describe_limited_groups(findings: Sequence[FindingReport]) -> Iterator[Clus
 def _describe_gaps(
     key: str, severity: Severity, title: str, findings: Sequence[FindingReport]
 ) -> Iterator[ClusterProblem]:
-    """Yield one problem for each gap reason, with the remedy of its first finding."""
+    """Yield one problem for each gap reason, with the remedies of its listed findings."""
     for reason in dict.fromkeys(finding.gap_reason for finding in findings):
         members = [finding for finding in findings if finding.gap_reason == reason]
+        listed = members[:MAX_LISTED_NAMES]
+        sentences = (s for f in listed for s in re.split(r"(?<=\.) ", f.gap_remedy or ""))
         yield ClusterProblem(
             f"{key}:{reason}",
             severity,
             f"{title}: {format_names([finding.finding for finding in members])}",
-            [f"{finding.finding}: {finding.gap_detail}" for finding in members[:MAX_LISTED_NAMES]],
-            members[0].gap_remedy or "",
+            [f"{finding.finding}: {finding.gap_detail}" for finding in listed],
+            " ".join(dict.fromkeys(sentences)),
+            [finding.gap_command for finding in listed if finding.gap_command],
         )

@@ -31,6 +31,20 @@ export const METRICS = {
 
 const dropNulls = (values) => values.filter((value) => value !== null);
 
+const computeMean = (values) => values.reduce((sum, value) => sum + value, 0) / values.length;
+
+// Each version's own figure. Without `finding`, it combines the findings as `petrel teacher history`
+// does: the largest change, and the mean of any other figure.
+export function getSeries(versions, name, finding) {
+  if (versions.every((version) => name in version)) return versions.map((version) => version[name]);
+  return versions.map((version) => {
+    const summaries = version.findings.filter((summary) => !finding || summary.finding === finding);
+    const values = dropNulls(summaries.map((summary) => summary[name]));
+    if (!values.length) return null;
+    return name === "change" ? Math.max(...values) : computeMean(values);
+  });
+}
+
 // The newest value is the measured one. Where the versions have a change on the cells that both
 // published, earlier values follow from that, so withholding difficult cells is no improvement.
 function getFindingSeries(versions, name, finding) {
@@ -48,10 +62,10 @@ function getFindingSeries(versions, name, finding) {
   return values;
 }
 
-// Without `finding`, a figure of the findings is their mean. Every version's mean is over the same
-// findings, because withholding a difficult one would otherwise look like an improvement.
-export function getSeries(versions, name, finding) {
-  if (versions.every((version) => name in version)) return versions.map((version) => version[name]);
+// The values that "better" and "worse" compare. Every version's mean score is over the same findings,
+// because withholding a difficult one would otherwise look like an improvement.
+export function getComparableSeries(versions, name, finding) {
+  if (!["auroc", "average_precision"].includes(name)) return getSeries(versions, name, finding);
   if (finding) return getFindingSeries(versions, name, finding);
   const listSummaries = (version) => version.findings.filter((summary) => summary[name] !== null);
   const newest = versions.map(listSummaries).findLast((summaries) => summaries.length) ?? [];
@@ -59,7 +73,7 @@ export function getSeries(versions, name, finding) {
   return versions.map((_, index) => {
     const values = dropNulls(series.map((each) => each[index]));
     if (!series.length || values.length < series.length) return null;
-    return values.reduce((sum, value) => sum + value, 0) / series.length;
+    return computeMean(values);
   });
 }
 
@@ -95,7 +109,7 @@ function renderChart(name, versions, finding, selectedIndex) {
       {},
       createBlock("muted", metric.label),
       createSpan("value", value === null ? "–" : metric.format(value)),
-      renderTrend(values, metric, selectedIndex),
+      renderTrend(getComparableSeries(versions, name, finding), metric, selectedIndex),
     ),
     createAxes(
       createLineChart(values, range, { selectedIndex, shadedIndices }),
@@ -118,7 +132,7 @@ export function renderTrends(versions, finding, selectedIndex) {
       "Each figure is compared with the median of the first quarter of the versions shown. ",
       versions.some((version) => version.is_retracted) && "Shaded versions are retracted. ",
       hasScores
-        ? "AUROC and average precision are measured on the reference labels, and earlier values are adjusted for cells that were withheld or added since."
+        ? "AUROC and average precision are measured on the reference labels that each version published; their comparison ignores cells that were withheld or added."
         : ["To measure accuracy, add labels with ", createElement("code", {}, "petrel reference-labels set"), "."],
     ),
   ];

@@ -1,0 +1,54 @@
+"""Estimates the version with which a gradual change began. An alert's limit is passed later."""
+
+import math
+from collections.abc import Sequence
+from itertools import accumulate
+
+import numpy as np
+
+from petrel.protocol.history_messages import TeacherAlert, VersionSummary
+from petrel.server.history.quality import MAX_DRIFT_ODDS_RATIO
+
+MIN_SLOPE_RATIO = 2
+MIN_RISE_SHARE = 0.05
+
+
+def find_onset_version(alert: TeacherAlert, versions: Sequence[VersionSummary]) -> int:
+    """`versions` run from the baseline to the one that raised `alert`."""
+    rows = [(v, f) for v in versions for f in v.findings if f.finding == alert.finding]
+    findings = [finding for _, finding in rows]
+    values: list[float | None]
+    if alert.kind == "falling_score":
+        losses = accumulate(-(finding.auroc_change or 0) for finding in findings)
+        values = [None if f.auroc is None else x for f, x in zip(findings, losses, strict=True)]
+    elif (findings[-1].odds_drift or 1) >= MAX_DRIFT_ODDS_RATIO:
+        values = [finding.odds_drift and math.log(finding.odds_drift) for finding in findings]
+    else:
+        values = [finding.drift for finding in findings]
+    series = {
+        version.version: value
+        for (version, _), value in zip(rows, values, strict=True)
+        if value is not None and not version.is_retracted
+    }
+    if len(series) < 2:
+        return alert.version
+    return list(series)[_find_rise_start(list(series.values())) + 1]
+
+
+def _find_rise_start(values: Sequence[float]) -> int:
+    """Return the index of the last value before the rise with which `values` end.
+
+    That is the point furthest below the chord. A rise that accelerates has several, so the search
+    repeats on the earlier values. Healthy drift decelerates, and has none.
+    """
+    start, end = 0, len(values) - 1
+    min_rise = MIN_RISE_SHARE * (values[-1] - min(values))
+    while end > 1:
+        depths = np.linspace(values[0], values[end], end + 1)[:-1] - values[:end]
+        knee = int(depths.argmax())
+        rise = values[end] - values[knee]
+        earlier_slope = (values[knee] - values[0]) / knee if knee else math.inf
+        if rise < min_rise or rise / (end - knee) < MIN_SLOPE_RATIO * earlier_slope:
+            break
+        start = end = knee
+    return start

@@ -1,0 +1,53 @@
+"""An alert names the version with which its change began."""
+
+import math
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from petrel.protocol.history_messages import FindingSummary, TeacherAlert
+from petrel.server.history.onsets import find_onset_version
+
+
+def estimate_onset(kind, field, values, retracted=()):
+    versions = [
+        SimpleNamespace(
+            version=number,
+            is_retracted=number in retracted,
+            findings=[FindingSummary("Mass", 1, 0, auroc=0.9, **{field: value})],
+        )
+        for number, value in enumerate(values)
+    ]
+    return find_onset_version(TeacherAlert(kind, "Mass", len(values) - 1, ""), versions)
+
+
+@pytest.mark.parametrize(("healthy_count", "changed_count"), [(30, 1), (30, 8), (5, 8), (500, 100)])
+@pytest.mark.parametrize("figure", ["drift", "odds_drift", "auroc_change"])
+def test_retraction_from_the_onset_undoes_the_change_and_keeps_most_other_versions(
+    figure, healthy_count, changed_count
+):
+    shares = np.r_[np.zeros(healthy_count), np.arange(1, changed_count + 1) / changed_count]
+    onsets = []
+    for seed in range(50):
+        noise = np.random.default_rng(seed).normal(0, 0.005, len(shares))
+        learning = np.sqrt(np.arange(len(shares)) / len(shares))
+        kind, values = {
+            "drift": ("drift", 0.2 * (shares**2 + 0.1 * learning) * (1 + 10 * noise)),
+            "odds_drift": ("drift", np.exp(math.log(11) * (shares + np.abs(noise)))),
+            "auroc_change": (
+                "falling_score",
+                np.diff(0.06 * (learning / 5 - shares**2 + noise), prepend=0),
+            ),
+        }[figure]
+        onsets.append(estimate_onset(kind, figure, values.tolist()))
+    assert shares[max(onsets) - 1] ** 2 < 0.1
+    assert np.median(onsets) >= 0.9 * healthy_count
+
+
+def test_change_since_the_baseline_begins_with_its_successor():
+    assert estimate_onset("drift", "drift", [(index / 20) ** 2 for index in range(10)]) == 1
+
+
+def test_retracted_versions_are_skipped():
+    assert estimate_onset("drift", "drift", [0, 0, 0.1, 0.3, 0, 0, 0.1, 0.3], retracted={2, 3}) == 6
