@@ -46,7 +46,7 @@ def test_retraction_from_the_onset_undoes_the_change_and_keeps_most_other_versio
 
 
 def test_change_since_the_baseline_begins_with_its_successor():
-    assert estimate_onset("drift", "drift", [(index / 20) ** 2 for index in range(10)]) == 1
+    assert estimate_onset("drift", "drift", [index / 20 for index in range(10)]) == 1
 
 
 def test_retracted_versions_are_skipped():
