@@ -11,7 +11,15 @@ from petrel.aggregation import compute_fault_budgets
 from petrel.aggregation.inputs import get_trusted_vote_count
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.server.round_plans import RoundPlanner
-from tests.admin.operator_support import SMALL_NETWORK_SETTINGS, run_command, wait_until
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import (
+    SMALL_NETWORK_SETTINGS,
+    create_predictions,
+    publish_round,
+    run_command,
+    upload_predictions,
+    wait_until,
+)
 from tests.admin.small_network import NAMES, start_small_network
 
 QUORUM = 6
@@ -100,6 +108,23 @@ def test_uploads_that_are_a_quorum_on_no_finding_close_no_round(network):
     assert "no trusted label" in wait_past_deadline(network, number).remedy
     network.upload_round([QUORUM])
     assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+def test_uploads_with_one_plausible_finding_leave_late_sites_one_more_window(tmp_path):
+    shape = (300, 4)
+    with LocalCluster(tmp_path, 1, *shape, SMALL_NETWORK_SETTINGS) as cluster:
+        operator, sites = cluster.operator, cluster.add_sites([*NAMES, "absent"])
+        uploads = [(site, create_predictions(shape, i)) for i, site in enumerate(sites[:QUORUM])]
+        operator.set_settings({"round.window_seconds": 8})
+        publish_round(operator, uploads)
+        deadline = operator.get_round(2).deadline
+        for _, predictions in uploads[:2]:
+            predictions[:, 1:] = np.nan
+        for upload in uploads:
+            upload_predictions(*upload)
+        closed_at = wait_until(lambda: operator.get_round(2).closed_at)
+        assert closed_at >= deadline + timedelta(seconds=8)
 
 
 @pytest.mark.slow

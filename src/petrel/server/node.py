@@ -300,7 +300,14 @@ def list_steps(services: Services) -> list[Loop]:
             poll_seconds=PROBE_INTERVAL_SECONDS,
             idle_seconds=2,
         ),
-        Loop(coordinator.screen_uploads, scheduling, pause_seconds=0.25),
+        Loop(
+            coordinator.screen_uploads,
+            scheduling,
+            pause_seconds=0.25,
+            is_pending=coordinator.is_step_near,
+            poll_seconds=1,
+            idle_seconds=2,
+        ),
         Loop(coordinator.publish_backlog, publishing),
         Loop(services.round_tasks.start_own_tasks, publishing),
         Loop(

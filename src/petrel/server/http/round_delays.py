@@ -71,12 +71,12 @@ def _find_overdue_remedy(
         )
     if rounds.has_screened_uploads(snapshot, round_, min_uploads):
         return None
-    if screening is None or permits_close(snapshot, round_, screening):
+    if screening is None or permits_close(snapshot, round_, screening, round_.deadline):
         return (
             "The cluster has not finished screening the uploads. If that lasts, start every "
             "missing node, or else read the nodes' logs."
         )
-    if not screening.has_quorum:
+    if not screening.quorum_count:
         return (
             "On no finding does a quorum of the uploads agree, so a version would have no trusted "
             f"label. Ask the missing sites to upload; {listing}"

@@ -108,8 +108,9 @@ class Scheduler:
         if upload_count >= min_uploads:
             if self._is_retry_premature(round_):
                 return
-            if permits_close(snapshot, round_, await self.screener.screen_round(snapshot, round_)):
-                screening, now = Screening(round_.number, min_uploads), self._monitor.get_time()
+            result = await self.screener.screen_round(snapshot, round_)
+            if permits_close(snapshot, round_, result, now := self._monitor.get_time()):
+                screening = Screening(round_.number, min_uploads)
                 await self._store.run_transaction(
                     rounds.record_screening, screening, inputs.sites_revision, now
                 )

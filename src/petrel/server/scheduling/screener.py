@@ -1,6 +1,8 @@
 """Screens the open round's uploads on any node, and keeps the last result in memory."""
 
 import asyncio
+import math
+from datetime import datetime
 from typing import NamedTuple
 
 import numpy as np
@@ -30,10 +32,10 @@ class ScreeningInputs(NamedTuple):
 class ScreeningResult(NamedTuple):
     has_min_uploads: bool
     """Whether `round.min_uploads` uploads pass."""
-    has_quorum: bool
-    """Whether a quorum passes on at least one finding, which every trusted label needs."""
-    is_quorum_possible: bool
-    """Whether any finding's roster has a quorum of sites that are not suspended."""
+    quorum_count: int
+    """The findings on which a quorum passes, as trusted labels need. Counting may stop at half."""
+    possible_quorum_count: int
+    """The findings whose roster has a quorum of sites that are not suspended."""
 
 
 def get_screening_inputs(snapshot: Snapshot, round_: Round) -> ScreeningInputs:
@@ -41,15 +43,22 @@ def get_screening_inputs(snapshot: Snapshot, round_: Round) -> ScreeningInputs:
     return ScreeningInputs(round_.number, upload_count, rounds.get_sites_revision(snapshot))
 
 
-def permits_close(snapshot: Snapshot, round_: Round, result: ScreeningResult) -> bool:
-    """The default `round.min_uploads` also needs a quorum, unless the network runs without one."""
+def permits_close(
+    snapshot: Snapshot, round_: Round, result: ScreeningResult, now: datetime
+) -> bool:
+    """The default `round.min_uploads` also needs quorums, unless the network runs without any.
+
+    Until the deadline it needs half as many as the latest version had, and then one. Uploads with
+    few plausible findings thus leave the late sites one more window, but cannot stop the rounds.
+    """
     latest = get_latest_teacher(snapshot)
-    needs_quorum = (
-        round_.settings.round.min_uploads is None
-        and result.is_quorum_possible
-        and (latest is None or any(latest.manifest.coverage))
-    )
-    return result.has_min_uploads and (result.has_quorum or not needs_quorum)
+    trusted_count = sum(map(bool, latest.manifest.coverage)) if latest else 1
+    min_count = math.ceil(min(trusted_count, result.possible_quorum_count) / 2)
+    if round_.settings.round.min_uploads is not None:
+        min_count = 0
+    elif now >= round_.deadline:
+        min_count = min(min_count, 1)
+    return result.has_min_uploads and result.quorum_count >= min_count
 
 
 class Screener:
@@ -82,15 +91,15 @@ class Screener:
             pairs = zip(is_permitted.sum(axis=0).tolist(), budgets, strict=True)
             return [get_trusted_vote_count(count, budget, settings) for count, budget in pairs]
 
-        def has_any_quorum(is_permitted: Mask) -> bool:
-            return bool((is_permitted.sum(axis=0) >= compute_quorums(is_permitted)).any())
+        def count_quorums(is_permitted: Mask) -> int:
+            return int((is_permitted.sum(axis=0) >= compute_quorums(is_permitted)).sum())
 
         suspended = {site.index for site in rounds.get_suspended_sites(snapshot).values()}
         rows = {index: row for row, index in enumerate(site_indices) if index not in suspended}
         saved = snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
         uploads = [upload for upload in saved if upload.site_index in rows]
         may_vote = rosters[[rows[upload.site_index] for upload in uploads]]
-        outcome = len(uploads) >= min_uploads, has_any_quorum(may_vote)
+        outcome = len(uploads) >= min_uploads, count_quorums(may_vote)
         if settings.enable_screening and uploads:
             # An upload that agrees with a fault budget of others agrees with an honest one.
             min_peer_counts = [min(budget, min_uploads - 1) for budget in budgets]
@@ -101,7 +110,7 @@ class Screener:
                 _screen_samples,
                 (geometry, may_vote, min_peer_counts, compute_quorums(may_vote), min_uploads),
             )
-        return ScreeningResult(*outcome, has_any_quorum(rosters[list(rows.values())]))
+        return ScreeningResult(*outcome, count_quorums(rosters[list(rows.values())]))
 
 
 def _screen_samples(
@@ -111,15 +120,15 @@ def _screen_samples(
     min_peer_counts: list[int],
     quorums: list[int],
     min_uploads: int,
-) -> tuple[bool, bool]:
-    """Return whether `min_uploads` uploads pass on some finding each, and a quorum on one."""
+) -> tuple[bool, int]:
+    """Return the first two fields of a ScreeningResult."""
     votes, _ = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
-    has_passed, has_quorum = np.zeros(len(votes), np.bool_), False
+    has_passed, quorum_count = np.zeros(len(votes), np.bool_), 0
     for index, quorum in enumerate(quorums):
         rows = np.flatnonzero(may_vote[:, index])
         passing_rows = rows[screen_finding(votes[rows, index], min_peer_counts[index])]
         has_passed[passing_rows] = True
-        has_quorum |= len(passing_rows) >= quorum
-        if has_quorum and has_passed.sum() >= min_uploads:
+        quorum_count += len(passing_rows) >= quorum
+        if 2 * quorum_count >= len(quorums) and has_passed.sum() >= min_uploads:
             break
-    return bool(has_passed.sum() >= min_uploads), has_quorum
+    return bool(has_passed.sum() >= min_uploads), quorum_count

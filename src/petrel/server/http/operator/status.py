@@ -121,7 +121,7 @@ class StatusHandlers:
         min_uploads = rounds.get_min_uploads(snapshot, round_, self.rule)
         return messages.RoundForecast(
             rounds.count_voting_uploads(snapshot, round) >= min_uploads
-            and not (await self.screener.screen_round(snapshot, round_)).has_quorum
+            and not (await self.screener.screen_round(snapshot, round_)).quorum_count
         )
 
     @operator_route("POST", "rounds/{round}/close")
