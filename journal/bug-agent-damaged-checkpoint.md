@@ -12,7 +12,7 @@ The lineage could not lose a checkpoint except by a retraction.
 
 ## Fix
 
-The error names the remedy: delete that directory. The agent then copies it back from `best/`, or drops it from the lineage.
+The agent loads `best/` if that is a copy of the checkpoint with other content. Otherwise the error names the remedy: delete that directory. The agent then copies it back from `best/`, or drops it from the lineage.
 
 ## What failed, and what remains
 

@@ -12,15 +12,15 @@ A row counter was recognized only while it was in order. pandas stores an evenly
 
 ## Fix
 
-An unnamed integer index is refused if its values could be row numbers that name other images. An Arrow table whose named index exists only as metadata is refused.
+An unnamed integer index is refused if its values could be row numbers, and so is a Parquet file's index that exists only as metadata. `--id-column` confirms either. An Arrow table with such metadata is refused.
 
-## What failed, and what remains
+## What failed
 
-If the sorted Arrow table is written to Parquet, the file has the same form as a correct one from `DataFrame.to_parquet`, and pandas also reads it with the wrong index. Refusing it would refuse that documented form. `test_sorted_parquet_file_does_not_get_the_index_of_its_metadata` is expected to fail.
+The first version accepted row numbers that equal the IDs, and read a Parquet file as pandas does. A second model showed that both still misread ordinary files: scores in the order of a directory listing, and a file that Arrow had sorted. Each has the same form as a correct file, so only a refusal is safe.
 
 ## Cost
 
-Such an index needs the name `image_id`, and such a table needs `preserve_index=True`.
+Correct files of those two forms need `--id-column`, or `reset_index()` before they are written.
 
 ## Test
 

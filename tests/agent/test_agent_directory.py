@@ -12,8 +12,11 @@ from contextlib import ExitStack
 import pytest
 
 from petrel.client.agent.directory import AgentDirectory
+from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.operator_support import run_command, wait_until
 from tests.admin.small_network import start_small_network
-from tests.agent.test_agents import AgentSite, train_for_one_round
+from tests.agent.test_agents import AgentSite, train_for_one_round, wait_for_uploads
+from tests.client.ordered_network import SETTINGS
 
 SCORES_FROM_FILE = """
 RecordingLearner.evaluate = lambda self: json.loads(Path("scores").read_text())[len(self.versions)]
@@ -31,7 +34,7 @@ with AgentDirectory(Path(sys.argv[1])).lock_agent():
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    with start_small_network(tmp_path_factory.mktemp("directories"), 1) as network:
+    with start_small_network(tmp_path_factory.mktemp("directories"), 1, SETTINGS) as network:
         yield network
 
 
@@ -105,6 +108,49 @@ def test_agent_continues_without_damaged_checkpoints(network, site):
     assert site.list_predictions()[-1]["versions"] == versions[:2]
     assert json.loads((checkpoints / "2" / "model.json").read_text()) == versions[:2]
     assert "delete it" in site.read_json("health.json")["warnings"][0]
+
+
+@pytest.mark.slow
+def test_damaged_latest_checkpoint_is_loaded_from_best(network, site):
+    version = train_for_one_round(network, site)
+    write_file(site.agent_directory / "checkpoints" / "1" / "model.json", "[")
+    (site.directory / "kill-predict").touch()
+    site.start_agent("--rounds=1")
+    assert site.process.wait(120) == -signal.SIGKILL
+    assert site.list_predictions()[-1]["versions"] == [version]
+
+
+@pytest.mark.slow
+def test_departed_site_fails_its_check_and_its_finite_run(network, site):
+    number = network.operator.get_current_round().round
+    network.operator.schedule_sites([site.name], last_round=number)
+    network.operator.abandon_round(number)
+    assert site.shell.run_petrel("check").returncode == 1
+    site.start_agent("--rounds=1")
+    assert site.process.wait(120) == 1 and "last round has passed" in site.read_log()
+
+
+@pytest.mark.slow
+def test_running_agent_keeps_every_version_that_a_rollback_keeps(tmp_path, request):
+    request.addfinalizer((cleanup := ExitStack()).close)
+    network = cleanup.enter_context(start_small_network(tmp_path, 1))
+    site = AgentSite(tmp_path / "site", network.credentials[0], cleanup)
+
+    def publish_round():
+        wait_for_uploads(network, [site])
+        version = network.publish_round(range(1, 8))
+        wait_for_uploads(network, [site])
+        return version
+
+    site.start_agent("--retry-seconds=1")
+    kept = [publish_round(), publish_round()]
+    copy_disks(network.cluster)
+    publish_round()
+    roll_back_disks(network.cluster)
+    wait_until(lambda: "acknowledge-fork" in (site.read_json("health.json")["error"] or ""))
+    run_command(network.cluster.admin_credentials_path, "teacher", "acknowledge-fork")
+    wait_until(lambda: len(site.read_json("report.json")["checkpoints"]) < 4)
+    assert site.list_saved_models() == [[], kept[:1], kept, kept]
 
 
 def test_forked_worker_of_a_killed_agent_does_not_hold_its_lock(tmp_path):

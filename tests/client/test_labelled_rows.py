@@ -1,8 +1,13 @@
 """An index or an ID column is never dropped silently, and never confused with row numbers."""
 
+import io
+import pickle
+import random
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
 
 from petrel import PredictionError
@@ -58,14 +63,13 @@ def test_sorted_arrow_table_does_not_get_the_index_of_its_metadata():
     assert load_values(table, frame.index) == VALUES.tolist()
 
 
-@pytest.mark.xfail(strict=True, reason="the file is also what pandas writes for a correct table")
 def test_sorted_parquet_file_does_not_get_the_index_of_its_metadata(tmp_path):
-    import pyarrow.parquet
-
     frame = create_frame(pd.RangeIndex(100, 108, name="image_id"))
     pyarrow.parquet.write_table(pa.Table.from_pandas(frame).sort_by("Edema"), tmp_path / "file")
-    with pytest.raises(PredictionError):
+    with pytest.raises(PredictionError, match="pandas metadata"):
         load_values(tmp_path / "file", frame.index)
+    frame.to_parquet(tmp_path / "file")
+    assert load_values(tmp_path / "file", frame.index, id_column="image_id") == VALUES.tolist()
 
 
 @pytest.mark.parametrize("form", ["frame", "reset_index", "csv", "r_csv"])
@@ -76,9 +80,44 @@ def test_sorted_row_numbers_are_not_taken_for_integer_ids(form, tmp_path):
         source = source.reset_index()
     elif form != "frame":
         source.to_csv(source := tmp_path / "scores.csv")
+    image_ids, name = range(start, start + 8), {"frame": "column-3"}.get(form, "column-1")
+    for each in (np.add(SHUFFLED_IDS, start), image_ids):
+        with pytest.raises(PredictionError, match="row numbers"):
+            load_values(source, each)
+    assert load_values(source, image_ids, id_column=name) == VALUES.tolist()
+
+
+def test_row_counter_that_equals_the_image_ids_is_refused(tmp_path):
+    create_frame(range(8)).to_csv(tmp_path / "scores.csv")
     with pytest.raises(PredictionError, match="row numbers"):
-        load_values(source, np.add(SHUFFLED_IDS, start))
-    assert load_values(source, range(start, start + 8)) == VALUES.tolist()
+        load_values(tmp_path / "scores.csv", range(8))
+
+
+@pytest.mark.parametrize(
+    "change", [random.shuffle, np.random.default_rng(0).shuffle, lambda names: names.sort()]
+)
+def test_caller_cannot_reorder_the_shared_proxy_set(change):
+    original = ProxySet("id", 8, TEXT_IDS[::-1], join_image_ids(TEXT_IDS[::-1]))
+    assert original.image_ids == TEXT_IDS[::-1]
+    for proxy_set in (original, pickle.loads(pickle.dumps(original))):
+        for names in (proxy_set.image_ids, proxy_set.findings):
+            change(names.copy())
+            with pytest.raises(TypeError, match="read-only"):
+                change(names)
+        assert proxy_set.get_row_indices(TEXT_IDS).tolist() == list(range(8))[::-1]
+    frame = pd.DataFrame(0.5, original.image_ids, original.findings)
+    assert frame.loc[original.image_ids, original.findings].assign(id=original.image_ids).size == 72
+
+
+def test_list_of_masked_rows_abstains_on_the_masked_cells():
+    values = load_values(list(np.ma.masked_less(VALUES, 0.5)), TEXT_IDS)
+    assert np.array_equal(np.isnan(values), VALUES < 0.5)
+
+
+@pytest.mark.parametrize("source", [io.BytesIO(b"1"), "~$scores.csv"])
+def test_file_object_and_spreadsheet_lock_file_are_prediction_errors(source):
+    with pytest.raises(PredictionError):
+        load_values(source, TEXT_IDS)
 
 
 def test_table_that_r_wrote_is_read(tmp_path):

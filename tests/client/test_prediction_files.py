@@ -131,7 +131,8 @@ EQUIVALENT_SOURCES = {
 
 @pytest.mark.parametrize("name", EQUIVALENT_SOURCES)
 def test_source_gives_the_codes_of_the_clean_array(load, name):
-    assert np.array_equal(load(EQUIVALENT_SOURCES[name]).codes, EXPECTED_CODES)
+    id_column = "image_id" if name == "Parquet with a range index" else None
+    assert np.array_equal(load(EQUIVALENT_SOURCES[name], id_column=id_column).codes, EXPECTED_CODES)
 
 
 REFUSED_SOURCES = {
@@ -313,10 +314,11 @@ def test_ids_that_differ_only_in_leading_zeros_stay_distinct(load):
         load("image_id,Edema\n07,0\n7,1\n", proxy_set)
 
 
-def test_row_counter_matches_only_ids_that_are_exactly_row_numbers(load):
+def test_row_counter_matches_only_if_it_is_selected(load):
     frame = FRAME.reset_index(drop=True)
     row_numbers = create_proxy_set([str(index) for index in range(12)])
-    assert np.array_equal(load(frame.to_csv(), row_numbers).codes, EXPECTED_CODES)
+    selected = load(frame.to_csv(), row_numbers, id_column="column-1")
+    assert np.array_equal(selected.codes, EXPECTED_CODES)
     padded = create_proxy_set([f"{index:04d}" for index in range(12)])
     for source, proxy_set in [(frame.to_csv(), padded), (frame, row_numbers)]:
         with pytest.raises(PredictionError, match="never matched by position"):

@@ -7,7 +7,13 @@ from pathlib import Path
 from urllib.parse import quote
 
 from petrel.client.array_order import Enrolment, check_default_acceptance, merge_enrolments
-from petrel.client.errors import ArrayOrderError, ProblemError, StateError, TransportError
+from petrel.client.errors import (
+    ArrayOrderError,
+    ProblemError,
+    SiteDepartedError,
+    StateError,
+    TransportError,
+)
 from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info, load_proxy_set
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
@@ -20,6 +26,14 @@ ENROLMENT_FILE = "enrolment.json"
 EXPORTED_SET_FILE = "exported-set.json"
 
 logger = logging.getLogger(__name__)
+
+
+def check_not_departed(transport: Transport) -> None:
+    if transport.send_request("GET", "/v1/site").decode(SiteStatus).has_departed:
+        raise SiteDepartedError(
+            "this site's last round has passed, so it cannot upload; ask the operator to run "
+            "`petrel site schedule` for its return"
+        )
 
 
 class EnrolmentReader:

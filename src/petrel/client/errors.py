@@ -59,6 +59,10 @@ class ArrayOrderError(PetrelError):
     """It is not certain which proxy set's order the site's arrays have, or are meant to have."""
 
 
+class SiteDepartedError(PetrelError):
+    """The site's last round has passed, so the cluster refuses its uploads."""
+
+
 class RoundAbandonedError(PetrelError):
     """An operator abandoned the round, so it has no teacher version."""
 

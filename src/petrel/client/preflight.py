@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from petrel.client.endpoint import Endpoint, run_in_background
+from petrel.client.enrolment import check_not_departed
 from petrel.client.errors import ProblemError
 from petrel.client.proxy_set import load_proxy_set
 from petrel.client.site import Client
@@ -98,6 +99,7 @@ def _get_site_checks(client: Client) -> dict[str, Callable[[], str]]:
 
     def describe_site() -> str:
         site = client.get_site()
+        check_not_departed(transport)
         return f"{site.site}, approved for {len(site.findings)} findings"
 
     def write_state() -> str:

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import repeat
-from typing import Any
+from typing import Any, NoReturn
 from urllib.parse import quote
 
 import numpy as np
@@ -21,6 +21,23 @@ from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.proxy_set import MAX_IMAGE_ID_BYTES, CellMapping, compute_proxy_set_id
 
 
+class ReadOnlyList(list[str]):
+    """Every teacher and upload of a client shares it, and a copy per access would cost O(n)."""
+
+    def _refuse_change(self, *_: Any, **__: Any) -> NoReturn:
+        raise TypeError(
+            "image_ids and findings define the order of arrays, so they are read-only; change a "
+            "copy, such as list(teacher.image_ids)"
+        )
+
+    __setitem__ = __delitem__ = __iadd__ = __imul__ = _refuse_change
+    append = clear = extend = insert = pop = remove = reverse = sort = _refuse_change
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy is an ordinary list."""
+        return list, (self[:],)
+
+
 @dataclass(frozen=True)
 class ProxySet:
     """The images and findings, in the row and column order of uploads and teachers."""
@@ -32,13 +49,20 @@ class ProxySet:
     number: int = 0
     """Counts the cluster's sets from 0."""
 
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "findings", ReadOnlyList(self.findings))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The copy in a data loader's worker has read-only lists too."""
+        return ProxySet, (self.id, self.image_count, self.findings, self.image_id_file, self.number)
+
     @property
     def shape(self) -> tuple[int, int]:
         return self.image_count, len(self.findings)
 
     @cached_property
     def image_ids(self) -> list[str]:
-        return self.image_id_file.decode().split("\n")[:-1]
+        return ReadOnlyList(self.image_id_file.decode().split("\n")[:-1])
 
     @cached_property
     def _row_indices(self) -> dict[str, int]:

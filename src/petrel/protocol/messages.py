@@ -90,6 +90,7 @@ class SiteStatus(SiteInfo, frozen=True):
     latest_signature: str | None = None
     array_order: ArrayOrder | None = None
     accepted_proxy_set: ProxySetInfo | None = None
+    has_departed: bool = False
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

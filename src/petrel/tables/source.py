@@ -37,6 +37,8 @@ class SourceTable:
     row_indices: NDArray[np.int64]
     find_line_number: Callable[[int], int] | None = None
     may_be_truncated: bool = False
+    metadata_index_names: tuple[str, ...] = ()
+    """The columns that were rebuilt from a Parquet file's pandas metadata."""
 
     @property
     def row_count(self) -> int:
@@ -133,6 +135,7 @@ def read_parquet(content: bytes, max_cell_count: int) -> SourceTable:
             )
         table = file.read()
         table.validate(full=True)
-        return convert_table(restore_range_indexes(table))
+        source = convert_table(restore_range_indexes(table))
+        return replace(source, metadata_index_names=tuple(source.names[table.num_columns :]))
     except (pa.ArrowException, OSError, ValueError, TypeError, KeyError, OverflowError) as error:
         raise TableError("the Parquet file is truncated or damaged; write it again") from error

@@ -12,6 +12,7 @@ it, and all else is derived from the state, so a kill at any point loses only un
 Only a rollback deletes checkpoints first, because a full disk may prevent its commit.
 """
 
+import filecmp
 import os
 import shutil
 import stat
@@ -176,6 +177,18 @@ class AgentDirectory:
                 sync_tree(copy_path)
                 copy_path.rename(path)
         return path.exists()
+
+    def has_different_copy(self, number: int) -> bool:
+        """Whether `best` was copied from the checkpoint, and one of its files now differs."""
+        if self._read_best_number() != number:
+            return False
+        paths = (path for path in self.best_path.rglob("*") if path.name != NUMBER_FILE_NAME)
+        names = [str(path.relative_to(self.best_path)) for path in paths if path.is_file()]
+        filecmp.clear_cache()
+        comparison = filecmp.cmpfiles(
+            self.best_path, self.get_checkpoint_path(number), names, False
+        )
+        return comparison[0] != names
 
     def delete_descendants(self, lineage: Lineage, last_number: int) -> None:
         """Delete the checkpoints after `last_number`, also in `best`. It needs no disk space."""

@@ -20,10 +20,12 @@ from petrel.client.agent.lineage import (
 )
 from petrel.client.agent.model import CheckpointedModel
 from petrel.client.agent.steps import Step, compute_retry_seconds, select_step
+from petrel.client.enrolment import check_not_departed
 from petrel.client.errors import (
     ArrayOrderError,
     ProblemError,
     RoundAbandonedError,
+    SiteDepartedError,
     StateError,
     TeacherTimeoutError,
 )
@@ -124,6 +126,7 @@ class Agent:
             case Step.WAIT_FOR_WINDOW:
                 _wait_for_window(current)
             case Step.UPLOAD:
+                check_not_departed(self._client.transport)
                 self._commit_state(round=number)
                 saved = self._client.upload_predictions(self._predictions, round_number=number)
                 self._predictions = None
@@ -283,5 +286,6 @@ def _wait_for_window(current: RoundInfo) -> None:
 def _is_refusal(error: Exception) -> bool:
     """Whether only a change at the site can end the failure, as opposed to an outage."""
     is_denied = isinstance(error, ProblemError) and error.status in (401, 403)
+    is_denied |= isinstance(error, SiteDepartedError)
     is_local = isinstance(error, ArrayOrderError | LearnerError | OSError | StateError)
     return is_denied or is_local or isinstance(error.__cause__, StateError)

@@ -86,12 +86,21 @@ class CheckpointedModel:
     def _use_checkpoint(self, checkpoint: Checkpoint) -> Iterator[None]:
         loaded_number, self._loaded_number = self._loaded_number, None
         if loaded_number != checkpoint.number:
-            path = self._directory.get_checkpoint_path(checkpoint.number)
-            remedy = DAMAGED_CHECKPOINT_REMEDY if checkpoint.version_count else ""
-            with translate_learner_errors(f"load({path})", remedy):
-                self._learner.load(path)
+            self._load_checkpoint(checkpoint)
         yield
         self._loaded_number = checkpoint.number
+
+    def _load_checkpoint(self, checkpoint: Checkpoint) -> None:
+        path = self._directory.get_checkpoint_path(checkpoint.number)
+        remedy = DAMAGED_CHECKPOINT_REMEDY if checkpoint.version_count else ""
+        with translate_learner_errors(f"load({path})", remedy):
+            try:
+                self._learner.load(path)
+            except Exception:
+                if not self._directory.has_different_copy(checkpoint.number):
+                    raise
+                logger.warning("%s is damaged; loading its copy in best/.", path)
+                self._learner.load(self._directory.best_path)
 
     def _score_checkpoint(self, checkpoint: Checkpoint) -> float:
         with self._use_checkpoint(checkpoint):

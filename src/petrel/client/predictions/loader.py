@@ -77,7 +77,9 @@ def load_predictions(
     try:
         content = source
         if is_path:
-            content = read_file(Path(source).expanduser(), proxy_set, options, order_error)
+            # Path.expanduser raises RuntimeError for a name such as Excel's `~$scores.csv`.
+            path = Path(os.path.expanduser(source))  # noqa: PTH111
+            content = read_file(path, proxy_set, options, order_error)
         return _load_object(content, proxy_set, options, order_error)
     except (PredictionError, TableError) as error:
         raise PredictionError(f"{source}: {error}" if is_path else str(error)) from error
@@ -117,7 +119,7 @@ def _detach_tensors(source: Any) -> Any:
     """NumPy has no bfloat16, and cannot read a tensor that is on a GPU or has a gradient."""
     if isinstance(source, list | tuple) and source and hasattr(source[0], "detach"):
         return list(map(_detach_tensors, source))
-    if not hasattr(source, "detach"):
+    if not hasattr(source, "detach") or not hasattr(source, "cpu"):
         return source
     tensor = source.detach().cpu()
     return np.asarray(tensor.float() if tensor.is_floating_point() else tensor)
@@ -125,7 +127,9 @@ def _detach_tensors(source: Any) -> Any:
 
 def _to_array(source: Any) -> NDArray[Any]:
     try:
-        array = np.asanyarray(_detach_tensors(source))
+        source = _detach_tensors(source)
+        has_masks = isinstance(source, list | tuple) and any(map(np.ma.isMaskedArray, source))
+        array = np.ma.array(source) if has_masks else np.asanyarray(source)
     except ValueError as error:
         raise PredictionError("the predictions are not a rectangular array") from error
     except (TypeError, RuntimeError) as error:

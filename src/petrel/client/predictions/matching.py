@@ -75,7 +75,7 @@ def match_table(
     table = selection.table
     row_indices = _find_rows(table, selection.id_column, proxy_set, image_index)
     if options.id_column is None:
-        _check_row_numbers(table, selection.id_column, row_indices, proxy_set.image_count)
+        _check_row_numbers(table, selection.id_column, proxy_set.image_count)
 
     source_rows = np.full(proxy_set.image_count, -1)
     source_rows[row_indices[::-1]] = np.arange(len(row_indices))[::-1]
@@ -165,25 +165,25 @@ def _check_id_column(
             )
 
 
-def _check_row_numbers(
-    table: SourceTable, id_column: int, row_indices: NDArray[np.int32], image_count: int
-) -> None:
-    """Raise TableError if the IDs could be the row numbers that the table had before a sort."""
+def _check_row_numbers(table: SourceTable, id_column: int, image_count: int) -> None:
+    """Raise TableError if the IDs could be row numbers, in any order, or could ignore a sort."""
     name, cells = table.names[id_column], table.get_text(id_column)
     is_index = is_unnamed(name) or normalize_name(name) in ROW_NUMBER_NAMES
-    if not is_index or not pc.all(pc.match_substring_regex(cells, ROW_NUMBER)).as_py():
+    if name in table.metadata_index_names:
+        problem = "exists only as pandas metadata, which a sort in Arrow leaves unchanged"
+    elif (
+        is_index
+        and pc.all(pc.match_substring_regex(cells, ROW_NUMBER)).as_py()
+        and pc.max(cells.cast(pa.int64())).as_py() <= max(image_count, table.row_count)
+    ):
+        problem = "could hold row numbers, and rows are never matched by position"
+    else:
         return
-    numbers = np.asarray(cells.cast(pa.int64()))
-    # pandas counts from 0. R counts from 1, and its tables arrive as text.
-    for start in (0, 1) if table.find_line_number else (0,):
-        rows = numbers - start
-        if rows.min() >= 0 and rows.max() < image_count and (rows != row_indices).any():
-            label = table.get_label(id_column)
-            raise TableError(
-                f"column {label!r} could hold image IDs or row numbers, which name other images, "
-                "and rows are never matched by position; write each image's ID in a column "
-                "'image_id'"
-            )
+    label = table.get_label(id_column)
+    raise TableError(
+        f"column {label!r} {problem}; write each image's ID in a column 'image_id', as "
+        f"reset_index() does with an index of that name, or confirm it with --id-column {label!r}"
+    )
 
 
 def _find_rows(

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import array_orders, records
+from petrel.metadata.enrolment import get_current_round_number, get_site_state
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import ProxySet
 from petrel.metadata.rounds import get_limits
@@ -107,10 +108,12 @@ class ProxySetHandlers:
         latest = get_latest_teacher(self.store.snapshot)
         signature = latest.manifest.signature if latest else None
         proxy_sets = self.proxy_sets.list_sets()
+        round_number = get_current_round_number(self.store.snapshot)
         return SiteStatus(
             *(caller.name, self.cluster_id, approved, accepted.id, phase, current, signature),
             array_order=array_orders.get_array_order(self.store.snapshot, proxy_sets, caller.name),
             accepted_proxy_set=self.proxy_sets.describe_set(accepted),
+            has_departed=get_site_state(site, round_number) == "departed",
         )
 
     def _select_current_set(self, request: web.Request, caller: Caller) -> ProxySet:
