@@ -10,7 +10,7 @@ import pytest
 from petrel import Client, HistoryForkError, NotSavedError, OutcomeUnknownError, PetrelError
 from petrel.client.upload_transfer import UploadRecord
 from tests.admin.operator_support import wait_until
-from tests.client.network import SiteShell
+from tests.client.network import SiteShell, wait_for_process
 from tests.client.ordered_network import drop_receipt, start_ordered_network
 
 FILL_STDOUT_AND_UPLOAD = """
@@ -72,6 +72,20 @@ def test_upload_that_is_killed_before_it_prints_its_receipt_counts_once(
     assert f"Saved in round {number}" in shell.run_petrel("upload", "scores.npy").stdout
     assert client.get_receipt(number + 1) is None
     assert f"Saved in round {number + 1}" in shell.run_petrel("upload", "scores.npy").stdout
+
+
+def test_command_that_waits_for_the_same_upload_prints_its_receipt(ordered, site, client, tmp_path):
+    shell, processes = SiteShell(tmp_path, site), []
+    np.save(tmp_path / "scores.npy", ordered.create_scores(client.get_proxy_set(), 0))
+
+    def start_second_job(*_):
+        if not processes:
+            options = ["--state-directory", ordered.get_state_directory(site)]
+            processes.append(shell.start_petrel("upload", "scores.npy", *options))
+            assert any("Waiting for another upload" in line for line in processes[0].stderr)
+
+    receipt = client.upload_predictions(tmp_path / "scores.npy", on_progress=start_second_job)
+    assert f"Saved in round {receipt.round}" in wait_for_process(processes[0]).stdout
 
 
 def test_retry_after_an_acceptance_returns_the_original_receipt(ordered, client):

@@ -102,6 +102,7 @@ def upload_body(
 
         record = _read_record(state, path)
         if record is not None and record.receipt is not None and record != earlier_record:
+            on_receipt(record.receipt)
             return record.receipt
         if record is None or record.receipt is not None or record.proxy_set != proxy_set_id:
             record = UploadRecord(
