@@ -15,8 +15,9 @@ highest term, so it outranked the intact log in every later recovery.
 2. Its log counts only once it has applied a new commit of another leader. Until then it has no
    `voter.json`, so a recovery takes it for blank. If it does elect itself, its node stops it.
 3. Its node then stops it, and a second recovery starts it with the normal timeout.
-4. A recovery also takes any log that ends before the last change of the voters for blank. An old disk
-   of the founder has the same single-voter configuration.
+4. A recovery of two voters also takes a log that ends before their last change for blank. An old disk
+   of the founder has the same single-voter configuration. We first did that for any number of voters,
+   and the model check refused it: it turned the logs of healthy, lagging nodes into blank ones.
 
 | Option that we rejected by reasoning | Why |
 |---|---|

@@ -15,6 +15,10 @@ a check also asks the peer port for its version, which needs no disk, and counts
 sync a file. A member that has never answered counts only while its CPU time stands still, because it
 answers nothing while it replays its log.
 
+The first version also killed the member of an isolated node, and failed
+`test_pause_of_a_majority_restarts_no_member`. Such a node could not start its member again, so it now
+waits until it reaches a quorum of the nodes.
+
 **Cost.** One local request every 5 s. A member that answers its version while its Raft loop is stuck is
 still restarted only beside a quorum of the others.
 

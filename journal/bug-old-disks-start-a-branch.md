@@ -16,6 +16,10 @@ state for that of a restart.
 - Every commit, and so the first step of any change of the nodes, is on a quorum. A recovery therefore
   waits if a quorum has no current log and any of them is a copy. Once a newer node answers, the old
   ones rejoin without a command.
+- The first version also waited when two of three disks were copies and the third had everything, which
+  an existing fault test forbids. The witness now has the last term and commit index, and a current log
+  that reaches them lets the recovery go ahead. That is more than f faults, and commits of the last 2 s
+  can be missing.
 - A change that raises f completes only once every member has stored it. After 3 to 5 nodes, two
   snapshots and a node that missed the change are then no longer within the promised tolerance.
 
@@ -24,7 +28,7 @@ state for that of a restart.
 | Recognize a copy by its change time | `chown -R` and a relabelling change it too, and container platforms do both at an ordinary restart |
 | Recognize it by the inode number | ext4 reuses the numbers of deleted files, and some file systems renumber at each mount |
 | Only keep the node list in the node directory | It misses a copy of the whole node directory, a read-only one, and [every other rollback](bug-rollback-reuses-numbers.md) |
-| Witness etcd's commit index | etcd reports commits that its own log has not synced, so a power cut would look like a rollback |
+| Compare etcd's commit index instead of a counter | etcd reports commits that its own log has not synced, so a power cut would look like a rollback |
 | Count from the node's start | A start on an unmounted volume would make the real one look old |
 
 **What remains.** A snapshot of a whole machine restores every byte that the node can read. If all nodes

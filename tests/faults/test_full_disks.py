@@ -10,6 +10,7 @@ import pytest
 
 from tests.admin.operator_support import wait_until
 from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.workload import Workload
 from tests.faults.deployment import initialize_cluster
 from tests.faults.local_run import BASE_PORT, run_scenario
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
@@ -60,6 +61,7 @@ def test_status_fails_and_names_the_disks(tmp_path):
 @pytest.mark.isolated
 def test_restart_of_all_nodes_recovers_without_the_full_one(tmp_path):
     async def run_steps(run):
+        Workload(run.sender).start_readers()
         await complete_round(run, 1)
         with run.nodes[0].disk.allocate_free_space():
             await asyncio.sleep(10)  # The logs of an idle cluster are equal.

@@ -57,6 +57,7 @@ class MemberCluster:
         self._paused_indices = set()
         self._write_count = 0
         for index in self.indices:
+            self.get_token_path(index).parent.mkdir()
             self.get_token_path(index).touch()
 
     async def __aenter__(self):
@@ -78,7 +79,7 @@ class MemberCluster:
             shutil.rmtree(self.path)
 
     def get_token_path(self, index):
-        return self.path / f"token-{index}"
+        return self.path / f"node-{index}" / "token"
 
     def get_etcd_path(self, index):
         return self.path / f"data-{index}" / "etcd"
@@ -105,7 +106,6 @@ class MemberCluster:
                 self.certificates,
                 self.get_etcd_path(index).parent,
                 self.get_token_path(index),
-                self.path / f"witness-{index}",
                 None,
                 lambda *arguments, source=index: self._call_peer(source, *arguments),
             )

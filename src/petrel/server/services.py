@@ -8,7 +8,6 @@ from petrel.etcd.client import EtcdClient
 from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
-from petrel.etcd.supervisor.disk_stamp import WITNESS_FILE
 from petrel.metadata import records
 from petrel.placement.membership import Membership
 from petrel.rpc.node_list import NodeRegistry
@@ -80,7 +79,6 @@ def create_connections(
         certificates,
         data_path,
         directory.path / BOOTSTRAP_TOKEN_FILE,
-        directory.path / WITNESS_FILE,
         config.etcd_binary,
         peers.call,
     )

@@ -22,20 +22,28 @@ STAMP_FILE = "stamp"
 WITNESS_FILE = "data-stamp"
 STAMP_INTERVAL_SECONDS = 2.0
 FS_IOC_GETVERSION = 0x80087601
-STAMP_FIELDS = struct.Struct("<QQ")
+STAMP_FIELDS = struct.Struct("<QQQQ")
 
 
 class Stamp(NamedTuple):
     counter: int = 0
+    position: tuple[int, int] = (0, 0)
     is_copy: bool = False
 
 
 class DiskStamp:
-    """`is_outdated` holds until the member has applied a new commit of the cluster."""
+    """`is_outdated` holds until the member has applied a new commit of the cluster.
+
+    `position` is the last term and commit index that the node saw. `witnessed_position` is that
+    from before the copy returned, or None if no original witness has it.
+    """
 
     def __init__(self, path: Path, witness_path: Path) -> None:
         stamp, witness = _read_stamp(path), _read_stamp(witness_path)
         self.is_outdated = stamp.is_copy or stamp.counter < witness.counter
+        self.position = max(stamp, witness).position
+        is_original = witness.counter >= stamp.counter and not witness.is_copy
+        self.witnessed_position = witness.position if is_original else None
         self._counter = max(stamp.counter, witness.counter)
         self._paths = path, witness_path
         self._lock = threading.Lock()
@@ -46,11 +54,11 @@ class DiskStamp:
         with self._lock, suppress(OSError):
             self._counter += 1
             for path in self._paths:
-                _write_stamp(path, self._counter)
+                _write_stamp(path, self._counter, self.position)
 
 
-def _encode_stamp(counter: int, generation: int) -> bytes:
-    fields = STAMP_FIELDS.pack(counter, generation)
+def _encode_stamp(counter: int, position: tuple[int, int], generation: int) -> bytes:
+    fields = STAMP_FIELDS.pack(counter, *position, generation)
     return fields + zlib.crc32(fields).to_bytes(4, "little")
 
 
@@ -58,21 +66,22 @@ def _read_stamp(path: Path) -> Stamp:
     """A missing or damaged file has the counter 0."""
     try:
         with path.open("rb") as file:
-            counter, generation = STAMP_FIELDS.unpack_from(content := file.read())
-            if content.startswith(_encode_stamp(counter, generation)):
-                return Stamp(counter, generation != _read_inode_generation(file.fileno()))
+            counter, term, index, generation = STAMP_FIELDS.unpack_from(content := file.read())
+            if content.startswith(_encode_stamp(counter, (term, index), generation)):
+                is_copy = generation != _read_inode_generation(file.fileno())
+                return Stamp(counter, (term, index), is_copy)
     except (OSError, struct.error) as error:
         if is_resource_error(error):
             raise
     return Stamp()
 
 
-def _write_stamp(path: Path, counter: int) -> None:
+def _write_stamp(path: Path, counter: int, position: tuple[int, int]) -> None:
     """Overwrite one sector, which keeps the inode and needs no free space."""
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
     try:
         is_new = os.fstat(descriptor).st_size == 0
-        os.write(descriptor, _encode_stamp(counter, _read_inode_generation(descriptor)))
+        os.write(descriptor, _encode_stamp(counter, position, _read_inode_generation(descriptor)))
         os.fdatasync(descriptor)
     finally:
         os.close(descriptor)

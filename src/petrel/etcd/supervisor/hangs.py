@@ -6,14 +6,16 @@ pause of the whole node must therefore not count as a hang.
 
 import asyncio
 from contextlib import suppress
-from pathlib import Path
 
 import psutil
 
 from petrel.etcd.client import EtcdClient, EtcdError
+from petrel.etcd.supervisor.messages import GET_STATUS, SupervisorPeers
 from petrel.etcd.supervisor.peer_port import PeerPort
 from petrel.etcd.supervisor.resource_errors import is_resource_error
-from petrel.etcd.supervisor.slow_disk import measure_sync_seconds
+from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
+from petrel.etcd.supervisor.start_rules import get_quorum_size
+from petrel.rpc.methods import Empty
 
 CHECK_INTERVAL_SECONDS = 5.0
 STATUS_TIMEOUT_SECONDS = 4.0
@@ -21,11 +23,15 @@ MAX_SILENT_CHECK_COUNT = 6
 
 
 async def wait_for_hang(
-    process_id: int, client: EtcdClient, peer_port: PeerPort, probe_path: Path
+    process_id: int,
+    client: EtcdClient,
+    peer_port: PeerPort,
+    peers: SupervisorPeers,
+    disk: SlowDiskDetector,
 ) -> None:
     """Return once the process has been silent in successive checks, while its disk worked."""
     silent_count, has_answered, cpu_seconds = 0, False, 0.0
-    while silent_count < MAX_SILENT_CHECK_COUNT:
+    while silent_count < MAX_SILENT_CHECK_COUNT or not await _reaches_quorum(peers):
         has_answer, _ = await asyncio.gather(
             _probe_member(client, peer_port), asyncio.sleep(CHECK_INTERVAL_SECONDS)
         )
@@ -37,9 +43,14 @@ async def wait_for_hang(
             is_silent = cpu_seconds == previous_seconds
         if is_silent:
             with suppress(OSError):
-                sync_seconds = await asyncio.to_thread(measure_sync_seconds, probe_path)
-                is_silent = sync_seconds < STATUS_TIMEOUT_SECONDS
+                is_silent = await disk.measure_sync_seconds() < STATUS_TIMEOUT_SECONDS
         silent_count = silent_count + 1 if is_silent else 0
+
+
+async def _reaches_quorum(peers: SupervisorPeers) -> bool:
+    """An isolated node could not start its member again, whereas a hang may still end."""
+    statuses = await peers.collect_replies(peers.voters, GET_STATUS, Empty())
+    return len(statuses) >= get_quorum_size(peers.node_count)
 
 
 async def _probe_member(client: EtcdClient, peer_port: PeerPort) -> bool | None:

@@ -161,6 +161,7 @@ class LocalMember:
                 tail.commit_index if tail else 0,
                 tail.cluster_id if tail else 0,
                 self.has_outdated_log(),
+                self.stamp.witnessed_position,
                 self.failed_start_count,
             )
 

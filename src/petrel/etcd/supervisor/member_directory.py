@@ -59,7 +59,6 @@ class StoredHistory(msgspec.Struct, frozen=True):
 class MemberDirectory:
     def __init__(self, path: Path, bootstrap_token_path: Path) -> None:
         self.path = path
-        self.probe_path = path / "probe"
         self._token_paths = (bootstrap_token_path, path.parent / bootstrap_token_path.name)
         self._marker_path = path / "voter.json"
         self._history_path = path / "history.json"

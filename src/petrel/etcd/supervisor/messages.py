@@ -42,6 +42,7 @@ class RecoveryReport(msgspec.Struct):
     commit_index: int
     cluster_id: int
     is_outdated: bool
+    witnessed_position: tuple[int, int] | None
     failed_start_count: int
 
 

@@ -26,6 +26,7 @@ from petrel.etcd.supervisor.resource_errors import (
     is_resource_error,
     retry_after_resource_errors,
 )
+from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from petrel.etcd.supervisor.start_rules import get_quorum_size
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
 from petrel.etcd.supervisor.stream_resets import reset_stalled_streams
@@ -69,6 +70,7 @@ class MemberMonitor:
         client: EtcdClient,
         get_admin: Callable[[int], EtcdAdmin],
         peers: SupervisorPeers,
+        disk: SlowDiskDetector,
     ) -> None:
         self.process = process
         self.has_leader = False
@@ -80,6 +82,7 @@ class MemberMonitor:
         self._get_admin = get_admin
         self._admin = get_admin(peers.node_index)
         self._peers = peers
+        self._disk = disk
         self._hash_lock = asyncio.Lock()
         self._last_hash: KeyHash | None = None
         self._last_hash_time = 0.0
@@ -186,6 +189,9 @@ class MemberMonitor:
         while True:
             await asyncio.sleep(STAMP_INTERVAL_SECONDS)
             if self.has_committed:
+                with contextlib.suppress(EtcdError):
+                    position = await self._admin.get_position()
+                    self._member.stamp.position = position.term, position.commit_index
                 await asyncio.to_thread(self._member.stamp.mark_current)
 
     async def _guard_timeline(self) -> None:
@@ -312,10 +318,7 @@ class MemberMonitor:
 
     async def _detect_hang(self) -> None:
         await wait_for_hang(
-            self.process.process_id,
-            self._client,
-            self._admin.peer_port,
-            self._member.directory.probe_path,
+            self.process.process_id, self._client, self._admin.peer_port, self._peers, self._disk
         )
         logger.warning("etcd hung")
         await self.process.kill()

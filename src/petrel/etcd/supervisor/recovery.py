@@ -21,12 +21,12 @@ from petrel.etcd.supervisor.messages import (
     SupervisorPeers,
     SupervisorStatus,
 )
+from petrel.etcd.supervisor.rollback_rules import may_be_rollback
 from petrel.etcd.supervisor.start_rules import (
     LogState,
     RecoveryPlan,
     get_quorum_size,
     list_unreachable_nodes,
-    may_have_lost_commits,
     plan_recovery,
     rank_logs,
 )
@@ -70,9 +70,9 @@ def get_blocking_reason(
     vote_count = log_count + len(lost_nodes.intersection(empty_nodes)) if log_count else 0
     quorum_size = get_quorum_size(len(voters))
     if vote_count >= quorum_size and not unreachable_nodes:
-        current_nodes = {i for i, s in statuses.items() if s.has_log and not s.is_outdated}
+        has_current_log = any(s.has_log and not s.is_outdated for s in statuses.values())
         undeclared_nodes = {i for i, s in statuses.items() if s.is_outdated} - lost_nodes
-        if undeclared_nodes and may_have_lost_commits(node_list, current_nodes):
+        if undeclared_nodes and not has_current_log:
             return _describe_outdated_nodes(undeclared_nodes)
         return None
     if vote_count >= quorum_size:
@@ -175,10 +175,8 @@ class RecoveryCoordinator:
         if logs is None:
             self._refusal = MemberStatus(MemberState.WAITING_FOR_CHANGED_LOG, str(sorted(voters)))
             return
-        usable_nodes = {i for i, report in reports.items() if report.log not in (None, BLANK_LOG)}
         outdated_nodes = {index for index, report in reports.items() if report.is_outdated}
-        current_nodes = usable_nodes - outdated_nodes
-        is_rollback = bool(outdated_nodes) and may_have_lost_commits(node_list, current_nodes)
+        is_rollback = may_be_rollback(node_list, reports)
         if is_rollback and (undeclared_nodes := outdated_nodes - lost_nodes):
             self._refusal = _describe_outdated_nodes(undeclared_nodes)
             return

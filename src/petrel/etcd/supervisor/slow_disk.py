@@ -46,17 +46,6 @@ def find_faster_node(
     return min(faster_indices, key=peer_seconds.__getitem__)
 
 
-def measure_sync_seconds(probe_path: Path) -> float:
-    descriptor = os.open(probe_path, os.O_WRONLY | os.O_CREAT, 0o600)
-    try:
-        os.write(descriptor, b"\0")
-        started_at = time.monotonic()
-        os.fdatasync(descriptor)
-        return time.monotonic() - started_at
-    finally:
-        os.close(descriptor)
-
-
 class SlowDiskDetector:
     def __init__(self, probe_path: Path, peers: SupervisorPeers) -> None:
         self.is_slow = False
@@ -79,9 +68,7 @@ class SlowDiskDetector:
                 FAST_DISK_PROBE_INTERVAL_SECONDS if is_fast else PROBE_INTERVAL_SECONDS
             )
             with contextlib.suppress(OSError):
-                self._samples.append(
-                    await asyncio.to_thread(measure_sync_seconds, self._probe_path)
-                )
+                self._samples.append(await self.measure_sync_seconds())
             own_seconds, statuses = self.get_sync_seconds(), {}
             if own_seconds > MIN_SLOW_SYNC_SECONDS:
                 statuses = await peers.collect_replies(
@@ -95,3 +82,17 @@ class SlowDiskDetector:
             if faster_index is not None:
                 with contextlib.suppress(EtcdError):
                     await admin.transfer_leadership(faster_index)
+
+    async def measure_sync_seconds(self) -> float:
+        """Raises OSError."""
+        return await asyncio.to_thread(self._time_sync)
+
+    def _time_sync(self) -> float:
+        descriptor = os.open(self._probe_path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            os.write(descriptor, b"\0")
+            started_at = time.monotonic()
+            os.fdatasync(descriptor)
+            return time.monotonic() - started_at
+        finally:
+            os.close(descriptor)

@@ -72,12 +72,6 @@ def list_unreachable_nodes(
     return sorted(voters - reporters - lost_nodes)
 
 
-def may_have_lost_commits(node_list: NodeList, current_nodes: Set[int]) -> bool:
-    """Whether a quorum may have committed without any of `current_nodes`, whose logs are intact."""
-    voter_sets = node_list.voters, node_list.voters - {node_list.pending_node}
-    return any(len(each - current_nodes) >= get_quorum_size(len(each)) for each in voter_sets)
-
-
 def get_restart_term(barrier_term: int, barrier_index: int, may_have_candidate: bool) -> int:
     """Return the lowest term in which a member may restart after its barrier.
 

@@ -12,7 +12,7 @@ import structlog
 
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
-from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, DiskStamp
+from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
 from petrel.etcd.supervisor.etcd_process import EtcdOptions, EtcdProcess
@@ -56,7 +56,6 @@ class MemberSupervisor:
         certificates: PeerCertificates,
         data_directory: Path,
         bootstrap_token_path: Path,
-        witness_path: Path,
         etcd_binary: str | None,
         call_peer: messages.PeerCall,
     ) -> None:
@@ -81,11 +80,11 @@ class MemberSupervisor:
         self.handlers[messages.CALL_ETCD] = self._call_etcd
         self._options = EtcdOptions(cluster_id, node_index, registry, bind_host, certificates)
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
-        self._witness_path = witness_path
+        self._witness_path = bootstrap_token_path.with_name(WITNESS_FILE)
         self._etcd_binary = etcd_binary
         self._peers = messages.SupervisorPeers(node_index, registry, call_node)
         self._changer = VoterChanger(self._peers, self._get_admin, lambda: self.is_serving)
-        self._slow_disk = SlowDiskDetector(self._directory.probe_path, self._peers)
+        self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self._call_peer = call_peer
         self._admins: dict[int, EtcdAdmin] = {}
@@ -254,7 +253,9 @@ class MemberSupervisor:
 
     async def _monitor_process(self, member: LocalMember, process: EtcdProcess) -> bool:
         """Return, once the process has ended, whether it had verified its data."""
-        monitor = MemberMonitor(member, process, self._client, self._get_admin, self._peers)
+        monitor = MemberMonitor(
+            member, process, self._client, self._get_admin, self._peers, self._slow_disk
+        )
         self._monitor = monitor
         await monitor.run()
         if process is member.process:
