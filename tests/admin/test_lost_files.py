@@ -69,3 +69,15 @@ def test_version_of_a_lost_archive_page_is_no_lost_history_and_can_be_retracted(
         run_operator_command(network, *retraction, 1)
         assert np.isnan(client.get_latest_teacher().labels).all()
     assert "labels" in loss
+
+
+def test_prune_keeps_the_versions_from_which_a_kept_one_is_computed(network):
+    create_backup(network, "files/patch-3-*")
+    restore_backup(network)
+
+    output = run_operator_command(network, "teacher", "prune", "--before=2")
+
+    with network.create_client() as client:
+        assert client.get_teacher(2).version == 2
+    assert "Versions 1 to 1 stay" in output
+    assert network.operator.prune_teachers(3).first_kept_version == 3

@@ -100,4 +100,10 @@ def prune_teachers(
     if needs_confirmation():
         click.confirm(f"Delete the labels of versions 1 to {first_kept - 1} for ever?", abort=True)
     result = client.prune_teachers(first_kept)
-    return result, f"The versions before {result.first_kept_version} are pruned."
+    text = f"The versions before {result.first_kept_version} are pruned."
+    if result.first_kept_version < first_kept:
+        text += (
+            f" Versions {result.first_kept_version} to {first_kept - 1} stay: a restore has lost a "
+            f"file, so the labels of version {first_kept} are computed from them."
+        )
+    return result, text

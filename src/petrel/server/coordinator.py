@@ -104,4 +104,5 @@ class Coordinator:
             first_version = find_first_kept_version(
                 manifests, retention, settings.round, lambda n: get_round_ordinal(snapshot, n)
             )
+            first_version = await self._archive.find_first_needed_version(snapshot, first_version)
             await self._store.run_transaction(publication.prune_versions, first_version)

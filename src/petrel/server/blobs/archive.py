@@ -17,6 +17,7 @@ from petrel.metadata.records import (
 )
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.key_index import extend_index
+from petrel.server.blobs.patch_chains import find_chain, list_chain_versions
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.storage.blob_store import BlobName
 
@@ -100,6 +101,22 @@ class Archive:
     async def find_manifest(self, snapshot: Snapshot, number: int) -> Manifest | None:
         version = await self.find_version(snapshot, number)
         return version.manifest if version else None
+
+    async def find_first_needed_version(self, snapshot: Snapshot, number: int) -> int:
+        """Return the oldest version on whose files the versions from `number` on depend.
+
+        That precedes `number` only if a restore has lost a file of its chain from a later version.
+        """
+        version = await self.find_version(snapshot, number)
+        if version is None or version.has_codes or not snapshot.count_records(records.LOST_FILES):
+            return number
+        first_kept, versions = publication.get_first_kept_version(snapshot), {}
+        for each in reversed(list_chain_versions(number)):
+            if each >= first_kept and (version := await self.find_version(snapshot, each)):
+                versions[each] = version
+                if each <= number and find_chain(versions, number, self._blobs.is_lost):
+                    return each
+        return number
 
     async def list_manifests(self, snapshot: Snapshot, first_version: int = 1) -> list[Manifest]:
         """Return the manifests from `first_version` on, oldest first."""

@@ -40,9 +40,9 @@ class HistoryHandlers:
         self, caller: Caller, body: messages.PruneRequest
     ) -> messages.PruneResult:
         """Delete the files of old versions. Their manifests and receipts are kept."""
-        kept_version = await self.actions.run_action(
-            caller, administration.prune_teachers, body.first_kept_version
-        )
+        snapshot = await self.actions.store.read_snapshot()
+        number = await self.archive.find_first_needed_version(snapshot, body.first_kept_version)
+        kept_version = await self.actions.run_action(caller, administration.prune_teachers, number)
         return messages.PruneResult(kept_version)
 
     @operator_route("GET", "privacy")
