@@ -155,3 +155,9 @@ def test_healthy_sites_that_distill_raise_no_alert():
     teachers = [run_round() for _ in range(12)]
     assert (teachers[-1][:, :2] != NAN_CODE).mean() > 0.9
     assert list_alerts(teachers, labels) == []
+
+
+@pytest.mark.xfail(strict=True, reason="alerts cover only changes on over 1% of the images")
+def test_inversion_on_half_a_percent_of_the_images_raises_an_alert():
+    inverted = np.where((np.arange(len(LOGITS)) % 200 == 0)[:, None], -LOGITS, LOGITS)
+    assert list_alerts([encode_logits(LOGITS)] * 4 + [encode_logits(inverted)])

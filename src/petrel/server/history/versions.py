@@ -31,6 +31,7 @@ from petrel.server.history import quality
 from petrel.server.history.files import HistoryFiles
 from petrel.server.history.onsets import find_onset_version
 from petrel.server.history.quality import Assessment, Baseline, Reference
+from petrel.server.history.retractions import complete_retractions
 from petrel.server.history.teacher_rows import read_teacher_rows
 from petrel.server.node_load import NodeLoad
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
@@ -63,8 +64,11 @@ class VersionRecorder:
                 page = await self._read_page(snapshot, name)
                 summaries[:0] = [summary for summary in page if summary.version < before]
         latest = publication.get_latest_teacher(snapshot)
+        manifest = (
+            await complete_retractions(self.archive, snapshot, latest.manifest) if latest else None
+        )
         versions = [
-            replace(s, is_retracted=bool(latest and latest.manifest.find_retraction(s.version)))
+            replace(s, is_retracted=bool(manifest and manifest.find_retraction(s.version)))
             for s in summaries[-count:]
         ]
         return VersionHistory(versions, history.list_alerts(snapshot))

@@ -21,6 +21,7 @@ from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu, run_with_fsync
+from petrel.server.history.retractions import MAX_LISTED_RETRACTION_COUNT, complete_retractions
 from petrel.server.methods import TeacherDigests
 from petrel.server.publishing.parent_state import ParentState, ParentStateCache
 from petrel.server.publishing.teacher_assembly import TeacherBuilder, describe_files
@@ -29,7 +30,6 @@ from petrel.server.resources import MEBIBYTE, ResourceBudget
 from petrel.storage.blob_store import BlobName
 
 SECTION_CELL_COUNT = 2**18
-MAX_LISTED_RETRACTION_COUNT = 100
 RUNTIME_BYTES = 400 * MEBIBYTE
 """For the interpreter, its worker processes and etcd."""
 BYTES_PER_CELL, CONVERSION_BYTES_PER_CELL = 6, 4
@@ -100,6 +100,7 @@ class Retractor:
         self, snapshot: Snapshot, latest: Manifest, first_version: int
     ) -> Version | None:
         """Return the last version before `first_version` that is not retracted, if any."""
+        latest = await complete_retractions(self._archive, snapshot, latest)
         number: int | None = first_version
         while number is not None:
             if (version := await self._archive.find_version(snapshot, number)) is None:

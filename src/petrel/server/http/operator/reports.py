@@ -162,7 +162,7 @@ def describe_published_findings(
         is_added = any(finding not in known for known in outdated_findings.values())
         names = [name for name, row in categories.items() if row[index] in UNINFORMED_CATEGORIES]
         report = describe_finding(finding, coverage, counts, budget, round_, names)
-        if report.gap_reason and manifest.find_retraction(manifest.version - 1):
+        if report.gap_reason and manifest.find_retraction(manifest.parent_version or 0):
             # This round's votes do not explain the coverage of a restored version.
             detail = "The retraction restored a version that lacks these labels."
             report = _replace_gap(report, "retraction", detail)

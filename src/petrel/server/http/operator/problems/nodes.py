@@ -140,7 +140,7 @@ def _find_full_disks(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
             f"The disk is full on {_format_nodes(full)}",
             [*map(_describe_disk, full), "Uploads are refused once too few nodes can store them."],
             "Delete other files on that disk, enlarge it, or delete old versions' labels for ever.",
-            ["petrel teacher prune --keep 720"],
+            ["petrel teacher prune --keep COUNT"],
         )
 
 
@@ -152,7 +152,7 @@ def _find_low_disks(nodes: Sequence[NodeReport]) -> Iterator[ClusterProblem]:
             f"Low disk space on {_format_nodes(low)}",
             list(map(_describe_disk, low)),
             "Enlarge the disk, or delete the labels of old versions for ever.",
-            ["petrel teacher prune --keep 720"],
+            ["petrel teacher prune --keep COUNT"],
         )
 
 

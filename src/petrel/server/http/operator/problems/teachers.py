@@ -38,7 +38,7 @@ def find_teacher_problems(
     if (teacher := status.latest_teacher) is None:
         return
     yield from _describe_limited_groups(status.findings)
-    if retraction := teacher.find_retraction(teacher.version - 1):
+    if retraction := teacher.find_retraction(teacher.parent_version or 0):
         yield _describe_retraction(retraction, teacher.version)
     blocked_names = {finding.finding for finding in blocked}
     gaps = [f for f in status.findings if f.gap_reason and f.finding not in blocked_names]
