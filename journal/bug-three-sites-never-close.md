@@ -15,5 +15,5 @@ robustness.
 
 **Cost:** `--sites 3` needs an explicit setting, such as `aggregation.max_faulty_fraction=0`.
 
-**Test:** `tests/admin/test_round_quorum.py`. The finders' scripts stop at the new refusal, with
-exit status 2, and pass with four sites.
+**Test:** `tests/admin/test_round_quorum.py`. One finder's script passes. The other stops at the new
+refusal, with exit status 2, and passes with four sites.

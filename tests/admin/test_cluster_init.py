@@ -36,7 +36,8 @@ def initialize_from_csv(directory, content):
     ("options", "min_contributors", "noise_sigma_logits"),
     [
         ([], 30, 16),
-        (["--sites=3"], 3, 0.48),
+        (["--sites=3", "--set=aggregation.max_faulty_fraction=0"], 3, 0.48),
+        (["--sites=4"], 3, 0.64),
         (["--sites=40"], 16, 6.4),
         (["--sites=600"], 30, 16),
         (["--sites=40", "--set=aggregation.noise_sigma_logits=20"], 16, 20),

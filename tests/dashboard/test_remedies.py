@@ -14,8 +14,8 @@ from tests.dashboard.pages import get_problem, get_row, sign_in
 
 SHAPE = (300, 2)
 FINDINGS = ["finding-00", "finding-01"]
-NAMES = ["site-`0`", *(f"site-{index}" for index in range(1, 21))]
-"""Their fault budget is 4, and their quorum 10. A roster of 9 has a quorum of 8."""
+NAMES = ["site-`0`", *(f"site-{index}" for index in range(1, 23))]
+"""Their fault budget is 4, and their quorum 10. A roster of 8 has a quorum of 8."""
 
 pytestmark = pytest.mark.slow
 
@@ -72,7 +72,7 @@ def abstain_from(first_index):
 
 
 def test_suspension_is_the_cause_only_if_the_suspended_sites_scored_the_finding(scenario):
-    scenario.operator.suspend_sites(NAMES[17:])
+    scenario.operator.suspend_sites(NAMES[17:21])
     scenario.publish_round(range(19), abstain_from(9))
     expect(scenario.read_problem("withheld:abstentions")).to_contain_text("that scored it: 9")
 
@@ -84,10 +84,10 @@ def test_suspension_is_the_cause_only_if_the_suspended_sites_scored_the_finding(
 
 
 def test_offered_roster_publishes_the_finding_and_keeps_the_others(scenario):
-    assert scenario.publish_round(range(21), abstain_from(9)).coverage == [1, 0]
+    assert scenario.publish_round(range(23), abstain_from(8)).coverage == [1, 0]
     scenario.follow_remedy("withheld:abstentions")
-    assert [report.roster_size for report in scenario.operator.list_findings()] == [21, 9]
-    assert scenario.publish_round(range(21), abstain_from(9)).coverage == [1, 1]
+    assert [report.roster_size for report in scenario.operator.list_findings()] == [23, 8]
+    assert scenario.publish_round(range(23), abstain_from(8)).coverage == [1, 1]
     assert scenario.list_problem_keys() == []
 
 
@@ -102,10 +102,10 @@ def test_roster_is_not_offered_if_it_cannot_lower_the_quorum(scenario):
 
 
 def test_revocations_below_the_quorum_are_reported_before_and_after_the_round(scenario):
-    scenario.operator.approve_findings(NAMES[9:], FINDINGS[:1])
-    scenario.operator.revoke_sites(NAMES[:2])
+    scenario.operator.approve_findings(NAMES[8:], FINDINGS[:1])
+    scenario.operator.revoke_sites(NAMES[:1])
     expect(scenario.read_problem("roster:roster")).to_contain_text("approved sites: 7")
-    assert scenario.publish_round(range(2, 21)).coverage == [1, 0]
+    assert scenario.publish_round(range(1, 21)).coverage == [1, 0]
     assert scenario.operator.get_status().findings[1].gap_reason == "roster"
 
     [template] = (
@@ -114,12 +114,12 @@ def test_revocations_below_the_quorum_are_reported_before_and_after_the_round(sc
         .all_text_contents()
     )
     scenario.run_command(template.replace("FINDING", FINDINGS[1]).replace("NAME...", NAMES[9]))
-    assert [report.roster_size for report in scenario.operator.list_findings()] == [19, 8]
-    assert scenario.publish_round(range(2, 21)).coverage == [1, 1]
+    assert [report.roster_size for report in scenario.operator.list_findings()] == [22, 8]
+    assert scenario.publish_round(range(1, 21)).coverage == [1, 1]
 
 
 def test_suspensions_below_the_quorum_of_a_roster_are_reported_before_the_round(scenario):
-    scenario.operator.approve_findings(NAMES[9:], FINDINGS[:1])
+    scenario.operator.approve_findings(NAMES[8:], FINDINGS[:1])
     scenario.operator.suspend_sites(NAMES[:2])
     expect(scenario.read_problem("roster:suspensions")).to_contain_text(FINDINGS[1])
     scenario.follow_remedy("suspended_sites")
@@ -153,5 +153,5 @@ def test_offered_retraction_undoes_a_gradual_change(scenario):
     drift = support.wait_for_histories(scenario.cluster).findings[1].drift
     assert drift < scenario.operator.get_version_history(2).versions[0].findings[1].drift / 5
     scenario.follow_remedy("pause")
-    assert "retracted" in scenario.follow_remedy("retraction")
+    assert "yes: REASON" in scenario.follow_remedy("retraction")
     assert scenario.list_problem_keys() == ["retraction"]

@@ -101,7 +101,9 @@ def test_first_version_is_useful_and_a_slow_poisoning_raises_the_alert(pilot):
             break
     finding = summary.findings[0].finding
     assert pilot.list_alerts() == {("drift", finding)}
-    assert f"since version {summary.version}" in run_command(pilot.admin_path, "status")
+    [alert] = pilot.operator.get_status().alerts
+    assert 4 <= alert.version <= 5 + (summary.version - 5) // 4  # The poisoning began with 5.
+    assert f"since version {alert.version}" in run_command(pilot.admin_path, "status")
 
     def count_drift_alerts():
         return scrape_metrics(pilot.cluster, 1).get(("petrel_teacher_alerts", "drift"))
@@ -264,6 +266,7 @@ def test_stuck_round_names_the_remedy_to_the_operator_and_the_wait_to_the_site(t
             run_command(pilot.admin_path, *command.split())
         summary = pilot.publish_round(lambda index, logits: logits * [1, 1, np.nan])
         assert [finding.coverage for finding in summary.findings] == [1, 1, 0]
-        assert "`petrel site approve`" in operator.get_status().findings[2].gap_remedy
+        remedy = operator.get_status().findings[2].gap_remedy
+        assert "score what they omit" in remedy and "site approve" not in remedy
         output = pilot.run_site_command(0, *arguments[:2])
         assert f"No trusted labels for {summary.findings[2].finding}:" in output
