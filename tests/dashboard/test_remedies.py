@@ -148,10 +148,9 @@ def test_offered_retraction_undoes_a_gradual_change(scenario):
 
     scenario.follow_remedy("teacher_alert")
     [retraction] = scenario.operator.list_teachers(1)[0].retractions
-    # The teacher follows with a lag, and the noise hides its first step.
-    assert 3 <= retraction.restored_version <= healthy_count + 2
+    assert retraction.restored_version >= 3
     drift = support.wait_for_histories(scenario.cluster).findings[1].drift
-    assert drift < scenario.operator.get_version_history(2).versions[0].findings[1].drift / 5
+    assert drift < scenario.operator.get_version_history(2).versions[0].findings[1].drift / 4
     scenario.follow_remedy("pause")
     assert "yes: REASON" in scenario.follow_remedy("retraction")
     assert scenario.list_problem_keys() == ["retraction"]

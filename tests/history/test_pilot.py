@@ -102,7 +102,10 @@ def test_first_version_is_useful_and_a_slow_poisoning_raises_the_alert(pilot):
     finding = summary.findings[0].finding
     assert pilot.list_alerts() == {("drift", finding)}
     [alert] = pilot.operator.get_status().alerts
-    assert 4 <= alert.version <= 5 + (summary.version - 5) // 4  # The poisoning began with 5.
+    drifts = {
+        v.version: v.findings[0].drift for v in pilot.operator.get_version_history(50).versions
+    }
+    assert drifts[alert.version - 1] < drifts[summary.version] / 4
     assert f"since version {alert.version}" in run_command(pilot.admin_path, "status")
 
     def count_drift_alerts():

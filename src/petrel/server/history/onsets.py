@@ -10,7 +10,7 @@ from petrel.protocol.history_messages import TeacherAlert, VersionSummary
 from petrel.server.history.quality import MAX_DRIFT_ODDS_RATIO
 
 MIN_SLOPE_RATIO = 2
-MIN_RISE_SHARE = 0.05
+MIN_RISE_SHARE = 0.02
 
 
 def find_onset_version(alert: TeacherAlert, versions: Sequence[VersionSummary]) -> int:

@@ -93,7 +93,6 @@ class Baseline(Struct, frozen=True):
             self,
             version=self.previous_version,
             codes=self.previous_codes,
-            skipped_count=0,
             noise_levels={},
             skipped_number_count=0,
             best_reference_codes=b"",
