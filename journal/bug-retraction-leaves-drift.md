@@ -9,8 +9,8 @@
 
 **Fix:** An alert of drift or a falling score names the knee of the recorded figures, and lasts
 until that version is retracted. The knee of the drift's square root was tried first, and came too
-late after a short history, because the step from the baseline to the noise dominated. Version
-numbers that a recovery skips no longer raise the allowed drift.
+late after a short history, because the step from the baseline to the noise dominated. The first versions of a
+change can stay, if they moved the labels no more than the noise does.
 
 **Cost:** The estimate can include some healthy versions. A version's summary has the field
 `odds_drift`.
