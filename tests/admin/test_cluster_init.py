@@ -21,7 +21,8 @@ def run_cluster_command(*arguments):
 
 
 def read_tree(path):
-    return {child: child.read_bytes() for child in path.rglob("*") if child.is_file()}
+    files = (child for child in path.rglob("*") if child.is_file())
+    return {file: file.read_bytes() for file in files if file.name != ".petrel-lock"}
 
 
 def initialize_from_csv(directory, content):

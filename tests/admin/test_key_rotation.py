@@ -46,7 +46,8 @@ def test_sites_follow_a_rotation_and_the_old_keys_sign_nothing_new(network):
     output = run_shell_block("incidents.md#Keys", 1, network.directory)
 
     assert "from round 3" in output
-    assert run_shell_block("incidents.md#Keys", 1, network.directory) == output
+    command = [cluster.admin_credentials_path, "cluster", "rotate-keys", cluster.directory]
+    assert "no keys were generated" in run_command(*command, exit_code=1)
     network.publish_round(range(1, 8))
     assert retry_upload(site, old_receipt) == old_receipt
     receipts = network.upload_round()

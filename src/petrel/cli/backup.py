@@ -21,6 +21,7 @@ from petrel.metadata import records
 from petrel.metadata.administration import get_operators
 from petrel.protocol.backups import BackupIndex
 from petrel.protocol.privacy_events import SPENDING_SETTINGS
+from petrel.provisioning.directory_lock import lock_cluster_directory
 from petrel.provisioning.restore import Restore, prepare_restore
 
 EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
@@ -95,6 +96,7 @@ def restore_backup(
     as_json: bool,
 ) -> None:
     """Prepare the empty nodes of the cluster directory to start, paused, from BACKUP."""
+    click.get_current_context().with_resource(lock_cluster_directory(directory))
     now, on_progress = datetime.now(UTC), ProgressPrinter("Checked", "files")
     restore = prepare_restore(
         backup_path, directory, lost_round_count, dict(lost_settings), now, on_progress

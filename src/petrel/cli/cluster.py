@@ -16,6 +16,7 @@ from petrel.aggregation.network_size import (
 from petrel.aggregation.secret_weights import MASKING_SITE_COUNT
 from petrel.cli.assignments import parse_assignments
 from petrel.cli.column_options import finding_names_option, pass_column_options
+from petrel.cli.operator_support import format_time
 from petrel.cli.options import json_option, print_json
 from petrel.cli.privacy import describe_expected_privacy
 from petrel.client.operator import OperatorClient
@@ -32,6 +33,7 @@ from petrel.provisioning import (
     proxy_sets,
 )
 from petrel.provisioning.certificates import DEFAULT_VALIDITY_DAYS
+from petrel.provisioning.directory_lock import lock_cluster_directory
 from petrel.provisioning.node_processes import start_node_process, stop_node_processes
 from petrel.server.config import IMAGE_IDS_FILE, NodeDirectory
 from petrel.tables.options import ColumnOptions
@@ -235,8 +237,18 @@ def rotate_keys(directory: Path, credentials_path: Path | None, as_json: bool) -
     Nodes on other machines need their new secrets.toml first; the command says when.
     """
     credentials_path = credentials_path or directory / cluster_directory.ADMIN_CREDENTIALS_FILE
-    with OperatorClient.from_credentials(credentials_path, cluster_directory=directory) as client:
-        key = key_files.rotate_keys(directory, client).signing_key
+    with (
+        lock_cluster_directory(directory),
+        OperatorClient.from_credentials(credentials_path, cluster_directory=directory) as client,
+    ):
+        generation, generated_at = key_files.rotate_keys(directory, client)
+    key = generation.signing_key
+    if generated_at:
+        click.echo(
+            f"This finished the rotation of {format_time(generated_at)}. If a secrets.toml may "
+            f"have leaked since then, rotate again once round {key.first_round} has opened.",
+            err=True,
+        )
     if as_json:
         print_json(key)
     else:
@@ -255,7 +267,9 @@ def rotate_keys(directory: Path, credentials_path: Path | None, as_json: bool) -
 )
 def renew_certificates(directory: Path, validity_days: int) -> None:
     """Renew every node's certificates. Keys and all credentials files stay valid."""
-    for path, expiry in certificate_files.renew_certificates(directory, validity_days).items():
+    with lock_cluster_directory(directory):
+        expiries = certificate_files.renew_certificates(directory, validity_days)
+    for path, expiry in expiries.items():
         outcome = f"valid until {expiry:%Y-%m-%d}" if expiry else "skipped: another CA issued it"
         click.echo(f"{path}: {outcome}")
     click.echo("Copy the files to their hosts, then restart the nodes one at a time.")
@@ -268,7 +282,9 @@ def renew_certificates(directory: Path, validity_days: int) -> None:
 @click.option("--key", type=EXISTING_FILE, required=True, help="The unencrypted PEM private key.")
 def install_certificate(directory: Path, node_index: int, certificate: Path, key: Path) -> None:
     """Replace a node's site-facing certificate with your own, if sites would accept it."""
-    for path in certificate_files.install_certificate(directory, node_index, certificate, key):
+    with lock_cluster_directory(directory):
+        paths = certificate_files.install_certificate(directory, node_index, certificate, key)
+    for path in paths:
         click.echo(f"{path}: replaced")
     click.echo("Copy the files to the node's host, then restart the node.")
 

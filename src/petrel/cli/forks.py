@@ -20,6 +20,7 @@ from petrel.protocol.cluster_key import KEY_FILE
 from petrel.protocol.errors import ErrorCode
 from petrel.protocol.privacy_events import read_privacy_events
 from petrel.provisioning import key_files, recoveries
+from petrel.provisioning.directory_lock import lock_cluster_directory
 
 
 @click.command("acknowledge-fork")
@@ -64,6 +65,7 @@ def acknowledge_fork(
         _allow_stale_nodes(client)
     cluster_path = _find_cluster_directory()
     if cluster_path is not None and not is_dry_run:
+        click.get_current_context().with_resource(lock_cluster_directory(cluster_path))
         key_files.present_newest_key(cluster_path, client)
     witnesses = recoveries.read_recoveries(cluster_path) if cluster_path else []
     # A rollback restarts every node, so what was published since is not in the lost history.

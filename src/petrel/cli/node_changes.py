@@ -15,6 +15,7 @@ from petrel.placement.membership import get_fault_tolerance
 from petrel.protocol.cluster_key import KEY_FILE
 from petrel.protocol.node_messages import MembershipReport, NewNode
 from petrel.provisioning import cluster_directory, node_addresses, node_changes
+from petrel.provisioning.directory_lock import lock_cluster_directory
 from petrel.rpc.addresses import NodeAddress
 
 POLL_INTERVAL_SECONDS = 0.25
@@ -44,7 +45,7 @@ def add_node(
 
     The node joins once it runs. After an interruption, repeat the same command.
     """
-    cluster_directory.list_node_paths(directory)
+    click.get_current_context().with_resource(lock_cluster_directory(directory))
     credentials_path = credentials_path or directory / cluster_directory.ADMIN_CREDENTIALS_FILE
     with OperatorClient.from_credentials(credentials_path, cluster_directory=directory) as client:
         report = client.get_membership()
@@ -93,10 +94,12 @@ def remove_node(client: OperatorClient, node_id: int) -> Output:
     options = click.get_current_context().params
     directory = options["cluster_directory"] or options["credentials_path"].parent
     if (directory / KEY_FILE).exists():
-        node_changes.mark_pending_removal(directory, node_id)
+        with lock_cluster_directory(directory):
+            node_changes.mark_pending_removal(directory, node_id)
     report = _wait_for_removal(client, node_id, report)
     if (directory / KEY_FILE).exists():
-        node_changes.mark_removed_nodes(directory, _list_removed_nodes(report))
+        with lock_cluster_directory(directory):
+            node_changes.mark_removed_nodes(directory, _list_removed_nodes(report))
     return report, f"Node {node_id} is removed. Stop it and erase its directory."
 
 

@@ -75,8 +75,12 @@ def recover_operator(directory: Path, ca_certificate_path: Path | None, as_json:
     It needs the running cluster and its cluster directory, and no token.
     """
     from petrel.provisioning import admin_credentials
+    from petrel.provisioning.directory_lock import lock_cluster_directory
 
-    path, revoked_names = admin_credentials.replace_operator_tokens(directory, ca_certificate_path)
+    with lock_cluster_directory(directory):
+        path, revoked_names = admin_credentials.replace_operator_tokens(
+            directory, ca_certificate_path
+        )
     if as_json:
         print_json({"credentials": str(path), "revoked": revoked_names})
     else:

@@ -1,5 +1,6 @@
 """The generations of the cluster secret and the signing key in a cluster directory."""
 
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import msgspec
@@ -7,9 +8,21 @@ import msgspec
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.files.atomic_writes import replace_private_file
+from petrel.files.directories import sync_directory
 from petrel.protocol.admin_messages import KeyGeneration, KeyStaging
 from petrel.provisioning.cluster_directory import list_node_paths, read_authorities
 from petrel.server.config import SECRETS_FILE, ConfigError, KeyPair, NodeSecrets, read_secrets
+
+UNFINISHED_ROTATION_FILE = "unfinished-rotation.json"
+MAX_UNFINISHED_AGE = timedelta(days=1)
+"""Allows for copying the files to the nodes. A later run is a new rotation, with new keys."""
+
+
+class _UnfinishedRotation(msgspec.Struct, frozen=True):
+    """The keys of a run that has not reported success, which its repetition must use."""
+
+    public_key: str
+    generated_at: datetime
 
 
 def read_newest_secrets(cluster_path: Path) -> NodeSecrets:
@@ -18,22 +31,62 @@ def read_newest_secrets(cluster_path: Path) -> NodeSecrets:
 
 
 def write_secrets(cluster_path: Path, secrets: NodeSecrets) -> None:
+    """Raises ConfigError, having written nothing, if a node's file would lose a generation."""
+    node_paths, kept_keys = list_node_paths(cluster_path), {p.public_key for p in secrets.pairs}
+    for node_path in node_paths:
+        if dropped_keys := {pair.public_key for pair in read_secrets(node_path).pairs} - kept_keys:
+            raise ConfigError(
+                f"{node_path / SECRETS_FILE} has the key {min(dropped_keys)}, which another node's "
+                "file lacks. Give every node the file with all the keys that the cluster has used"
+            )
     try:
-        for node_path in list_node_paths(cluster_path):
+        for node_path in node_paths:
             replace_private_file(node_path / SECRETS_FILE, msgspec.toml.encode(secrets))
     except OSError as error:
         raise ConfigError(f"cannot write the keys in {cluster_path}: {error}") from error
 
 
-def rotate_keys(cluster_path: Path, client: OperatorClient) -> KeyGeneration:
-    """Return the generation of the next round, which is new unless a rotation is pending."""
+def rotate_keys(
+    cluster_path: Path, client: OperatorClient
+) -> tuple[KeyGeneration, datetime | None]:
+    """Return the generation of the next round, and its time if an unfinished run generated it.
+
+    The caller holds the directory's lock. Raises ConfigError if a finished rotation is pending,
+    whose keys cannot be replaced because they already encrypt records.
+    """
     present_newest_key(cluster_path, client)
+    unfinished = _read_unfinished_rotation(cluster_path)
+    try:
+        generation = _commit_generation(cluster_path, client)
+        (cluster_path / UNFINISHED_ROTATION_FILE).unlink()
+        sync_directory(cluster_path)
+    except OSError as error:
+        raise ConfigError(f"cannot update {cluster_path}: {error}") from error
+    if unfinished and unfinished.public_key == generation.signing_key.public_key:
+        return generation, unfinished.generated_at
+    return generation, None
+
+
+def _commit_generation(cluster_path: Path, client: OperatorClient) -> KeyGeneration:
     while True:
+        unfinished = _read_unfinished_rotation(cluster_path)
+        unfinished_key = unfinished.public_key if unfinished else None
         next_round = client.get_current_round().round + 1
         generations = client.list_key_generations()
-        if generations and generations[-1].signing_key.first_round >= next_round:
-            return generations[-1]
-        pair = prepare_next_pair(cluster_path, client)
+        if generations and (pending := generations[-1].signing_key).first_round >= next_round:
+            if pending.public_key == unfinished_key:
+                return generations[-1]
+            raise ConfigError(
+                "no keys were generated: those of an earlier rotation already apply from round "
+                f"{pending.first_round}, and are in every {SECRETS_FILE}. To replace them, repeat "
+                "this command once that round has opened; `petrel round abandon "
+                f"{next_round - 1}` opens it now, and discards the open round's uploads"
+            )
+        may_reuse = read_newest_secrets(cluster_path).pairs[-1].public_key == unfinished_key
+        pair = prepare_next_pair(cluster_path, client, may_reuse=may_reuse)
+        if pair.public_key != unfinished_key:
+            content = msgspec.json.encode(_UnfinishedRotation(pair.public_key, datetime.now(UTC)))
+            replace_private_file(cluster_path / UNFINISHED_ROTATION_FILE, content)
         generation = endorse_generation(cluster_path, pair, next_round)
         try:
             client.rotate_keys(generation)
@@ -44,6 +97,17 @@ def rotate_keys(cluster_path: Path, client: OperatorClient) -> KeyGeneration:
             return generation
 
 
+def _read_unfinished_rotation(cluster_path: Path) -> _UnfinishedRotation | None:
+    path = cluster_path / UNFINISHED_ROTATION_FILE
+    try:
+        rotation = msgspec.json.decode(path.read_bytes(), type=_UnfinishedRotation)
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read {path}: {error}") from error
+    return rotation if datetime.now(UTC) - rotation.generated_at < MAX_UNFINISHED_AGE else None
+
+
 def present_newest_key(cluster_path: Path, client: OperatorClient) -> None:
     """Let the cluster record a fork if it has lost the directory's newest rotation."""
     secrets = _read_complete_secrets(cluster_path, client.list_key_generations())
@@ -52,7 +116,7 @@ def present_newest_key(cluster_path: Path, client: OperatorClient) -> None:
 
 
 def prepare_next_pair(
-    cluster_path: Path, client: OperatorClient, lost_key: str | None = None
+    cluster_path: Path, client: OperatorClient, lost_key: str | None = None, may_reuse: bool = True
 ) -> KeyPair:
     """Return a generation that every node directory has and that the cluster does not use yet.
 
@@ -63,7 +127,7 @@ def prepare_next_pair(
     secrets = _read_complete_secrets(cluster_path, generations)
     is_used = any(each.fingerprint == secrets.pairs[-1].fingerprint for each in generations)
     is_outdated = lost_key not in (None, *(pair.public_key for pair in secrets.pairs))
-    if is_used or (is_outdated and secrets.pairs[-1].replaced_key != lost_key):
+    if is_used or not may_reuse or (is_outdated and secrets.pairs[-1].replaced_key != lost_key):
         pair = msgspec.structs.replace(KeyPair.generate(), replaced_key=lost_key)
         client.stage_key(KeyStaging(new_key=pair.public_key))
         secrets = msgspec.structs.replace(secrets, rotations=[*secrets.rotations, pair])
