@@ -204,7 +204,7 @@ def test_proxy_set_changes_need_the_key_once_an_upload_is_saved():
         ("aggregation.enable_screening", False, True),
         ("round.min_uploads", 1000, True),
         ("round.period_seconds", 60, True),
-        ("round.period_seconds", 7200, False),
+        ("round.period_seconds", 7200, True),
         ("round.window_seconds", 1, True),
         ("storage.redundancy", "replicated", False),
         ("limits.requests_per_second", 50, False),

@@ -1,5 +1,6 @@
 """Nodes die in the middle of an operator's command, which is then repeated."""
 
+import json
 import os
 import re
 import signal
@@ -19,8 +20,9 @@ from petrel.client.download import download_file
 from petrel.client.errors import TransportError
 from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
+from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 from petrel.server.config import read_secrets
-from tests.admin.operator_support import run_json_command, wait_until
+from tests.admin.operator_support import run_command, run_json_command, wait_until
 from tests.admin.small_network import NAMES, start_small_network
 from tests.admin.test_backup import lose_every_disk, start_restored_nodes
 from tests.admin.test_proxy_set_update import OLD_FINDINGS, write_table
@@ -81,7 +83,9 @@ class Interrupter:
 
         def intercept_send(transport, endpoint, method, path, **options):
             send_request = partial(send_once, transport, endpoint, method, path, **options)
-            if b'"is_preview":true' in (options.get("body") or b""):
+            headers = options.get("headers") or {}
+            cannot_commit = REQUEST_ID_HEADER in headers and ACTION_COUNT_HEADER not in headers
+            if cannot_commit or b'"is_preview":true' in (options.get("body") or b""):
                 return send_request()
             return intercept_request(f"{method} {path}", endpoint.url, send_request)
 
@@ -98,6 +102,10 @@ class Interrupter:
             result = CliRunner().invoke(main, command, env=environment, catch_exceptions=False)
         assert first_request_lock.locked(), f"no request matches {path_pattern}: {result.output}"
         self.cluster.wait_until_ready()
+        if "rotate-keys" in arguments and result.exit_code == 0:
+            # After a reported success, a repetition asks for another rotation.
+            assert "no keys were generated" in run_command(admin_path, *arguments, exit_code=1)
+            return json.loads(result.stdout)
         return run_json_command(admin_path, *arguments)
 
     def _kill_during_request(self, url, send_request):

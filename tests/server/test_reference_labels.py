@@ -73,7 +73,8 @@ def test_each_round_uses_the_labels_that_it_opened_with_as_aggregator_does(clust
             if (round_number, index) == (2, 5):
                 refusal = run_command(cluster.token_path, "reference-labels", "clear", exit_code=1)
                 assert "the reference labels would change" in refusal
-                run_command(cluster.token_path, "reference-labels", "set", path)
+                run_command(cluster.token_path, "reference-labels", "set", path, exit_code=1)
+                run_command(cluster.admin_credentials_path, "reference-labels", "set", path)
                 cluster.operator.set_reference_labels(1 - labels)
                 cluster.operator.set_reference_labels(other_labels)
                 cluster.kill_node(0)

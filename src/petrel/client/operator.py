@@ -1,5 +1,6 @@
 """The client of the operator API."""
 
+import secrets
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -35,6 +36,7 @@ from petrel.protocol.privacy_events import (
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange, ProxySetUpdate, StoredImageIds
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
+from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 
 T = TypeVar("T")
 PROBE_CHALLENGE = "none"
@@ -42,7 +44,7 @@ PROBE_CHALLENGE = "none"
 
 
 class OperatorClient:
-    """Every call is idempotent and fails over between nodes.
+    """Every call is idempotent, fails over between nodes, and takes effect at most once.
 
     Calls raise ProblemError if the cluster refuses, and TransportError if no node answers. A call
     on more than MAX_SITES_PER_REQUEST sites is atomic for each batch of that size. Without
@@ -277,7 +279,7 @@ class OperatorClient:
     def resume_rounds(self, *, publish_suspended: bool = False) -> None:
         """Raises ProblemError while a closed round has suspended sites' votes, unless allowed."""
         query = "?publish_suspended=true" if publish_suspended else ""
-        self.transport.send_request("POST", f"/v1/admin/resume{query}")
+        self._post(f"resume{query}", None, object)
 
     def retract_teachers(self, first_version: int, reason: str) -> Manifest:
         """Retract `first_version` and all later versions; return the latest manifest."""
@@ -298,7 +300,11 @@ class OperatorClient:
             # The cluster has validated the values, which may be text.
             changes = select_spending_settings(values)
             settings = msgspec.convert(changes, dict[str, float], strict=False)
-            return PrivacyEvent(self.get_settings().next_round, settings) if settings else None
+            if not settings:
+                return None
+            # Windows begin at multiples of the period, so any new period can begin one at once.
+            is_early_close = "round.period_seconds" in settings
+            return PrivacyEvent(self.get_settings().next_round, settings, is_early_close)
 
         path = "/v1/admin/settings"
         return self._send_signed(path, request, messages.SettingsReport, describe_event)
@@ -394,25 +400,31 @@ class OperatorClient:
 
         The event is in the cluster directory before the first proof that can authorize the request.
         """
-        challenge, headers = PROBE_CHALLENGE, {}
+        challenge, headers = PROBE_CHALLENGE, {REQUEST_ID_HEADER: secrets.token_hex(16)}
         body = b"" if request is None else msgspec.json.encode(request)
         while True:
-            if self._cluster_key:
-                headers[PROOF_HEADER] = create_proof(self._cluster_key, challenge, path, body)
+            if key := self._cluster_key:
+                headers[PROOF_HEADER] = create_proof(key, challenge, path.partition("?")[0], body)
             try:
                 response = self.transport.send_request("POST", path, headers=headers, json=request)
                 return response.decode(response_type)
             except ProblemError as error:
                 # Each further iteration follows another operator's committed change.
-                if error.headers.get(CHALLENGE_HEADER, challenge) == challenge:
+                count = headers.get(ACTION_COUNT_HEADER)
+                new_challenge = error.headers.get(CHALLENGE_HEADER, challenge)
+                new_count = error.headers.get(ACTION_COUNT_HEADER, count)
+                if (new_challenge, new_count) == (challenge, count):
                     raise
-                if (
-                    self._cluster_key
-                    and challenge == PROBE_CHALLENGE
-                    and (event := describe_event())
-                ):
-                    record_privacy_event(self._cluster_key.cluster_path, event)
-                challenge = error.headers[CHALLENGE_HEADER]
+            if (
+                key
+                and challenge == PROBE_CHALLENGE != new_challenge
+                and (event := describe_event())
+            ):
+                record_privacy_event(key.cluster_path, event)
+            # A new dictionary, because an abandoned attempt may not have sent its headers yet.
+            challenge, headers = new_challenge, dict(headers)
+            if new_count is not None:
+                headers[ACTION_COUNT_HEADER] = new_count
 
 
 def _split_batches(items: Sequence[T]) -> list[list[T]]:

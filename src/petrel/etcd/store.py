@@ -86,6 +86,7 @@ class MetadataStore:
         self._expected_revision = 0
         self._read_started_at = self._commit_progress_at = math.inf
         self._pending_commit_count = 0
+        self._write_guards: dict[asyncio.Task[Any] | None, Callable[[Transaction], None]] = {}
 
     async def run(self) -> None:
         await asyncio.gather(self._mirror_changes(), self._serve_reads())
@@ -152,6 +153,19 @@ class MetadataStore:
                     await has_changed.wait()
                     has_changed.clear()
 
+    @contextmanager
+    def guard_writes(self, check_writes: Callable[[Transaction], None]) -> Iterator[None]:
+        """Call `check_writes` after each decision of the current task that has writes.
+
+        It may add conditions or raise ApiError. Tasks that the current one starts are not guarded,
+        because they do shared work or clean up.
+        """
+        self._write_guards[task := asyncio.current_task()] = check_writes
+        try:
+            yield
+        finally:
+            del self._write_guards[task]
+
     async def run_transaction(
         self,
         decide: Callable[Concatenate[Transaction, Arguments], Result],
@@ -192,7 +206,7 @@ class MetadataStore:
                 while True:
                     if decision is None:
                         transaction = Transaction(await self.read_snapshot())
-                        decision = transaction, decide(transaction)
+                        decision = transaction, self._decide_with_guard(decide, transaction)
                     (transaction, result), decision = decision, None
                     if not transaction.has_writes:
                         return result
@@ -215,6 +229,15 @@ class MetadataStore:
                 "the metadata quorum did not confirm the write; repeat the same request"
             )
         raise UnavailableError("this node cannot reach a metadata quorum")
+
+    def _decide_with_guard(
+        self, decide: Callable[[Transaction], Result], transaction: Transaction
+    ) -> Result:
+        result = decide(transaction)
+        check_writes = self._write_guards.get(asyncio.current_task())
+        if check_writes and transaction.has_writes:
+            check_writes(transaction)
+        return result
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
         """Return whether the conditions held, once the mirror agrees; raise EtcdError."""
@@ -249,7 +272,7 @@ class MetadataStore:
             return None
         transaction = Transaction(self.snapshot)
         try:
-            result = decide(transaction)
+            result = self._decide_with_guard(decide, transaction)
         except ApiError:
             return None
         return (transaction, result) if transaction.has_writes else None

@@ -214,6 +214,10 @@ class Transaction:
     def delete_all(self, table: Table[Record]) -> None:
         self.deleted_prefixes.append(table.prefix)
 
+    def discard_writes(self) -> None:
+        self.writes.clear()
+        self.deleted_prefixes.clear()
+
     def get_writes(self, table: Table[Record]) -> dict[str, Record | None]:
         """Return the records that this transaction puts into `table`, and None for a deletion."""
         return {

@@ -70,7 +70,7 @@ def authorize_writes(
     reasons = [f"this change of {name} can weaken privacy" for name in weakened]
     reasons += [key_reason] if key_reason else []
     changed_sites = state.changed_sites
-    if (sites or protected) and _has_saved_upload(transaction):
+    if (sites or protected) and has_saved_upload(transaction):
         reasons += [f"{name} would change after an upload was saved" for name in protected]
         masks = {
             name: _get_changed_mask(snapshot.get(records.SITES, name), site, len(findings))
@@ -81,11 +81,7 @@ def authorize_writes(
             reasons.append(excess)
 
     if signed_challenge is None and reasons:
-        raise ApiError(
-            ErrorCode.CLUSTER_KEY_REQUIRED,
-            f"{'; '.join(reasons)}. This needs the cluster key: use the admin.toml in the cluster "
-            "directory, or pass --cluster-directory",
-        )
+        raise _create_key_error("; ".join(reasons))
     if reasons:
         _record_key_use(transaction, reasons, list(state.changed_sites))
         changed_sites = {}
@@ -96,6 +92,23 @@ def authorize_writes(
     transaction.put(records.CLUSTER_KEY_STATE, "", ClusterKeyState(challenge, changed_sites))
 
 
+def authorize_read(snapshot: Snapshot, signed_challenge: str | None, reason: str) -> None:
+    """Require a current proof. Raises CLUSTER_KEY_REQUIRED or StaleChallengeError."""
+    if signed_challenge is None:
+        raise _create_key_error(reason)
+    state = snapshot.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
+    if signed_challenge != state.challenge:
+        raise StaleChallengeError(state.challenge)
+
+
+def _create_key_error(reason: str) -> ApiError:
+    return ApiError(
+        ErrorCode.CLUSTER_KEY_REQUIRED,
+        f"{reason}. This needs the cluster key: use the admin.toml in the cluster directory, or "
+        "pass --cluster-directory",
+    )
+
+
 def _is_closed_early(round_: records.Round | None) -> bool:
     """Whether the round adds a version to the one that each period allows."""
     if round_ is None or not round_.awaits_publication or not round_.settings.round.period_seconds:
@@ -103,7 +116,7 @@ def _is_closed_early(round_: records.Round | None) -> bool:
     return round_.closed_at is not None and not round_.has_window_begun(round_.closed_at)
 
 
-def _has_saved_upload(transaction: Transaction) -> bool:
+def has_saved_upload(transaction: Transaction) -> bool:
     """Uploads of abandoned rounds count. If there is none, conflict with the first one."""
     snapshot = transaction.snapshot
     tables = [records.UPLOADS.select_round(round_.number) for round_ in list_rounds(snapshot)]

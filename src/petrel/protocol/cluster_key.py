@@ -36,7 +36,7 @@ class StaleChallengeError(ApiError):
     def __init__(self, challenge: str) -> None:
         detail = f"{PROOF_HEADER} is outdated; sign the value of {CHALLENGE_HEADER}"
         super().__init__(ErrorCode.STALE_CHALLENGE, detail)
-        self.challenge = challenge
+        self.challenge = self.response_headers[CHALLENGE_HEADER] = challenge
 
 
 def find_cluster_key(

@@ -45,6 +45,7 @@ class ErrorCode(StrEnum):
     OFFSET_MISMATCH = "offset_mismatch", 409
     TOO_FEW_UPLOADS = "too_few_uploads", 409
     STALE_CHALLENGE = "stale_challenge", 409
+    STALE_REQUEST = "stale_request", 409
     CONFLICT = "conflict", 409
     HISTORY_FORKED = "history_forked", 409
     ROUND_CLOSED = "round_closed", 410
@@ -91,6 +92,7 @@ class ApiError(PetrelError):
         super().__init__(detail)
         self.code = code
         self.detail = detail
+        self.response_headers: dict[str, str] = {}
 
     def to_problem(self) -> Problem:
         title = self.code.value.replace("_", " ").capitalize()

@@ -14,11 +14,11 @@ SAFE_DIRECTIONS: dict[str, Literal["higher", "lower"]] = {
     "aggregation.noise_sigma_logits": "higher",
     "aggregation.clip_radius_logits": "lower",
     "round.min_uploads": "higher",
-    "round.period_seconds": "higher",
     "round.window_seconds": "higher",
 }
 """`aggregation.quorum_margin` has none: a higher one ties labels to the unweighted median, which
-the secret weights do not mask."""
+the secret weights do not mask. Nor has `round.period_seconds`: windows begin at its multiples, so
+a slightly higher one can begin the next window at once."""
 
 
 def get_privacy_settings(settings: Settings) -> dict[str, Any]:

@@ -8,6 +8,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Transaction
 from petrel.metadata import migrations, records
 from petrel.metadata.records import Principal, Role
 from petrel.metadata.rounds import get_limits
@@ -21,6 +22,7 @@ SITES: tuple[Role, ...] = ("site",)
 OPERATORS: tuple[Role, ...] = ("operator",)
 OBSERVERS: tuple[Role, ...] = ("operator", "read-only")
 ALL_ROLES = SITES + OBSERVERS
+INVALID_TOKEN_DETAIL = "the token is unknown, revoked or rotated"
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,9 @@ class Caller:
     token_sha256: str
     signed_challenge: str | None = None
     """The challenge in a verified proof of the cluster key."""
+    request_id: str | None = None
+    """Equal in each retry of one call of an operator's client."""
+    seen_action_count: int | None = None
 
 
 AuthorizedHandler = Callable[[web.Request, Caller], Awaitable[web.StreamResponse]]
@@ -46,7 +51,11 @@ class Authorizer:
         handler: AuthorizedHandler,
         max_read_age_seconds: float,
     ) -> Handler:
-        """Call `handler` after a linearizable read, or within `max_read_age_seconds` of one."""
+        """Call `handler` after a linearizable read, or within `max_read_age_seconds` of one.
+
+        The token is checked again at the end of the body, and is a condition of every transaction
+        in which the handler writes.
+        """
 
         async def authorize_request(request: web.Request) -> web.StreamResponse:
             if (digest := request.get(TOKEN_SHA256)) is None:
@@ -70,9 +79,19 @@ class Authorizer:
                     ErrorCode.RATE_LIMITED,
                     f"limits.concurrent_requests = {settings.concurrent_requests} is exceeded",
                 )
+
+            def require_token(transaction: Transaction) -> None:
+                if transaction.get(records.TOKENS, digest) != principal:
+                    raise ApiError(ErrorCode.INVALID_TOKEN, INVALID_TOKEN_DETAIL)
+
+            async def confirm_token() -> None:
+                require_token(Transaction(await self._store.read_snapshot()))
+
+            request[EXCHANGE].confirm_token = confirm_token
             self._active_request_counts[digest] += 1
             try:
-                return await handler(request, Caller(principal.name, digest))
+                with self._store.guard_writes(require_token):
+                    return await handler(request, Caller(principal.name, digest))
             finally:
                 self._active_request_counts[digest] -= 1
 
@@ -81,7 +100,7 @@ class Authorizer:
 
 def _check_role(principal: Principal | None, roles: Collection[Role]) -> Principal:
     if principal is None:
-        raise ApiError(ErrorCode.INVALID_TOKEN, "the token is unknown, revoked or rotated")
+        raise ApiError(ErrorCode.INVALID_TOKEN, INVALID_TOKEN_DETAIL)
     if principal.role not in roles:
         raise ApiError(
             ErrorCode.FORBIDDEN,

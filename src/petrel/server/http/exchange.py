@@ -30,6 +30,8 @@ class Exchange:
     open_files: dict[str, list[OpenFile]]
     """By key, the files that the worker is sending, with one entry for each request."""
     client: str
+    confirm_token: Callable[[], Awaitable[None]] | None = None
+    """Awaited at the end of a body that the node reads. Raises ApiError."""
 
     def assign_client(self, client: str) -> None:
         """Make the connection count against the limits of `client`."""

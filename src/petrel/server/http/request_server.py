@@ -71,9 +71,14 @@ class RequestServer:
         self._record_queue_delay(delay_seconds)
 
     def _create_request(self, head: RequestHead) -> web.Request:
+        exchange = Exchange(head, self._frontend, self._writer, self._open_files, head.client)
+
         async def read_chunk() -> bytes:
             timeout_seconds = get_limits(self._store.snapshot).idle_timeout_seconds
-            return await self._frontend.read_chunk(head.request_id, timeout_seconds)
+            chunk = await self._frontend.read_chunk(head.request_id, timeout_seconds)
+            if not chunk and exchange.confirm_token:
+                await exchange.confirm_token()
+            return chunk
 
         headers = CIMultiDict(head.headers)
         headers.popall("Expect", None)  # The worker answers it when the body is first read.
@@ -92,9 +97,7 @@ class RequestServer:
         )
         body, unused = _ForwardedBody(self._protocol, read_chunk), cast(Any, None)
         request = self._server.request_factory(message, body, self._protocol, unused, unused)
-        request[EXCHANGE] = Exchange(
-            head, self._frontend, self._writer, self._open_files, head.client
-        )
+        request[EXCHANGE] = exchange
         return cast(web.Request, request)
 
 

@@ -5,7 +5,6 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from petrel.protocol.cluster_key import CHALLENGE_HEADER, StaleChallengeError
 from petrel.protocol.errors import PROBLEM_MEDIA_TYPE, RETRYABLE_STATUSES, ApiError, ErrorCode
 
 
@@ -24,8 +23,7 @@ def create_problem_response(error: ApiError) -> web.Response:
         response.headers["Retry-After"] = "1"
     if error.code is ErrorCode.INVALID_TOKEN:
         response.headers["WWW-Authenticate"] = "Bearer"
-    if isinstance(error, StaleChallengeError):
-        response.headers[CHALLENGE_HEADER] = error.challenge
+    response.headers.update(error.response_headers)
     return response
 
 

@@ -1,5 +1,6 @@
 """Serving routes: authorization, parsing, the cluster key's proof, and errors as HTTP responses."""
 
+import re
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from functools import partial
@@ -10,7 +11,8 @@ from aiohttp.typedefs import Handler
 from cryptography import x509
 
 from petrel.protocol.cluster_key import PROOF_HEADER, verify_proof
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
+from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 from petrel.server.http.access import Authorizer, Caller
 from petrel.server.http.responses import create_json_response, create_problem_response
 from petrel.server.http.routes import Route, get_routes
@@ -55,10 +57,22 @@ class Router:
         if route.checks_proof and (proof or caller is None):
             challenge = verify_proof(self._authority, proof, request.path, body)
             caller = replace(caller or KEY_HOLDER, signed_challenge=challenge)
+        if route.checks_proof and caller and REQUEST_ID_HEADER in request.headers:
+            caller = _add_request_id(caller, request)
         for name, injected_type in route.injected_types.items():
             arguments[name] = caller if injected_type is Caller else request
         result = await handler(**arguments)
         return result if isinstance(result, web.StreamResponse) else create_json_response(result)
+
+
+def _add_request_id(caller: Caller, request: web.Request) -> Caller:
+    """Raises InvalidInputError."""
+    request_id, count = request.headers[REQUEST_ID_HEADER], request.headers.get(ACTION_COUNT_HEADER)
+    if not re.fullmatch(r"[0-9A-Za-z-]{16,64}", request_id):
+        raise InvalidInputError(f"{REQUEST_ID_HEADER} must be 16 to 64 letters, digits or hyphens")
+    if count is not None and not re.fullmatch(r"[0-9]{1,15}", count):
+        raise InvalidInputError(f"{ACTION_COUNT_HEADER} is {count[:40]!r}; expected an integer")
+    return replace(caller, request_id=request_id, seen_action_count=int(count) if count else None)
 
 
 @web.middleware

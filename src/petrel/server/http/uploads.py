@@ -182,7 +182,9 @@ class UploadHandlers:
         check_idempotency_key(messages.IDEMPOTENCY_KEY_HEADER, key)
         exchange, is_resumable = request[EXCHANGE], request.method == "POST"
         sha256 = digests.get_upload_digest(request.headers, has_content=not is_resumable)
-        body = BodyDescription(request.content_type, length, sha256, proxy_set_id, is_resumable)
+        # `request.content_type` uses the email parser, which is quadratic and recursive.
+        media_type = request.headers.get("Content-Type", "").partition(";")[0].strip().lower()
+        body = BodyDescription(media_type, length, sha256, proxy_set_id, is_resumable)
         key_digests = compute_key_digests(self.keyring, caller.name, key)
         upload = UploadRequest(caller.name, caller.token_sha256, round_number, key, key_digests)
         return await self.gateway.start_upload(

@@ -18,6 +18,7 @@ from petrel.protocol.errors import (
 )
 from petrel.rpc.tasks import spawn_task
 from petrel.server.http.block_cache import BlockCache
+from petrel.server.http.frontend.head_limits import check_head_limits
 from petrel.server.http.frontend.messages import (
     FILE_BLOCK_BYTES,
     FileRange,
@@ -168,6 +169,12 @@ class Frontend:
 
     async def _call_node(self, request_id: int, source: OpenRequest) -> Response | None:
         request, connection = source.request, source.connection
+        try:
+            check_head_limits(request)
+        except ApiError as error:
+            # The node does not charge this request, so the next one costs a handshake.
+            body = msgspec.json.encode(error.to_problem())
+            return Response(error.code.status, [("Content-Type", PROBLEM_MEDIA_TYPE)], body, True)
         head = RequestHead(
             request_id,
             request.method,

@@ -99,7 +99,9 @@ class AdministrationHandlers:
         self, caller: Caller, body: messages.OperatorRevocation
     ) -> list[messages.OperatorDetails]:
         """Invalidate a named token, unless it is the last with the role `operator`."""
-        await self.actions.run_action(caller, administration.revoke_operator, body.name)
+        await self.actions.run_action(
+            caller, administration.revoke_operator, body.name, is_revocation=True
+        )
         return await self.list_operators()
 
     @operator_route("GET", "settings")

@@ -71,6 +71,7 @@ class CredentialHandlers:
             administration.recover_operator,
             token_sha256,
             key_reason="the operators' tokens would be replaced",
+            is_revocation=True,
         )
 
 

@@ -6,7 +6,9 @@ import msgspec
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
+from petrel.metadata.authorization import has_saved_upload
 from petrel.metadata.proxy_sets import set_description
 from petrel.metadata.reference_labels import replace_reference_labels
 from petrel.metadata.rounds import RoundRule, get_newest_round
@@ -23,7 +25,7 @@ from petrel.protocol.reference_labels import (
 )
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
-from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.operator.actions import OperatorActions, operator_route, require_cluster_key
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
 from petrel.storage.encryption import Keyring
@@ -81,6 +83,10 @@ class FindingHandlers:
         if body.proxy_set != (newest := self.proxy_sets.get_newest_set()).id:
             raise ConflictError(f"proxy_set is not the cluster's newest, which is {newest.id}")
         sealed = seal_reference_labels(self.keyring, ReferenceLabels.from_change(body), newest)
+        if body.image_indices and has_saved_upload(Transaction(self.store.snapshot)):
+            # Otherwise a correct guess of the labels would succeed, because it writes nothing.
+            reason = "the reference labels would change after an upload was saved"
+            require_cluster_key(caller, self.store.snapshot, reason)
         await self.actions.run_action(caller, replace_reference_labels, newest.number, *sealed)
         return await self.count_reference_labels()
 

@@ -23,7 +23,9 @@ class IncidentHandlers:
     async def pause_rounds(self, caller: Caller, body: PauseRequest) -> Pause | None:
         """Close and publish no round until `resume`. Uploads are still saved."""
         await self.actions.run_action(caller, incidents.pause_rounds, body.reason)
-        return (await self.store.read_snapshot()).get(records.PAUSE)
+        pause = (await self.store.read_snapshot()).get(records.PAUSE)
+        # Another operator may have resumed since the commit.
+        return pause or Pause(caller.name, self.actions.get_time(), body.reason)
 
     @operator_route("POST", "resume")
     async def resume_rounds(self, caller: Caller, publish_suspended: bool = False) -> Pause | None:

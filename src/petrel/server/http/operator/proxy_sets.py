@@ -27,7 +27,7 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu, run_on_disk, run_with_fsync
 from petrel.server.http.access import OPERATORS, Caller
 from petrel.server.http.openapi import Content
-from petrel.server.http.operator.actions import OperatorActions, operator_route
+from petrel.server.http.operator.actions import OperatorActions, operator_route, require_cluster_key
 from petrel.server.http.operator.findings import seal_reference_labels
 from petrel.server.http.routes import route
 from petrel.server.proxy_set_successors import Successor, SuccessorPlanner
@@ -97,6 +97,11 @@ class ProxySetUpdateHandlers:
     async def _add_successor(
         self, caller: Caller, body: ProxySetUpdate, new_id: str, name: BlobName, snapshot: Snapshot
     ) -> ProxySetChange:
+        # The preview's count and the error for unfit labels both tell which images have labels.
+        if snapshot.get(records.NEXT_REFERENCE_LABELS) or (
+            get_newest_round(snapshot).reference_labels_id
+        ):
+            require_cluster_key(caller, snapshot, "the answer depends on the reference labels")
         successor = await SuccessorPlanner(self.proxy_sets, self.blobs).plan_successor(
             new_id,
             name,

@@ -1,0 +1,27 @@
+# A delayed operator request undid a later one
+
+**Found by** a model that tested the metadata layer.
+
+**Symptom.** A stalled connection delivered a request after the SDK had repeated it elsewhere. A
+revoked token worked again, or a pause ended.
+
+**Cause.** Each decision recognized its repetition only by its effect, which the later request had
+removed.
+
+**Fix.** One record counts the operator actions, and lists the request IDs of the last 100
+(`metadata/operator_requests.py`). Every action is conditional on it. A listed request writes
+nothing. Any other commits only with the current count, which its client learns from a 409, so a
+copy whose client no longer waits cannot follow a later action. Revocations of operator tokens are
+exempt from the count, or a thief could postpone them by sending actions. The node gives a request
+without an ID its own, which covers its retries after a lost reply from etcd.
+
+**Rejected.** Request IDs alone miss a call that timed out and was repeated as a new one, a call
+that had no effect at first, and a copy that outlives its ID.
+
+**Cost.** A change takes one more round trip, unless it already needed a challenge. There are two
+new headers, one error code and one record. Clients of 0.3.0 send no ID, so they work as before, and
+are unprotected until they are upgraded.
+
+**Tests.** `test_late_request_does_not_undo_a_later_one` and
+`test_late_copy_of_a_request_that_had_no_effect_does_not_end_a_pause` in
+`tests/admin/test_request_authorization.py`.
