@@ -25,13 +25,13 @@ from petrel.protocol.messages import Manifest
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsChange
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import LostFileError
+from petrel.server.blobs.retractions import complete_retractions
 from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.history import quality
 from petrel.server.history.files import HistoryFiles
 from petrel.server.history.onsets import find_onset_version
 from petrel.server.history.quality import Assessment, Baseline, Reference
-from petrel.server.history.retractions import complete_retractions
 from petrel.server.history.teacher_rows import read_teacher_rows
 from petrel.server.node_load import NodeLoad
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE

@@ -19,9 +19,9 @@ from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.messages import Manifest, Retraction
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.retractions import MAX_LISTED_RETRACTION_COUNT, complete_retractions
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu, run_with_fsync
-from petrel.server.history.retractions import MAX_LISTED_RETRACTION_COUNT, complete_retractions
 from petrel.server.methods import TeacherDigests
 from petrel.server.publishing.parent_state import ParentState, ParentStateCache
 from petrel.server.publishing.teacher_assembly import TeacherBuilder, describe_files
