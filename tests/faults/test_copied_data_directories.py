@@ -7,7 +7,7 @@ import pytest
 import urllib3
 
 from petrel.simulation.local_cluster import LocalCluster
-from tests.admin.disk_copies import declare_lost
+from tests.admin.disk_copies import copy_disks, declare_lost, roll_back_disks
 from tests.admin.operator_support import run_command, wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network
 from tests.metadata.member_cluster import copy_sparse_file
@@ -109,3 +109,16 @@ def test_return_to_the_newer_directories_needs_no_command(network):
     restart_nodes(network.cluster, put_original_back)
     network.cluster.wait_until_ready()
     assert network.publish_round().version == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no node can recognize a snapshot of its machine"
+)
+def test_snapshots_of_whole_machines_reuse_no_version(tmp_path):
+    with LocalCluster(tmp_path / "cluster", 1, IMAGE_COUNT, FINDING_COUNT, SETTINGS) as cluster:
+        network = Network(cluster, tmp_path)
+        copy_disks(cluster)
+        lost_version = network.publish_round().version
+        roll_back_disks(cluster)
+        shutil.rmtree(tmp_path / "voters")
+        assert network.publish_round().version > lost_version
