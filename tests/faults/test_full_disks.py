@@ -5,11 +5,13 @@ import os
 import subprocess
 import sys
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 
 from tests.admin.operator_support import wait_until
 from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
 from tests.faults.deployment import initialize_cluster
 from tests.faults.local_run import BASE_PORT, run_scenario
@@ -60,13 +62,20 @@ def test_status_fails_and_names_the_disks(tmp_path):
 
 @pytest.mark.isolated
 def test_restart_of_all_nodes_recovers_without_the_full_one(tmp_path):
+    async def get_start_problem(run):
+        operation = await run.recorder.read_as_operator(0, "/readyz")
+        return None if "no quorum" in operation.response else str(operation)
+
     async def run_steps(run):
         Workload(run.sender).start_readers()
         await complete_round(run, 1)
+        await asyncio.sleep(10)  # The logs of an idle cluster are equal.
+        kill_nodes(run.nodes)
+        run.nodes[0].start()
+        # A node's start deletes temporary files, which would free some blocks.
+        await wait_until_resolved(partial(get_start_problem, run))
         with run.nodes[0].disk.allocate_free_space():
-            await asyncio.sleep(10)  # The logs of an idle cluster are equal.
-            kill_nodes(run.nodes)
-            for node in run.nodes:
+            for node in run.nodes[1:]:
                 node.start()
             await wait_until_ready(run.sender, [1, 2])
         await complete_round(run, 2)

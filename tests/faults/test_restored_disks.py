@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from tests.admin.disk_copies import delete_stamps
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
@@ -36,6 +37,7 @@ async def leave_round_on_one_node(run, silence_holder):
     kill_nodes(restored_nodes)
     for node in restored_nodes:
         node.disk.restore_backup()
+        delete_stamps(run.cluster_directory / f"node-{node.index}", node.disk.data_directory)
     for node in others:
         node.start()
 

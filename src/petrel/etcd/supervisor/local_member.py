@@ -13,6 +13,7 @@ from petrel.etcd.supervisor.etcd_process import COPYING_MEMBER_ARGUMENTS, EtcdOp
 from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
 from petrel.etcd.supervisor.messages import ConfirmRecovery, RecoveryReport, StartMember
 from petrel.etcd.supervisor.start_rules import StartGate, has_current_voters
+from petrel.etcd.supervisor.states import MemberStatus
 from petrel.etcd.supervisor.timelines import History, LogEnd
 
 logger = structlog.get_logger()
@@ -49,6 +50,7 @@ class LocalMember:
         self.failed_start_count = 0
         self.recovery_count = 0
         self.lost_nodes: set[int] = set()
+        self.refusal: MemberStatus | None = None
         self._options = options
         self._binary = binary
         self._lock_descriptor = lock_descriptor
@@ -85,6 +87,7 @@ class LocalMember:
     def end_outage(self) -> None:
         self.recovery_count = self.failed_start_count = 0
         self.lost_nodes.clear()
+        self.refusal = None
 
     async def close(self) -> None:
         self._is_closed = True
@@ -173,6 +176,7 @@ class LocalMember:
                 return False
             self.gate = gate
             self.recovery_count += 1
+            self.refusal = None
             if not self.has_usable_log():
                 return True
             await self._compare_log(request.history, request.last_term)

@@ -9,6 +9,7 @@ import msgspec
 
 from petrel.etcd.errors import EtcdError
 from petrel.etcd.supervisor.start_rules import LogState
+from petrel.etcd.supervisor.states import MemberStatus
 from petrel.etcd.supervisor.timelines import History, select_history
 from petrel.protocol.errors import ApiError
 from petrel.rpc.methods import Empty, Method, Reply, Request
@@ -19,7 +20,10 @@ CANDIDACY_TIMEOUT_SECONDS = 1.0
 
 
 class SupervisorStatus(msgspec.Struct):
-    """`timeline` is the number and the recovery ID of the newest timeline that the node knows."""
+    """`timeline` is the number and the recovery ID of the newest timeline that the node knows.
+
+    `refusal` is why the last recovery did not go ahead, if this node coordinated it.
+    """
 
     has_log: bool
     can_bootstrap: bool
@@ -31,6 +35,7 @@ class SupervisorStatus(msgspec.Struct):
     lost_nodes: set[int]
     sync_seconds: float
     timeline: tuple[int, str]
+    refusal: MemberStatus | None
     is_outdated: bool
     failed_start_count: int
 

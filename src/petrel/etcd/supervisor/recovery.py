@@ -124,7 +124,6 @@ class RecoveryCoordinator:
         self._peers = peers
         self._get_admin = get_admin
         self._possible_since: float | None = None
-        self._refusal: MemberStatus | None = None
 
     def reset_timer(self) -> None:
         self._possible_since = None
@@ -157,7 +156,8 @@ class RecoveryCoordinator:
         if is_first and now > self._member.last_report_time + RETRY_DELAY_SECONDS * backoff_factor:
             lost_nodes -= {index for index, status in statuses.items() if status.is_diverged}
             await self._recover(node_list, list(statuses), lost_nodes)
-        return self._refusal or MemberStatus(MemberState.COMPARING_LOGS)
+        refusals = (status.refusal for status in statuses.values() if status.refusal)
+        return next(refusals, MemberStatus(MemberState.COMPARING_LOGS))
 
     async def _recover(
         self, node_list: NodeList, node_indices: list[int], lost_nodes: set[int]
@@ -173,14 +173,15 @@ class RecoveryCoordinator:
             node_list,
         )
         if logs is None:
-            self._refusal = MemberStatus(MemberState.WAITING_FOR_CHANGED_LOG, str(sorted(voters)))
+            self._member.refusal = MemberStatus(
+                MemberState.WAITING_FOR_CHANGED_LOG, str(sorted(voters))
+            )
             return
         outdated_nodes = {index for index, report in reports.items() if report.is_outdated}
         is_rollback = may_be_rollback(node_list, reports)
         if is_rollback and (undeclared_nodes := outdated_nodes - lost_nodes):
-            self._refusal = _describe_outdated_nodes(undeclared_nodes)
+            self._member.refusal = _describe_outdated_nodes(undeclared_nodes)
             return
-        self._refusal = None
         if any(logs.values()):
             logs |= {i: BLANK_LOG for i in lost_nodes & logs.keys() if logs[i] is None}
         ranking = [index for index in rank_logs(logs) if logs[index] != BLANK_LOG]

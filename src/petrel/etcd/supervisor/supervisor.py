@@ -322,6 +322,7 @@ class MemberSupervisor:
             lost_nodes=set(member.lost_nodes),
             sync_seconds=self._slow_disk.get_sync_seconds(),
             timeline=member.get_timeline(),
+            refusal=member.refusal,
             is_outdated=member.has_outdated_log(),
             failed_start_count=0 if member.is_running else member.failed_start_count,
         )
