@@ -27,6 +27,14 @@ async def test_log_tail_matches_etcd_and_tells_torn_writes_from_damage(tmp_path)
         with pytest.raises(wal.CorruptLogError, match="damaged record"):
             wal.read_log_tail(wal_directory)
 
+        # A hole before later synced writes is no interrupted write, wherever in a frame it begins.
+        first_offset = content.index(b"value of")
+        frame_offset = next(r[2] for r in wal.read_records(tail.path) if r[2] > first_offset)
+        for offset in (first_offset + 1024 - first_offset % 512, frame_offset):
+            tail.path.write_bytes(content[:offset] + bytes(512) + content[offset + 512 :])
+            with pytest.raises(wal.CorruptLogError, match="damaged record"):
+                wal.read_log_tail(wal_directory)
+
         torn_content = content[:sector_offset] + bytes(512) + content[sector_offset + 512 :]
         for interrupted_content in (content[:sector_offset], torn_content):
             tail.path.write_bytes(interrupted_content)

@@ -6,6 +6,7 @@ to 8 bytes. The CRC-32C runs over the data of all records. Accepted releases sha
 """
 
 import os
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import IntEnum
@@ -21,6 +22,9 @@ FRAME_HEADER_BYTES = 8
 SECTOR_BYTES = 512
 SEGMENT_BYTES = 64_000_000
 FIRST_SEGMENT_NAME = f"{0:016x}-{0:016x}.wal"
+LOOKAHEAD_BYTES = 2**20
+# The type of a record that follows the upper half of a frame header.
+RECORD_START_PATTERN = re.compile(rb"\x08(?<=\0\0\0[\0\x81-\x87]\x08)([\x02\x03])\x10")
 
 
 class RecordType(IntEnum):
@@ -146,7 +150,7 @@ def read_records(path: Path) -> Iterator[tuple[int, bytes, int, int]]:
             frame_size = record_size + (header >> 56 & 7 if header >> 63 else 0)
             offset += FRAME_HEADER_BYTES
             if offset + frame_size > file_size:
-                return
+                break
             frame = file.read(frame_size)
             try:
                 fields, data = decode_message(frame[:record_size])
@@ -156,10 +160,18 @@ def read_records(path: Path) -> Iterator[tuple[int, bytes, int, int]]:
                 is_intact = False
             if not is_intact:
                 if _has_unwritten_sector(frame, offset):
-                    return
+                    break
                 raise CorruptLogError(f"{path} has a damaged record at offset {offset}")
             offset += frame_size
             yield fields[1], data, offset, crc
+        if _has_synced_write(file.read(LOOKAHEAD_BYTES)):
+            raise CorruptLogError(f"{path} has a damaged record at offset {offset}")
+
+
+def _has_synced_write(content: bytes) -> bool:
+    """etcd writes entries, then the hard state, and syncs them before it writes further entries."""
+    record_types = b"".join(RECORD_START_PATTERN.findall(content))
+    return re.search(rb"\x02\x03+\x02", record_types) is not None
 
 
 def _has_unwritten_sector(frame: bytes, offset: int) -> bool:
