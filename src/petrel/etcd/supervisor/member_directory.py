@@ -2,6 +2,7 @@
 
 bootstrap-token    permits the first start of a node whose own directory is read-only
 etcd/lock          held by the node and by its etcd process
+etcd/cluster-ID    names the cluster that the directory belongs to
 etcd/voter.json    present only if member/ belongs to a voter, or to a new node that is to be one
 etcd/nodes.json    the newest node list that the node knows, once that has changed
 etcd/history.json  the timelines that the node knows
@@ -40,7 +41,7 @@ Content = TypeVar("Content")
 
 
 class MemberDirectoryError(PetrelError):
-    """Another process uses the directory."""
+    """Another process uses the directory, or it belongs to another cluster."""
 
 
 class VoterMarker(msgspec.Struct, frozen=True):

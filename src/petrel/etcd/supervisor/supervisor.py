@@ -12,6 +12,7 @@ import structlog
 
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
+from petrel.etcd.supervisor.cluster_marker import claim_directory
 from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
@@ -205,6 +206,7 @@ class MemberSupervisor:
         binary = await asyncio.to_thread(find_etcd_binary, self._etcd_binary)
         self._status = MemberStatus(MemberState.WAITING_FOR_LOCK)
         async with self._directory.acquire_lock() as lock_descriptor:
+            await asyncio.to_thread(claim_directory, self._directory.path, self._options.cluster_id)
             stamp = DiskStamp(self._directory.path / STAMP_FILE, self._witness_path)
             member = LocalMember(self._options, self._directory, stamp, binary, lock_descriptor)
             address = self._peers.registry.node_list.addresses[self._peers.node_index]
