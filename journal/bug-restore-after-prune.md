@@ -24,3 +24,6 @@ says that the labels of such a page are lost too.
 latest labels.
 
 **Test.** `tests/admin/test_lost_files.py`.
+
+The finder's script passed after this fix. Since a restore needs `round resume --confirm-repeated`,
+it exits with 2 unless that option is added.

@@ -20,3 +20,6 @@ at a fork's detection, and a scan that ends after the shift.
 returns only with the next scan that finds the group.
 
 **Test.** `tests/admin/test_number_jumps.py`.
+
+The finder's script passed after this fix. Since a restore needs `round resume --confirm-repeated`,
+it exits with 2 unless that option is added.

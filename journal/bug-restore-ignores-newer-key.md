@@ -25,3 +25,6 @@ that it knows.
 
 **Test.** `test_restore_with_an_older_cluster_directory_stops_at_a_sites_newer_key` in
 `tests/admin/test_lost_keys.py`.
+
+The finder's script passed after this fix. Since a restore needs `round resume --confirm-repeated`,
+it exits with 2 unless that option is added.

@@ -14,3 +14,6 @@ numbers. Across a jump that also removed the bound against a clock that runs ahe
 versions are pruned that much later.
 
 **Test.** `test_retention_counts_no_skipped_round` in `tests/admin/test_number_jumps.py`.
+
+The finder's script passed after this fix. Since a restore needs `round resume --confirm-repeated`,
+it exits with 2 unless that option is added.

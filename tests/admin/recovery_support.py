@@ -27,5 +27,5 @@ def restore_backup(network, should_resume=True):
     result = run_json_command(network.cluster.admin_credentials_path, *arguments)
     start_restored_nodes(network)
     if should_resume:
-        network.operator.resume_rounds()
+        network.operator.confirm_recovery()
     return result

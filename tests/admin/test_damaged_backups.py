@@ -75,7 +75,7 @@ def assert_cluster_continues(network, tmp_path):
     admin_path = network.cluster.admin_credentials_path
     run_command(admin_path, "status", "--wait=60")
     run_command(admin_path, "backup", "create", tmp_path / "new")
-    network.operator.resume_rounds()
+    network.operator.confirm_recovery()
     for _ in range(2):
         version = network.publish_round()
         with network.create_client() as client:

@@ -54,7 +54,7 @@ def restore_backup(network):
     backup = network.directory / "backup"
     run_operator_command(network, "backup", "restore", backup, network.cluster.directory)
     start_restored_nodes(network)
-    network.operator.resume_rounds()
+    network.operator.confirm_recovery()
 
 
 def list_key_pairs(network):

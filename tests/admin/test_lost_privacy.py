@@ -47,7 +47,7 @@ def restore_backup(network, *options, name="backup"):
     backup, directory = network.directory / name, network.cluster.directory
     run_operator_command(network, "backup", "restore", backup, directory, *options)
     start_restored_nodes(network)
-    network.operator.resume_rounds()
+    network.operator.confirm_recovery()
 
 
 def set_noise(network, noise):

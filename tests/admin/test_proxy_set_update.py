@@ -212,7 +212,7 @@ def test_refusals_retraction_and_restore(tmp_path):
             assert fresh.get_teacher(1).image_ids == OLD_IDS
             assert fresh.get_teacher(4).image_ids == NEW_IDS
         assert "withdrawn earlier" in update([*NEW_IDS, OLD_IDS[3]])
-        network.operator.resume_rounds()
+        network.operator.confirm_recovery()
         assert network.publish_round(range(1, 8)) > 1000
 
 

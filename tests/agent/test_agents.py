@@ -168,7 +168,7 @@ def test_restore_drops_the_checkpoints_of_lost_versions(tmp_path, cleanup):
     lose_every_disk(network)
     run_command(admin_path, "backup", "restore", backup_path, network.cluster.directory)
     start_restored_nodes(network)
-    network.operator.resume_rounds()
+    network.operator.confirm_recovery()
 
     version = train_for_one_round(network, site)
 

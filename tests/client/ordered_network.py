@@ -93,7 +93,7 @@ class OrderedNetwork:
         lose_every_disk(self.network)
         self.run_operator_command("backup", "restore", path, self.network.cluster.directory)
         start_restored_nodes(self.network)
-        self.operator.resume_rounds()
+        self.operator.confirm_recovery()
 
     def check_upload(self, site, machine, scored_set):
         """Upload an array in the order of `scored_set`; check the cell of every score."""

@@ -274,7 +274,7 @@ def test_restore_and_its_first_start(tmp_path):
             assert np.array_equal(client.get_teacher(1).codes, saved.codes)
             with network.create_client() as first_site:
                 assert first_site.get_receipt(1) == receipt
-            operator.resume_rounds()
+            operator.confirm_recovery()
             assert network.publish_round() == restore["next_version"]
             privacy = client.get_latest_teacher().manifest.privacy
             assert privacy.lost_history_rho == restore["lost_history"]["rho"]

@@ -199,7 +199,7 @@ def test_backup_is_restored_whole(used, release_python, is_restored_by_release):
     assert not result.get("lost_files")
     check_stored_data(used)
     with OperatorClient.from_credentials(cluster.admin_credentials_path) as operator:
-        operator.resume_rounds()
+        operator.confirm_recovery()
     publish_with_both_clients(cluster, release_python, result["next_round"])
     check_new_manifest(used)
 

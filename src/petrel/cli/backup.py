@@ -112,7 +112,8 @@ def restore_backup(
     else:
         click.echo(
             f"Restored. Nodes on other machines need their whole directory from {directory}, with "
-            "data/. Start all nodes, repeat the changes above, and run `petrel round resume`."
+            "data/. Start all nodes, repeat the changes above, and run "
+            "`petrel round resume --confirm-repeated`."
         )
 
 

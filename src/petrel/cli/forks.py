@@ -12,6 +12,7 @@ from petrel.cli.operator_support import (
     pass_operator_client,
     yes_option,
 )
+from petrel.cli.round import format_pause
 from petrel.client.endpoint_list import ROLLBACK_REVIEW_SECONDS
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
@@ -90,7 +91,7 @@ def acknowledge_fork(
     while True:
         description = _describe_report(report)
         if needs_confirmation():
-            click.confirm(f"{description}\nResume publication?", abort=True)
+            click.confirm(f"{description}\nHave you repeated those changes?", abort=True)
             description = ""
         try:
             lost = recoveries.acknowledge_fork(cluster_path, client, report, assumptions)
@@ -102,6 +103,8 @@ def acknowledge_fork(
                 raise
             report = newer_report
     result = f"Acknowledged. Publication resumes after version {lost.last_version}."
+    if pause := client.get_status().pause:
+        result += f"\n{format_pause(pause)}"
     return lost, f"{description}\n{result}".strip()
 
 
@@ -165,7 +168,8 @@ def _describe_report(report: ForkReport) -> str:
         f"Whatever it did after {start} may be undone:",
         "  - Revoked and rotated tokens of sites and operators work again. Revoke or rotate them.",
         "    If one has uploaded to an unpublished round, run `petrel round abandon`.",
-        "  - Enrolments, rosters, schedules, settings and exclusions are as before.",
+        "  - Enrolments, rosters, schedules, settings, the proxy set and exclusions are as before.",
+        "  - Retractions are gone. To repeat one, pause the rounds, acknowledge, and then retract.",
         "  - Nodes that it added must be stopped and erased. Nodes that it removed are back.",
         "  - Its receipts count in no later version.",
     ]

@@ -86,10 +86,18 @@ def pause_rounds(client: OperatorClient, reason: str) -> Output:
     is_flag=True,
     help="Resume even if a closed round has the votes of sites that were suspended since.",
 )
+@click.option(
+    "--confirm-repeated",
+    is_flag=True,
+    help="You have repeated the changes that a restore or a rollback undid. Needs the cluster key.",
+)
 @pass_operator_client
-def resume_rounds(client: OperatorClient, publish_suspended: bool) -> Output:
+def resume_rounds(
+    client: OperatorClient, publish_suspended: bool, confirm_repeated: bool
+) -> Output:
     """End a pause. If the open round's deadline has passed, it closes now."""
-    client.resume_rounds(publish_suspended=publish_suspended)
+    end_pause = client.confirm_recovery if confirm_repeated else client.resume_rounds
+    end_pause(publish_suspended=publish_suspended)
     return {"is_paused": False}, "Rounds close and are published again."
 
 
@@ -97,7 +105,8 @@ def format_pause(pause: Pause) -> str:
     reason = f" ({pause.reason})" if pause.reason else ""
     return (
         f"Paused by {pause.actor} since {format_time(pause.paused_at)}{reason}. "
-        "No round closes or is published until `petrel round resume`."
+        "No round closes or is published until "
+        f"`petrel round resume{' --confirm-repeated' if pause.needs_confirmation else ''}`."
     )
 
 

@@ -368,6 +368,10 @@ class OperatorClient:
     def acknowledge_fork(self, request: messages.ForkAcknowledgement) -> messages.LostHistory:
         return self._post("fork/acknowledge", request, messages.LostHistory)
 
+    def confirm_recovery(self, *, publish_suspended: bool = False) -> None:
+        """Resume after a restore, once its lost changes are repeated. It needs the cluster key."""
+        self._post("recovery/confirm", messages.RecoveryConfirmation(publish_suspended), object)
+
     def prune_teachers(self, first_kept_version: int) -> messages.PruneResult:
         request = messages.PruneRequest(first_kept_version)
         return self._post("teachers/prune", request, messages.PruneResult)

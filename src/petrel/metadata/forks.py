@@ -15,6 +15,7 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import high_water_marks, records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.high_water_marks import find_lost_history
+from petrel.metadata.lost_changes import describe_lost_change, describe_outdated_round
 from petrel.metadata.lost_privacy import cover_earlier_rollback, revise_rho
 from petrel.metadata.privacy_spending import MIN_ROUND_SECONDS, SpendingBound, bound_spending
 from petrel.metadata.publication import get_latest_teacher, get_latest_version
@@ -34,6 +35,7 @@ from petrel.protocol.admin_messages import (
     ForkReport,
     KeyGeneration,
     LostHistory,
+    Pause,
 )
 from petrel.protocol.errors import ConflictError, UnavailableError
 from petrel.protocol.messages import Manifest
@@ -268,12 +270,19 @@ def acknowledge_fork(
     if fork.lost_key:
         _replace_lost_key(transaction, fork.lost_key, generation, lost.last_round + 1)
     transaction.require_no_puts(records.ROUNDS)
+    kept_rounds = []
     for round_ in list_rounds(snapshot):
         # A round with receipts keeps its number, because they must count, unless its keys may
         # have leaked.
         has_receipts = transaction.get_all(records.UPLOADS.select_round(round_.number))
         if not round_.is_finished and (fork.lost_key or not has_receipts):
             _abandon_round(transaction, round_, lost.last_round + 1, rule, now)
+        else:
+            kept_rounds.append(round_)
+    # A retraction can be repeated only after the acknowledgement.
+    cause = describe_lost_change(snapshot, report)
+    if cause := cause or describe_outdated_round(snapshot, kept_rounds):
+        transaction.put(records.PAUSE, "", Pause(actor, now, cause, needs_confirmation=True))
     details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}
     if fork.lost_key and generation:
         details["public_key"] = generation.signing_key.public_key

@@ -6,9 +6,10 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.lost_changes import CONFIRMATION_REQUEST, describe_outdated_round
 from petrel.metadata.publication import append_version, require_current_copies
 from petrel.metadata.records import Version
-from petrel.metadata.rounds import get_suspended_sites, list_backlog
+from petrel.metadata.rounds import get_suspended_sites, list_backlog, list_rounds
 from petrel.protocol.admin_messages import Pause
 from petrel.protocol.errors import ConflictError
 
@@ -23,8 +24,31 @@ def resume_rounds(
     transaction: Transaction, publish_suspended: bool, actor: str, now: datetime
 ) -> None:
     """Raises ConflictError if suspended sites' votes would be published, unless that is allowed."""
+    if pause := transaction.get(records.PAUSE):
+        if pause.needs_confirmation:
+            raise ConflictError(CONFIRMATION_REQUEST)
+        _end_pause(transaction, publish_suspended, actor, now)
+
+
+def confirm_recovery(
+    transaction: Transaction, publish_suspended: bool, actor: str, now: datetime
+) -> None:
+    """End a pause, on the operator's word that the lost changes are repeated. Raises CONFLICT."""
     if transaction.get(records.PAUSE) is None:
         return
+    transaction.require_no_puts(records.PROXY_SETS)
+    rounds = list_rounds(transaction.snapshot)
+    if not publish_suspended and (cause := describe_outdated_round(transaction.snapshot, rounds)):
+        raise ConflictError(
+            f"{cause}. Discard it with `petrel round abandon` before you resume, or accept it with "
+            "--publish-suspended."
+        )
+    _end_pause(transaction, publish_suspended, actor, now)
+
+
+def _end_pause(
+    transaction: Transaction, publish_suspended: bool, actor: str, now: datetime
+) -> None:
     transaction.require_no_puts(records.SITES)
     if not publish_suspended and (votes := find_suspended_votes(transaction.snapshot)):
         raise ConflictError(f"{describe_suspended_votes(votes)} {describe_resume_options(votes)}")

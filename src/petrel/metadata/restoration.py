@@ -121,7 +121,8 @@ def plan_restore(
     changes.put(records.KEYS, "", generations)
     changes.put(records.LOST_HISTORIES, forks.get_name(lost), lost)
     changes.put(records.LAST_BACKUP, "", backup.created_at)
-    changes.put(records.PAUSE, "", Pause(RESTORE_ACTOR, now, "restored from a backup"))
+    pause = Pause(RESTORE_ACTOR, now, "restored from a backup", needs_confirmation=True)
+    changes.put(records.PAUSE, "", pause)
     # A proof of the cluster key from the lost history must not be valid again.
     key_state = snapshot.get(records.CLUSTER_KEY_STATE) or records.ClusterKeyState()
     changes.put(records.CLUSTER_KEY_STATE, "", replace(key_state, challenge=f"{now:%s%f}"))

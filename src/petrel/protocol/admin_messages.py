@@ -165,11 +165,18 @@ class PauseRequest(Request, frozen=True):
 
 
 class Pause(Struct, frozen=True):
-    """No round closes or is published."""
+    """No round closes or is published. `needs_confirmation`: a recovery has undone changes."""
 
     actor: str
     paused_at: datetime
     reason: str
+    needs_confirmation: bool = False
+
+
+class RecoveryConfirmation(Request, frozen=True):
+    """`publish_suspended` accepts rounds that precede a suspension, revocation or withdrawal."""
+
+    publish_suspended: bool = False
 
 
 class RetractionRequest(Request, frozen=True):

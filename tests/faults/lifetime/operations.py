@@ -156,7 +156,7 @@ class Operations:
         recovery.resolved_at = time.time()
         run_command(self.cluster.admin_credentials_path, "status", "--wait", 120)
         while_paused()
-        self.run_command("round", "resume")
+        self.run_command("round", "resume", "--confirm-repeated")
         self._wait_until_settled(recovery)
 
     def roll_back_disks(self, copy: Copy):

@@ -5,7 +5,12 @@ from dataclasses import dataclass
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import incidents, records
 from petrel.metadata.publication import get_latest_teacher
-from petrel.protocol.admin_messages import Pause, PauseRequest, RetractionRequest
+from petrel.protocol.admin_messages import (
+    Pause,
+    PauseRequest,
+    RecoveryConfirmation,
+    RetractionRequest,
+)
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.messages import Manifest
 from petrel.server.http.access import Caller
@@ -34,6 +39,17 @@ class IncidentHandlers:
         Answers 409 while a closed round has votes of suspended sites, unless `publish_suspended`.
         """
         await self.actions.run_action(caller, incidents.resume_rounds, publish_suspended)
+        return (await self.store.read_snapshot()).get(records.PAUSE)
+
+    @operator_route("POST", "recovery/confirm")
+    async def confirm_recovery(self, caller: Caller, body: RecoveryConfirmation) -> Pause | None:
+        """Like `resume`, once the changes that a restore or a rollback has undone are repeated."""
+        await self.actions.run_action(
+            caller,
+            incidents.confirm_recovery,
+            body.publish_suspended,
+            key_reason="a recovery may have revived a revoked operator token",
+        )
         return (await self.store.read_snapshot()).get(records.PAUSE)
 
     @operator_route("POST", "teachers/retract")

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from datetime import datetime, timedelta
 
 from petrel.metadata.incidents import describe_resume_options, describe_suspended_votes
+from petrel.metadata.lost_changes import CONFIRMATION_REQUEST
 from petrel.protocol.admin_messages import ClusterStatus, Fork, Pause, RoundReport
 from petrel.protocol.cluster_problems import ClusterProblem
 from petrel.server.http.operator.problems.wording import format_count, format_duration
@@ -65,6 +66,9 @@ def _describe_unconfirmed_fork(fork: Fork) -> ClusterProblem:
 
 def _describe_pause(pause: Pause, votes: dict[int, list[str]], now: datetime) -> ClusterProblem:
     reason = f": {pause.reason}" if pause.reason else "."
+    remedy, command = "End the pause once its cause is resolved.", "petrel round resume"
+    if pause.needs_confirmation:
+        remedy, command = CONFIRMATION_REQUEST, f"{command} --confirm-repeated"
     return ClusterProblem(
         "pause",
         "warning",
@@ -74,8 +78,8 @@ def _describe_pause(pause: Pause, votes: dict[int, list[str]], now: datetime) ->
             "Uploads are saved, but no round closes or is published.",
             *([describe_suspended_votes(votes)] if votes else []),
         ],
-        describe_resume_options(votes) if votes else "End the pause once its cause is resolved.",
-        [*(f"petrel round abandon {number}" for number in votes), "petrel round resume"],
+        describe_resume_options(votes) if votes else remedy,
+        [*(f"petrel round abandon {number}" for number in votes), command],
     )
 
 

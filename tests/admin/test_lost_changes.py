@@ -1,0 +1,75 @@
+"""After a restore or a rollback, nothing is published until the lost changes are repeated."""
+
+import pytest
+
+from petrel.client.errors import ProblemError
+from petrel.client.operator import OperatorClient
+from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
+from tests.admin.small_network import start_small_network
+from tests.admin.test_proxy_set_recovery import update_proxy_set
+from tests.admin.test_proxy_set_update import OLD_IDS
+
+pytestmark = pytest.mark.slow
+CONFIRM = ("round", "resume", "--confirm-repeated")
+
+
+@pytest.fixture
+def network(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        for _ in range(2):
+            network.publish_round()
+        yield network
+
+
+def abandon_open_round(network):
+    network.operator.abandon_round(network.operator.get_current_round().round)
+
+
+def test_restored_cluster_resumes_only_with_the_key_and_without_outdated_rounds(network, tmp_path):
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+
+    assert "--confirm-repeated" in run_operator_command(network, "round", "resume", exit_code=1)
+    with (
+        OperatorClient(network.operator.credentials) as token_only,
+        pytest.raises(ProblemError, match="needs the cluster key"),
+    ):
+        token_only.confirm_recovery()
+    for index, change in ((7, ["revoke"]), (6, ["rotate", "--output-directory", tmp_path / "new"])):
+        network.upload_round([index])
+        run_operator_command(network, "site", *change, f"site-{index}")
+        assert f"token of site-{index}" in run_operator_command(network, *CONFIRM, exit_code=1)
+        abandon_open_round(network)
+    update_proxy_set(network, OLD_IDS[1:])
+    assert "withdrawn" in run_operator_command(network, *CONFIRM, exit_code=1)
+    abandon_open_round(network)
+
+    run_operator_command(network, *CONFIRM)
+
+    network.publish_round(range(6))
+    assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS) - 1
+
+
+@pytest.mark.parametrize("cause", ["retracted version 2", "updated the proxy set", "of site-7"])
+def test_acknowledgement_pauses_if_a_lost_change_has_not_taken_effect_again(network, cause):
+    copy_disks(network.cluster)
+    if "retracted" in cause:
+        network.operator.retract_teachers(2, "test")
+    elif "proxy set" in cause:
+        update_proxy_set(network, OLD_IDS[1:])
+        abandon_open_round(network)
+    network.publish_round()
+    [lost] = network.operator.list_teachers(1)
+    roll_back_disks(network.cluster)
+    if "site-7" in cause:
+        network.upload_round([7])
+        network.operator.revoke_sites(["site-7"])
+    with pytest.raises(ProblemError, match="history_forked"):
+        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+    output = run_operator_command(network, "teacher", "acknowledge-fork")
+
+    assert network.operator.get_status().pause is not None
+    assert cause in output and "--confirm-repeated" in output
+    run_operator_command(network, "round", "resume", exit_code=1)
