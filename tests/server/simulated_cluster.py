@@ -64,6 +64,9 @@ class ServingSupervisor(IntactMember):
     def get_status(self):
         return SimpleNamespace(format_message=str)
 
+    def find_last_rollback(self):
+        return None
+
 
 class SimulatedCalls:
     """Delays and loses requests and replies. A cut-off node reaches only itself."""
