@@ -42,6 +42,7 @@ class ReferenceFinding:
     precision: int
     outlier_step: int
     stride: int
+    support_width: int
     sample_noise: Callable[[int], Integers]
     """Takes the index of a pass, and returns one sample per image."""
 
@@ -122,7 +123,8 @@ class ReferenceFinding:
 
     def _release_support(self, centers: Integers, precision: int, pass_index: int) -> Integers:
         """Return the noisy integer of the support test."""
-        codes, radius = _divide_rounding(centers, 8), 3 * sum(self.window)
+        codes, width = _divide_rounding(centers, 8), self.support_width or sum(self.window)
+        radius = min(3 * width, 18) if pass_index == 0 else 3 * width
         has_voted = self.votes != NAN_CODE
         low_counts = (has_voted & (self.votes <= codes + radius)).sum(axis=0)
         high_counts = (has_voted & (self.votes >= codes - radius)).sum(axis=0)

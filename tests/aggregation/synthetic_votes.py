@@ -79,6 +79,7 @@ def create_statistics(
         CODES_PER_LOGIT,
         -MIN_LOGIT * CODES_PER_LOGIT,
     )
+    sites["max_shift"] = np.inf
     sites["category"][sites["weight"] == 0] = Category.UNCORRELATED
     sites["prior"] = weights if priors is None else priors
     sites["group"] = np.where(is_excluded, Group.CONCENTRATED, Group.FAMILY * is_in_family)

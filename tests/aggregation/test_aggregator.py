@@ -194,5 +194,7 @@ def test_codes_give_the_teacher_of_their_probabilities_in_any_order_of_sites():
 
     expected = second.combine_round(dict(enumerate(decode_codes(votes).swapaxes(1, 2))))
     assert labels.tobytes() == expected.tobytes()
-    with pytest.raises(ValueError, match=r"expected uint8 \(39, 2, 300\)"):
+    with pytest.raises(ValueError, match="site_indices repeats 0"):
         first.combine_codes([0, *range(39)], votes)
+    with pytest.raises(ValueError, match=r"expected uint8 \(39, 2, 300\)"):
+        first.combine_codes(list(range(39)), votes)

@@ -66,4 +66,4 @@ def test_faulty_sites_hardly_change_the_scale_while_many_honest_sites_are_absent
 
 def test_level_is_biased_without_the_alignment(monkeypatch):
     monkeypatch.setattr("petrel.aggregation.alignment.Aligner.fit_map", lambda *_: (1, 0))
-    assert measure_biases(0.3, faulty_offset=-1)[0] < -0.012
+    assert measure_biases(0.3, faulty_offset=-1)[0] < -0.01

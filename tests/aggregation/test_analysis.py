@@ -385,7 +385,7 @@ def test_sites_that_never_saw_a_provisional_finding_do_not_dispute_it():
 
 @pytest.mark.parametrize(
     ("informed_count", "uninformed_count", "eligible_count"),
-    [(220, 50, 220), (250, 50, 300), (90, 250, 340)],
+    [(220, 50, 220), (250, 50, 250), (90, 250, 340)],
 )
 def test_sites_that_never_saw_a_finding_do_not_complete_the_quorum_of_the_others(
     informed_count, uninformed_count, eligible_count
@@ -523,4 +523,4 @@ def test_statistics_of_another_format_version_are_refused():
     data = analyze_votes(create_inputs(3), np.zeros((3, 4), np.uint8)).to_bytes()
 
     with pytest.raises(ValueError, match="format_version 9"):
-        SiteStatistics.from_bytes(data.replace(b"format_version\x02", b"format_version\x09"))
+        SiteStatistics.from_bytes(data.replace(b"format_version\x03", b"format_version\x09"))

@@ -102,7 +102,7 @@ def test_restarted_job_continues_the_upload(credentials, interceptor, small_chun
     "body",
     [
         build_codes_body(encode_by_finding(PREDICTIONS)),
-        build_votes_body(PREDICTIONS.astype(np.float16).T, rounding_phase=0),
+        build_votes_body(PREDICTIONS.astype(np.float16).T, rounding_phase=0, vote_version=1),
     ],
     ids=["0.1.0", "0.2.0"],
 )

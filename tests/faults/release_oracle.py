@@ -61,6 +61,7 @@ def recompute_after_release_0_2(release_python, stopped_at: datetime, deployment
             for site, receipt in teacher.receipts.items()
             if receipt.saved_at < stopped_at
         }
+        aggregator.vote_versions = dict.fromkeys(aggregator.rounding_phases, 1)
         yield combine_round(aggregator, teacher)
 
 

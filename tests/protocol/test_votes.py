@@ -80,14 +80,19 @@ def test_positions_round_to_the_8_bit_codes():
 
 
 @pytest.mark.parametrize(
-    ("phase", "digest"),
-    [(0, "f8e2dfe1abedff3e"), (-4, "c18997b83d3d7423"), (13, "14d712cbed866961")],
+    ("vote_version", "phase", "digest"),
+    [
+        (1, 0, "f8e2dfe1abedff3e"),
+        (1, -4, "c18997b83d3d7423"),
+        (1, 13, "14d712cbed866961"),
+        (2, 13, "899c10f509db3784"),
+    ],
 )
-def test_body_is_stable_across_releases_and_platforms(phase, digest):
+def test_body_is_stable_across_releases_and_platforms(vote_version, phase, digest):
     patterns = np.arange(3 * 5000, dtype=np.uint16).reshape(3, -1) * 7919 % (ONE_BITS + 99)
     patterns[1] = 0x3800 + patterns[1] % 9
     patterns[patterns > ONE_BITS] = 0x7E00
-    body = build_votes_body(patterns.view(np.float16), phase)
+    body = build_votes_body(patterns.view(np.float16), phase, vote_version)
     assert hashlib.sha256(body).hexdigest()[:16] == digest
 
 
@@ -106,7 +111,8 @@ def test_kernel_equals_the_reference(image_count, order):
 def test_error_is_a_small_share_of_any_site_s_deviation(deviation):
     scores = expit(np.random.default_rng(0).normal(-2, deviation, 8192))
     errors = quantize_scores(scores) - logit(scores)
-    assert errors.std(axis=1).max() < 0.2 * deviation
+    # A narrow range has only the nine levels that the fixed ones leave.
+    assert errors.std(axis=1).max() < (0.2 if deviation >= 1 else 0.23) * deviation
     assert np.abs(errors.mean(axis=1)).max() < 0.03 * deviation
 
 
@@ -121,7 +127,7 @@ def test_rounding_errors_of_sites_with_equal_scores_average_out_within_the_range
 @pytest.mark.parametrize("values", [(0, 1), (0, 0.001), (0.9, 1), (0.3, 0.3), (np.nan, np.nan)])
 def test_every_phase_gives_a_valid_range_at_the_limits(values):
     rows = votes.encode_block(np.tile(np.float16(values), (len(PHASES), 128)), PHASES)
-    starts, stops = votes.get_ranges(rows).T
+    starts, stops, _ = votes.decode_ranges(votes.get_ranges(rows))
     assert len(set(stops - starts)) == 1
     assert (starts <= stops).all() and (stops <= votes.MAX_POSITION).all()
     assert (rows == votes.build_abstained_row(256)).all() == np.isnan(values[0])
@@ -140,6 +146,16 @@ def test_rare_extreme_scores_survive_although_no_range_image_has_one():
     logits = quantize_scores(scores)
     assert (logits[:, rare_indices] > -1).all()
     assert np.allclose(np.delete(logits, rare_indices, axis=1), logit(0.001), atol=0.01)
+
+
+@pytest.mark.parametrize("deviation", [0, 0.05, 0.6, 1.5, 4])
+@pytest.mark.parametrize("mean", [-18, -10.5, -7, -4.6, -2, 0, 2.2, 4.6, 9])
+def test_rare_score_is_near_its_vote_whatever_the_range(mean, deviation):
+    logits = np.random.default_rng(0).normal(mean, deviation, 8192)
+    rare_indices = np.setdiff1d(np.arange(200), votes.list_range_indices(8192))
+    logits[rare_indices] = np.linspace(-12, 6, len(rare_indices))
+    errors = quantize_scores(expit(logits)).clip(-5, 5) - logits.clip(-5, 5)
+    assert np.abs(errors).max() < 1.5
 
 
 def test_score_outside_the_range_images_changes_no_other_vote():
@@ -200,7 +216,9 @@ def test_round_of_8_bit_codes_accepts_every_body_type():
     assert not reader.can_restore
 
 
-@pytest.mark.parametrize("declared_range", [(2, 1), (0, votes.MAX_POSITION + 1)])
+@pytest.mark.parametrize(
+    "declared_range", [(votes.MAX_POSITION + 2, 1), (0, votes.MAX_POSITION + 1)]
+)
 def test_invalid_range_is_refused(declared_range):
     body = bytearray(build_votes_body(generate_probabilities().T))
     start = len(VOTES_MAGIC) + SHAPE[1] + 3 * votes.get_row_size(256) + 1
@@ -213,5 +231,6 @@ def test_invalid_range_is_refused(declared_range):
 def test_any_declared_range_gives_ascending_logits_that_an_array_could_hold():
     ranges = np.sort(np.random.default_rng(0).integers(votes.MAX_POSITION + 1, size=(9999, 2)))
     ranges[:3] = (0, 0), (0, votes.MAX_POSITION), (votes.MAX_POSITION, votes.MAX_POSITION)
+    ranges = np.vstack([ranges, np.add(ranges[:, ::-1], (1, 0))])
     levels = votes.compute_levels(ranges.astype(np.uint16))[:, : votes.ABSTENTION]
     assert (np.diff(levels) >= 0).all() and levels.min() >= -12 and levels.max() < 6.001

@@ -54,9 +54,9 @@ def check_labels(labels):
 class ReleasedCluster(LocalCluster):
     """One more site is enrolled than uploads, so a round closes only by command."""
 
-    def __init__(self, directory, release_python, settings, **options):
+    def __init__(self, directory, release_python, settings, node_count=NODE_COUNT, **options):
         super().__init__(
-            directory, NODE_COUNT, *SHAPE, SETTINGS | settings, python=release_python, **options
+            directory, node_count, *SHAPE, SETTINGS | settings, python=release_python, **options
         )
         self.release_python = release_python
 

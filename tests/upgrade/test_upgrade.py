@@ -86,7 +86,7 @@ def test_rounds_in_every_state_survive_an_upgrade(tmp_path, release_python, redu
 
         check_labels(cluster.wait_for_labels(3))
         check_labels(cluster.wait_for_labels(4))
-        assert json.loads(cluster.get_body(0, "/v1/teachers/3"))["algorithm_version"] == 4
+        assert json.loads(cluster.get_body(0, "/v1/teachers/3"))["algorithm_version"] == 5
         for key_round in (1, 128, 129, STALLED_ROUND - 1, STALLED_ROUND, open_round):
             retry = cluster.send_upload(open_round, 0, key_round)
             assert retry.status == 200

@@ -4,7 +4,9 @@ import hashlib
 import secrets
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
+from itertools import pairwise
 from numbers import Integral
+from typing import Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -15,7 +17,7 @@ from petrel.aggregation.collusion_scan import merge_selections, plan_scans
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets
 from petrel.aggregation.levels import Floats
 from petrel.aggregation.release import combine_shard
-from petrel.aggregation.state import get_teacher_codes
+from petrel.aggregation.state import estimate_state, get_teacher_codes
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import CODE_TABLE_VERSION, Codes, convert_to_float16, decode_codes
@@ -23,7 +25,13 @@ from petrel.protocol.errors import ApiError
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
 from petrel.protocol.vote_formats import VOTE_FORMATS, Indices, SliceSplitter, VoteFormat
-from petrel.protocol.votes import Probabilities, Rows, get_block_image_count, get_rounding_phase
+from petrel.protocol.votes import (
+    VOTE_VERSION,
+    Probabilities,
+    Rows,
+    get_block_image_count,
+    get_rounding_phase,
+)
 
 MIN_SECRET_BYTES = 16
 BATCH_CELL_COUNT = 2**22
@@ -39,7 +47,7 @@ class Aggregator:
     `secret`, settings and uploads, the teachers equal the cluster's bit for bit. The default
     secret is random. `reference_labels` is an array [image, finding] of trusted labels: 0, 1, or
     NaN for none. `code_table_version` is 2 for 4-bit votes, and 1 for the 8-bit codes of a round
-    that an earlier release opened. These four may be reassigned between rounds.
+    that an earlier release opened. These five may be reassigned between rounds.
     """
 
     def __init__(
@@ -58,8 +66,7 @@ class Aggregator:
         for name, count in counts.items():
             if not isinstance(count, Integral) or count < 1:
                 raise ValueError(f"{name}_count is {count!r}; expected a positive integer")
-        if secret is not None and (not isinstance(secret, bytes) or len(secret) < MIN_SECRET_BYTES):
-            raise ValueError(f"secret must be a bytes object of at least {MIN_SECRET_BYTES} bytes")
+        self.secret = secrets.token_bytes(32) if secret is None else secret
         self.rosters = _convert_rosters(rosters, (site_count, finding_count))
         self.settings = _convert_settings(settings or {})
         self.reference_labels = reference_labels
@@ -68,6 +75,8 @@ class Aggregator:
         self.code_table_version = code_table_version
         self.rounding_phases: dict[int, int] = {}
         """Overrides by site index. A site that uploads with the SDK of release 0.2.0 has 0."""
+        self.vote_versions: dict[int, int] = {}
+        """Overrides by site index. An upload that release 0.2.0 or 0.3.0 encoded has 1."""
         self.version = 0
         """The number of teachers so far."""
         self.round_number = 0
@@ -76,11 +85,38 @@ class Aggregator:
         """The last round's statistics; rows are its sites by ascending index."""
         self.excluded_until: dict[tuple[int, int], int] = {}
         """The last round of each of the scan's limits, by (site index, finding index)."""
-        self._secret = secret or secrets.token_bytes(32)
         self._state = np.zeros((image_count, finding_count), dtype=np.uint16)
         self._image_keys = np.arange(image_count)
         self._image_key_count = image_count
         _convert_reference_labels(reference_labels, self._state.shape)
+
+    @property
+    def secret(self) -> bytes:
+        return self._secret
+
+    @secret.setter
+    def secret(self, secret: bytes) -> None:
+        if not isinstance(secret, bytes) or len(secret) < MIN_SECRET_BYTES:
+            raise ValueError(f"secret must be a bytes object of at least {MIN_SECRET_BYTES} bytes")
+        self._secret = secret
+
+    def retract_versions(self, restored: Self | None, *, has_state: bool = True) -> None:
+        """Add the version that a cluster publishes for `petrel teacher retract`.
+
+        `restored` is a deep copy of this object at the restored version, on the current proxy set;
+        None withholds every label. `has_state` is false if the cluster had kept only the labels of
+        that version. Raises ValueError, and changes nothing then.
+        """
+        state = np.zeros_like(self._state) if restored is None else restored._state.copy()
+        if state.shape != self._state.shape:
+            raise ValueError(
+                f"restored has shape {state.shape}; expected [image, finding] = "
+                f"{self._state.shape}, so call its change_proxy_set first"
+            )
+        if not has_state:
+            state = estimate_state(get_teacher_codes(state), get_teacher_codes(state, True))
+        self._state = state
+        self.version += 1
 
     def change_proxy_set(self, previous_rows: ArrayLike, previous_columns: ArrayLike) -> None:
         """Continue on another proxy set, as a cluster does after `petrel proxy-set update`.
@@ -116,6 +152,7 @@ class Aggregator:
         *,
         round_number: int | None = None,
         exclusions: list[tuple[int, int]] | None = None,
+        fault_budgets: list[int] | None = None,
         include_provisional: bool = False,
     ) -> NDArray[np.float16]:
         """Return the teacher [image, finding] of the next round; NaN is a withheld cell.
@@ -123,7 +160,8 @@ class Aggregator:
         `predictions` maps site indices to probabilities [image, finding], NaN for an abstention.
         `round_number` skips rounds that a cluster did not publish. `exclusions` lists the
         (site index, finding index) pairs that a cluster recorded for the round, and replaces those
-        of this object's scan. Provisional labels, which colluders may control, are withheld unless
+        of this object's scan. `fault_budgets` [finding] replaces those of `rosters`, which count
+        sites that have left. Provisional labels, which colluders may control, are withheld unless
         `include_provisional`. Raises ValueError for invalid input, and changes nothing then.
         """
         if not isinstance(predictions, Mapping):
@@ -131,7 +169,7 @@ class Aggregator:
                 f"predictions is a {type(predictions).__name__}; expected a mapping from site "
                 "index to array"
             )
-        inputs = self._build_inputs(list(predictions), round_number, exclusions)
+        inputs = self._build_inputs(list(predictions), round_number, exclusions, fault_budgets)
         shape = self._state.shape
         uploads = (_convert_predictions(i, predictions[i], shape).T for i in inputs.site_indices)
         self._combine_uploads(inputs, uploads, exclusions is not None)
@@ -144,13 +182,14 @@ class Aggregator:
         *,
         round_number: int | None = None,
         exclusions: list[tuple[int, int]] | None = None,
+        fault_budgets: list[int] | None = None,
         include_provisional: bool = False,
     ) -> NDArray[np.float16]:
         """Like `combine_round`, for 8-bit codes [site, finding, image]."""
-        shape = (len(set(site_indices)), *self._state.T.shape)
-        if votes.dtype != np.uint8 or votes.shape != shape or len(site_indices) != len(votes):
+        shape = (len(site_indices), *self._state.T.shape)
+        if votes.dtype != np.uint8 or votes.shape != shape:
             raise ValueError(f"votes is {votes.dtype} {votes.shape}; expected uint8 {shape}")
-        inputs = self._build_inputs(site_indices, round_number, exclusions)
+        inputs = self._build_inputs(site_indices, round_number, exclusions, fault_budgets)
         uploads = (votes[row] for row in np.argsort(site_indices))
         self._combine_uploads(inputs, uploads, exclusions is not None)
         return self.get_labels(include_provisional)
@@ -182,17 +221,19 @@ class Aggregator:
         image_count, finding_count = self._state.shape
         values = np.vstack([next(uploads) for _ in sites])
         site_phases = [self.rounding_phases.get(i, get_rounding_phase(i)) for i in sites]
+        site_versions = [self.vote_versions.get(i, VOTE_VERSION) for i in sites]
+        phases, versions = np.repeat([site_phases, site_versions], finding_count, axis=1)
         splitter = SliceSplitter(self._format, image_count, self._shard_image_count)
         step = get_block_image_count(image_count, finding_count)
         for block in np.split(values, range(step, image_count, step), axis=1):
-            rows = self._format.encode_block(block, np.repeat(site_phases, finding_count))
+            rows = self._format.encode_block(block, phases, versions)
             splitter.add_block(rows.reshape(len(sites), finding_count, -1), block.shape[1])
         return list(splitter.slices)
 
     def _combine_slices(self, inputs: RoundInputs, slices: list[Rows], is_replay: bool) -> None:
         step = self._shard_image_count
         sample_indices = keys.select_sample_indices(
-            self._secret, inputs.round_number, self._image_keys, self.settings
+            self.secret, inputs.round_number, self._image_keys, self.settings
         )
         sample = self._format.sample_slices(slices, step, sample_indices)
         is_limited, pairs = inputs.is_limited, None
@@ -205,7 +246,7 @@ class Aggregator:
             statistics = statistics.limit_sites(inputs.site_indices, pairs)
         parent_sha256 = hashlib.sha256(self._state.astype("<u2").data).hexdigest()
         noise_key = keys.derive_noise_key(
-            self._secret,
+            self.secret,
             inputs,
             statistics,
             [self._compute_vote_digest(slices, row) for row in range(len(sample))],
@@ -229,7 +270,7 @@ class Aggregator:
         self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows], sample: Rows
     ) -> list[tuple[int, int]]:
         images, step, pairs = range(len(self._state)), self._shard_image_count, []
-        scans = plan_scans(self._secret, inputs, statistics, self._format, len(images))
+        scans = plan_scans(self.secret, inputs, statistics, self._format, len(images))
         for index, scan in scans.items():
             model = scan.fit_panel_model(sample[:, index])
             parts = [
@@ -259,7 +300,7 @@ class Aggregator:
                     reference_labels=labels[labelled_indices, index] == 1,
                 )
             analyses.append(
-                analysis.analyze_finding(self._secret, inputs, self.version + 1, index, finding)
+                analysis.analyze_finding(self.secret, inputs, self.version + 1, index, finding)
             )
         return analysis.merge_analyses(inputs, analyses)
 
@@ -268,12 +309,16 @@ class Aggregator:
         site_indices: list[int],
         round_number: int | None,
         exclusions: list[tuple[int, int]] | None,
+        fault_budgets: list[int] | None,
     ) -> RoundInputs:
         if not site_indices:
             raise ValueError("predictions is empty; expected at least one upload")
         for site_index in site_indices:
             _check_index("site", site_index, len(self.rosters))
         site_indices = sorted(map(int, site_indices))
+        for previous_index, site_index in pairwise(site_indices):
+            if site_index == previous_index:
+                raise ValueError(f"site_indices repeats {site_index}; expected one upload per site")
         if round_number is None:
             round_number = self.round_number + 1
         if not isinstance(round_number, Integral) or round_number <= self.round_number:
@@ -287,17 +332,27 @@ class Aggregator:
             _check_index("site", site_index, is_limited.shape[0])
             _check_index("finding", finding_index, is_limited.shape[1])
             is_limited[site_index, finding_index] = True
+        if fault_budgets is None:
+            fault_budgets = compute_fault_budgets(self.rosters, self.settings)
+        site_count, finding_count = self.rosters.shape
+        if np.shape(fault_budgets) != (finding_count,) or not all(
+            isinstance(budget, Integral) and 0 <= budget <= site_count for budget in fault_budgets
+        ):
+            raise ValueError(
+                f"fault_budgets is {fault_budgets!r}; expected a list of {finding_count} integers "
+                f"from 0 to {site_count}"
+            )
         return RoundInputs(
             int(round_number),
             self.settings,
             site_indices,
             self.rosters[site_indices],
-            compute_fault_budgets(self.rosters, self.settings),
+            list(map(int, fault_budgets)),
             is_limited[site_indices],
         )
 
     def _compute_vote_digest(self, slices: list[Rows], row_index: int) -> str:
-        hasher = keys.create_vote_hasher(self._secret)
+        hasher = keys.create_vote_hasher(self.secret)
         for rows in slices:
             hasher.update(rows[row_index].tobytes())
         return hasher.hexdigest()

@@ -14,7 +14,7 @@ from petrel.aggregation.calibration import Calibration
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.consensus import multiply_exactly
 from petrel.aggregation.levels import Doubles, Floats, Mask, compute_probabilities, solve_level
-from petrel.aggregation.state import CENTER_BITS, State, get_teacher_codes
+from petrel.aggregation.state import CENTERS_PER_LOGIT, State, get_teacher_codes
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
 
 GAIN_RANGE = (0.8, 1.25)
@@ -24,14 +24,14 @@ OUTLIER_DEVIATIONS = 3.5
 HALF_RANGE_DEVIATIONS = 1.25
 """The length of the shortest range that holds half of a normal sample."""
 MAX_FIRST_LEVEL_LOSS = 0.25
-"""In logits. Overconfident sites overstate a rare finding by more."""
-ROUNDING_BIAS_LOGITS, ROUNDING_SLOPE = -0.0057, 0.9987
+"""In logits, in either direction. Overconfident sites overstate a rare finding by more, and the
+linear estimate diverges if the positives are near a probability of 1."""
+ROUNDING_BIAS_LOGITS, ROUNDING_SLOPE = -0.0065, 0.998
 """4-bit votes round ties down, and their upper levels are further apart."""
 MIN_BIASED_DEVIATION_CODES = 2.4
 """Scores that deviate by less have a range below `votes.MIN_WIDE_RANGE`, which has no ties."""
 MAX_LABEL_VARIANCE = 0.04
 """In squared logits. Labels that differ from the consensus by more than this lag a real change."""
-CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
 PUBLICATION_BIAS_LOGITS = 0.5 / CENTERS_PER_LOGIT
 """The deadband reaches one unit of a center further below a published code than above it."""
 PROBABILITY_ONE = 2**30
@@ -84,7 +84,8 @@ class Aligner:
 
         The consensus is the instrument, so that a few centers that faulty sites have moved far
         have no leverage on the slope. The slopes get a trimmed mean: their mode would amplify a
-        feature that some sites lack, which sets those sites further apart.
+        feature that some sites lack, which sets those sites further apart. The typical votes, and
+        not a site's slope, relate the images that it scored to all images.
         """
         has_voted = self.votes != NAN_CODE
         weights = np.stack([importances, importances * self.calibration.consensus], axis=1)
@@ -95,9 +96,14 @@ class Aligner:
         covariances = (products - consensus_sums * means).clip(min=1)
         slopes = (vote_products - consensus_sums * vote_means) / covariances
         spacings = (self.levels[:, MAX_CODE].astype(np.float64) - self.levels[:, 0]) / MAX_CODE
-        intercepts = self.levels[:, 0] + spacings * (vote_means - slopes * means)
+        mean_position = importances @ positions / importances.sum()
+        intercepts = self.levels[:, 0] + spacings * (vote_means - slopes * mean_position)
+        typical_votes = importances * self.calibration.typical_votes
+        typical_means = multiply_exactly(has_voted, typical_votes) / totals.clip(min=1)
+        intercepts -= (typical_means - typical_votes.sum() / importances.sum()) / CENTERS_PER_LOGIT
+        intercepts, slopes = intercepts[totals > 0], (spacings * slopes)[totals > 0]
         trimmed_count = min(self.fault_budget, (len(slopes) - 1) // 2)
-        slopes = np.sort(spacings * slopes)[trimmed_count : len(slopes) - trimmed_count]
+        slopes = np.sort(slopes)[trimmed_count : len(slopes) - trimmed_count]
         return _compute_biweight_mean(intercepts), slopes.mean()
 
     def _estimate_level_loss(self, logits: Doubles) -> float:
@@ -112,7 +118,7 @@ class Aligner:
         actual_sums = self.mean_probabilities * has_voted.sum(axis=1) * PROBABILITY_ONE
         gap = _compute_biweight_mean(np.log(actual_sums.clip(min=1) / expected_sums.clip(min=1)))
         gap /= np.average(1 - probabilities, weights=probabilities)
-        return min(gap, MAX_FIRST_LEVEL_LOSS)
+        return float(np.clip(gap, -MAX_FIRST_LEVEL_LOSS, MAX_FIRST_LEVEL_LOSS))
 
     def _estimate_label_biases(self, logits: Doubles, importances: Doubles) -> Doubles:
         """Return how far above `logits` [image] a site ends up that fits their noisy labels."""

@@ -17,13 +17,14 @@ from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, ConsensusFit, Sta
 from petrel.aggregation.disputes import find_uninformed_sites, shrink_calibration
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.keys import draw_integers
-from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, apply_tables
+from petrel.aggregation.levels import CODE_LEVELS, Doubles, Floats, Mask, apply_tables
 from petrel.aggregation.reference_labels import (
     compute_max_prevalence,
     compute_reference_weights,
     find_inverted_sites,
 )
 from petrel.aggregation.secret_weights import draw_secret_factors
+from petrel.aggregation.shared_images import SharedImages
 from petrel.aggregation.state import State, round_centers
 from petrel.aggregation.statistics import (
     MAX_WEIGHT,
@@ -34,7 +35,7 @@ from petrel.aggregation.statistics import (
     SiteStatistics,
 )
 from petrel.aggregation.tracking import CalibratedSample
-from petrel.protocol.codes import Codes
+from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
 MIN_VOTE_SHARE = 1 / 8
@@ -77,12 +78,13 @@ def analyze_finding(
     screening, weights = _screen_with_references(inputs, sample, scores)
     _, priors, categories, _ = screening
     calibration = _calibrate_sites(inputs, sample, scores, screening)
-    sites = np.zeros((len(sample.votes), 1), SITE_DTYPE)
     if calibration is None:
+        sites = np.zeros((len(sample.votes), 1), SITE_DTYPE)
         sites["category"][:, 0] = np.where(priors > 0, Category.DISPUTED, categories)
         return SiteStatistics(sites, [FindingParameters()]).to_bytes()
 
     calibrated = _apply_calibration(inputs, sample, calibration, priors)
+    sites = calibrated.sites.copy()
     if inputs.settings.enable_collusion_filter:
         codes = apply_tables(calibrated.tile.tables[:, 0], sample.votes)
         residuals = weighting.Residuals(
@@ -104,7 +106,6 @@ def analyze_finding(
     sites["group"][inputs.is_limited[:, 0] & (priors > 0)] = Group.CONCENTRATED
     sites["category"][:, 0] = categories
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
-    sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
 
     rows, parent_state = np.flatnonzero(priors), sample.parent_state
     site_votes = sample.votes[rows], calibrated.levels[rows], scores.mean_probabilities[rows]
@@ -160,11 +161,12 @@ def _screen_with_references(
 
 
 def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _Screening:
-    """Sites that never saw the finding count as constant, unless either kind has the quorum alone.
+    """Sites that never saw the finding count as constant, unless only they give it a quorum.
 
-    Their standard scores can follow the consensus, but they must not dispute the level of a
-    provisional finding. They may complete a quorum only if the faulty sites are too few to publish
-    a finding alone, as in a small network, which needs every vote.
+    Their standard scores can follow or even make the consensus, but they must neither outvote more
+    informed sites than the fault budget, nor dispute the level of a provisional finding. They may
+    complete a quorum of other sites only if the faulty sites are too few to publish a finding
+    alone, as in a small network, which needs every vote.
     """
     categories = np.full(len(scores.deviations), Category.ELIGIBLE, np.uint8)
     if inputs.settings.enable_screening:
@@ -176,12 +178,16 @@ def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _
     is_uninformed = is_candidate & find_uninformed_sites(scores)
     if not (inputs.settings.enable_screening and is_uninformed.any()):
         return screening
+    categories[is_uninformed] = Category.CONSTANT
+    weights = MAX_WEIGHT * (is_candidate & ~is_uninformed)
+    informed = _screen_sites(inputs, scores, categories, weights)
     counts = np.bincount(is_uninformed[screening.priors > 0], minlength=2)
     has_small_budget = inputs.fault_budgets[0] < inputs.settings.min_contributors
-    if (counts.sum() if has_small_budget else counts.max()) >= inputs.trusted_vote_counts[0]:
-        return screening
-    categories[is_uninformed] = Category.CONSTANT
-    return _screen_sites(inputs, scores, categories, MAX_WEIGHT * (is_candidate & ~is_uninformed))
+    voter_count = counts.sum() if has_small_budget else counts.max()
+    informed_count = np.count_nonzero(informed.priors)
+    is_needed = informed_count < inputs.trusted_vote_counts[0] <= voter_count
+    outvotes_honest_sites = inputs.fault_budgets[0] < informed_count <= counts[1]
+    return screening if is_needed and not outvotes_honest_sites else informed
 
 
 def _screen_sites(
@@ -209,9 +215,12 @@ def _calibrate_sites(
     if not (priors * scores.vote_shares).any():
         return None
     is_enabled = inputs.settings.enable_calibration
-    calibration = fit_calibration(fit, priors, sample.parent_state, is_enabled)
+    [quorum] = inputs.get_cell_quorums([int(np.count_nonzero(priors))])
+    shared = SharedImages(sample.votes, sample.get_levels(), priors, quorum)
+    calibration = fit_calibration(fit, shared, priors, sample.parent_state, is_enabled)
     if not is_enabled or np.count_nonzero(priors) >= inputs.trusted_vote_counts[0]:
         return calibration
+    calibrated = _apply_calibration(inputs, sample, calibration, priors)
     return shrink_calibration(
         inputs,
         calibration,
@@ -219,20 +228,25 @@ def _calibrate_sites(
         scores,
         priors,
         rejected_weights,
-        _apply_calibration(inputs, sample, calibration, priors).centers,
-        _bound_prevalence(sample, scores, priors),
+        calibrated.centers[calibrated.is_covered],
+        _bound_prevalence(sample, scores, priors, calibrated.is_covered),
     )
 
 
 def _bound_prevalence(
-    sample: FindingSample, scores: StandardScores, priors: NDArray[np.int64]
+    sample: FindingSample, scores: StandardScores, priors: NDArray[np.int64], is_covered: Mask
 ) -> float:
     """Return the upper bound that the reference labels give."""
     if sample.reference_votes is None or sample.reference_labels is None:
         return 1
     reference_scores = scores.locate_consensus(sample.reference_votes, priors)
+    vote_counts, reference_counts = (
+        np.count_nonzero(votes[priors > 0] != NAN_CODE, axis=0)
+        for votes in (sample.votes, sample.reference_votes)
+    )
+    is_positive = sample.reference_labels & (reference_counts >= vote_counts[is_covered].min())
     return compute_max_prevalence(
-        scores.locate_consensus(sample.votes, priors), reference_scores[sample.reference_labels]
+        scores.locate_consensus(sample.votes, priors)[is_covered], reference_scores[is_positive]
     )
 
 

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.consensus import ConsensusFit
 from petrel.aggregation.levels import Doubles, compute_probabilities
+from petrel.aggregation.shared_images import SharedImages
 from petrel.aggregation.state import CENTER_BITS, State, get_centers, round_centers
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, get_decoding_table
@@ -24,19 +25,31 @@ MAX_IMPORTANCE = 1024
 NEAR_DEVIATIONS, NEAR_VOTE_SHARE = 5 / 8, 0.52
 """Typically, this share of an image's votes is within that many deviations of their median."""
 MAX_WIDENING = 3
+MAX_COMMON_SHIFT_LOGITS = 1
+"""The most by which the corrections that all sites share move a vote: sharpening, the stretch of
+narrow scores, and the alignment. Unlike one site's correction, they move the label by as much."""
+RADIUS_DEVIATIONS = 4
+"""A site's gain applies to the scores within this many of its deviations from its level."""
+LEVEL_IMPORTANCE_QUANTILE = 0.975
+"""Caps the importances in a site's level, so that its errors on a few positives do not set it."""
 
 
 @dataclass(frozen=True)
 class Calibration:
-    """A calibrated code is gains[site] * logit + offsets[site]."""
+    """The first five fields are [site], and are those of `statistics.build_site_tables`."""
 
     gains: Doubles
     offsets: Doubles
+    pivots: Doubles
+    radii: Doubles
+    max_shifts: Doubles
     deviation: float
     """The median site's distance from its regression line on the consensus, in calibrated codes."""
     score_deviation: float
     """The standard deviation of the median site's logits, in uncalibrated codes."""
     consensus: Doubles
+    typical_votes: Doubles
+    """[image]: the typical site's uncalibrated votes, as centers."""
     importances: Doubles
     """[image]: integers, proportional to p (1 - p) at the typical site's probability p."""
     sharpening: float
@@ -60,7 +73,11 @@ def compute_quantile(values: Doubles, weights: NDArray[np.integer], share: float
 
 
 def fit_calibration(
-    fit: ConsensusFit, weights: NDArray[np.integer], parent_state: State, is_enabled: bool
+    fit: ConsensusFit,
+    shared: SharedImages,
+    weights: NDArray[np.integer],
+    parent_state: State,
+    is_enabled: bool,
 ) -> Calibration:
     """The targets are medians with `weights`. If not `is_enabled`, every logit keeps its value.
 
@@ -81,19 +98,27 @@ def fit_calibration(
     parent_deviation = parent_codes.std() if len(parent_codes) else np.inf
     if is_stretched := bool(score_deviation < min(MIN_DEVIATION_CODES, parent_deviation / 2)):
         sharpening = MIN_DEVIATION_CODES / score_deviation / correlation
+
+    cap = np.quantile(importances[shared.is_covered], LEVEL_IMPORTANCE_QUANTILE, method="lower")
+    levels, typical_levels, typical_votes = shared.compare_levels(np.minimum(importances, cap))
+    scatter = max(compute_quantile(scatters, weights), 1) / CODES_PER_LOGIT
+    ratios = shared.compare_scales(scatter)
+    site_gains = ratios.clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO) / ratios
+    radii = RADIUS_DEVIATIONS * deviations / CODES_PER_LOGIT
     gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
     if is_enabled:
-        pivot = importances @ fit.consensus / importances.sum()
-        levels = fit.intercepts + fit.scales * fit.correlations * pivot
-        ratios = fit.scales / scale
-        gains = sharpening * ratios.clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO) / ratios
-        offsets = compute_quantile(levels, weights) - gains * levels
+        gains = sharpening * site_gains
+        offsets = typical_levels - gains * levels
     return Calibration(
         gains * CODES_PER_LOGIT,
         (offsets - MIN_LOGIT) * CODES_PER_LOGIT,
+        levels,
+        radii,
+        (MAX_COMMON_SHIFT_LOGITS + np.abs(site_gains - 1) * radii) * CODES_PER_LOGIT,
         compute_quantile(gains * scatters, weights),
         score_deviation,
         fit.consensus,
+        typical_votes,
         importances,
         sharpening,
         needs_alignment=is_enabled and not is_stretched,

@@ -96,6 +96,10 @@ def shrink_calibration(
         calibration,
         gains=factor * calibration.gains,
         offsets=factor * calibration.offsets + offset,
+        # A limit on the shifts would restore the confidence that `factor` removes.
+        max_shifts=np.where(
+            factor * calibration.gains < CODES_PER_LOGIT, np.inf, calibration.max_shifts
+        ),
         deviation=factor * calibration.deviation,
         needs_alignment=False,
     )

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from petrel.protocol.aggregation_settings import AggregationSettings
 
-ALGORITHM_VERSION = 4
-COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4)
+ALGORITHM_VERSION = 5
+COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4, 5)
 """Versions whose rounds this release can finish. It finishes all of them with its own rule."""
 BUDGET_CONFIDENCE = Fraction(99, 100)
 VOTES_PER_LIKELY_FAULT = Fraction(8, 3)
@@ -23,6 +23,8 @@ MARGIN_PER_NOISE_MULTIPLIER = 4
 """With this many votes beyond twice the budget, honest ones outweigh 2 deviations of the noise."""
 SAFE_MARGIN_PER_NOISE_MULTIPLIER = 6
 """The same for 3 deviations, so that under 1% of the bisections end among the faulty votes."""
+MIN_COVERAGE = 0.75
+"""In a provisional finding, an image counts if it has this share of the most votes on any."""
 
 
 @dataclass(frozen=True)
@@ -86,6 +88,11 @@ class RoundInputs:
             fault_budgets=self.fault_budgets[columns],
             is_limited=self.is_limited[:, columns],
         )
+
+
+def select_covered_images(vote_counts: NDArray[np.integer], quorum: int) -> NDArray[np.bool_]:
+    """Return the images with enough `vote_counts` that faulty sites do not control their center."""
+    return np.asarray(vote_counts >= min(quorum, MIN_COVERAGE * vote_counts.max()))
 
 
 def get_min_vote_count(fault_budget: int, settings: AggregationSettings) -> int:

@@ -28,6 +28,11 @@ def build_tables(
     """
     values = levels * gains[..., None].astype(np.float32)
     values += offsets[..., None].astype(np.float32)
+    return round_to_codes(values)
+
+
+def round_to_codes(values: Floats) -> Codes:
+    """Overwrites `values`. NaN becomes NAN_CODE."""
     np.rint(values.clip(0, MAX_CODE, out=values), out=values)
     return np.fmin(values, NAN_CODE, out=values).astype(np.uint8)
 

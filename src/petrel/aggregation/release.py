@@ -100,7 +100,9 @@ class Tile:
         sums = self._guard_pulls(totals, max_changes)
         return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)
 
-    def substitute_support(self, pulls: Pulls, centers: Integers, is_tested: Mask) -> Pulls:
+    def substitute_support(
+        self, pulls: Pulls, centers: Integers, is_tested: Mask, is_retest: bool
+    ) -> Pulls:
         """Where `is_tested`, replace the sum by `max_changes` * (support - fault budget)."""
         sums = pulls.sums.copy()
         for index in np.flatnonzero(is_tested.any(axis=1)).tolist():
@@ -109,7 +111,7 @@ class Tile:
                 self.tables[:, index],
                 self.statistics.voters[index].counted,
                 centers[index],
-                self.statistics.findings[index].window,
+                support.get_support_radius(self.statistics.findings[index], is_retest),
             )
             surpluses = (counts - self.inputs.fault_budgets[index]) * pulls.max_changes[index]
             np.copyto(sums[index], surpluses, where=is_tested[index])
@@ -175,7 +177,7 @@ def combine_shard(
     is_updated, is_first_release = select_released_cells(parent, tiers)
 
     is_retested = is_unverified & is_updated & (inputs.round_number % support.RETEST_PERIOD == 0)
-    pulls = tile.substitute_support(pulls, centers, is_retested)
+    pulls = tile.substitute_support(pulls, centers, is_retested, is_retest=True)
     precisions = [finding.precision for finding in findings]
     released, shifts, sensitivities = mechanism.add_noise(pulls, 0, precisions)
     tiers += is_retested & (released >= support.RETEST_THRESHOLD)
@@ -278,7 +280,8 @@ def _search_centers(tile: Tile, mechanism: _Mechanism, is_tested: Mask) -> tuple
         centers = windows.move_centers(centers, shifts, step)
     if not is_tested.any():
         return centers, is_tested
-    pulls = tile.substitute_support(replace(pulls, sums=0 * pulls.sums), centers, is_tested)
+    pulls = replace(pulls, sums=0 * pulls.sums)
+    pulls = tile.substitute_support(pulls, centers, is_tested, is_retest=False)
     released, *_ = mechanism.add_noise(pulls, next(pass_indices), precisions)
     return centers, is_tested & (released >= support.FIRST_TEST_THRESHOLD)
 

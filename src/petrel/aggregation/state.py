@@ -19,12 +19,13 @@ from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Integers
 from petrel.aggregation.levels import Mask
-from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, NAN_CODE, Codes
 
 State = NDArray[np.uint16]
 
 CENTER_BITS = 3
 """A center is in codes << CENTER_BITS."""
+CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
 MAX_STRIDE = 3
 
 _DEADBAND = 2 << CENTER_BITS

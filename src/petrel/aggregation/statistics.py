@@ -11,12 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Voters
-from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, build_tables
+from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, round_to_codes
 from petrel.aggregation.state import MAX_STRIDE
 from petrel.aggregation.windows import SIGN_WINDOW, Window
-from petrel.protocol.codes import Codes
+from petrel.protocol.codes import CODES_PER_LOGIT, Codes
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MAX_WEIGHT = 32
 SITE_DTYPE = np.dtype(
     [
@@ -26,10 +26,35 @@ SITE_DTYPE = np.dtype(
         ("group", "u1"),
         ("gain", "<f4"),
         ("offset", "<f4"),
+        ("pivot", "<f4"),
+        ("pivot_code", "<f4"),
+        ("radius", "<f4"),
+        ("max_shift", "<f4"),
     ]
 )
-"""A calibrated code is gain * logit + offset. `prior` is equal for the counted sites, unless
+"""`build_site_tables` defines the floats. `prior` is equal for the counted sites, unless
 reference labels weight a provisional finding. Both weights are 0 exactly if no vote counts."""
+_FORMAT_2_SITE_DTYPE = np.dtype(SITE_DTYPE.descr[:6])
+SHIFT_DECAY_CODES_PER_LOGIT = CODES_PER_LOGIT / 2
+"""Below CODES_PER_LOGIT, so that a table keeps the order of the votes."""
+UNLIMITED_SHIFT_CODES = 3
+"""The alignment of converged sites needs less, and must reach rare scores too."""
+
+
+def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
+    """Return the calibrated code of each of `levels` [..., level], for `sites` of SITE_DTYPE.
+
+    It is gain * logit + offset, but at most `max_shift` codes from the line of slope 1 that maps
+    the logit `pivot` to `pivot_code`, which removes only the site's bias. Beyond `radius` logits
+    from the pivot, that limit decays: the gain was fitted to ordinary scores, and not to rare ones.
+    """
+    fields = sites[..., None]
+    distances = levels - fields["pivot"]
+    unscaled = fields["pivot_code"] + CODES_PER_LOGIT * distances
+    decays = SHIFT_DECAY_CODES_PER_LOGIT * np.maximum(np.abs(distances) - fields["radius"], 0)
+    limits = np.maximum(fields["max_shift"] - decays, UNLIMITED_SHIFT_CODES)
+    codes = levels * fields["gain"] + fields["offset"]
+    return round_to_codes(codes.clip(unscaled - limits, unscaled + limits, out=codes))
 
 
 class Category(IntEnum):
@@ -72,6 +97,8 @@ class FindingParameters(msgspec.Struct, frozen=True):
     """The step of a cell whose pull neither the noise nor faulty sites can explain."""
     stride: int = MAX_STRIDE
     """A published code moves by a multiple of this."""
+    support_width: int = 0
+    """The width that the votes' deviation alone gives the window. Format 2 has 0 for `window`'s."""
 
 
 class FindingVoters(NamedTuple):
@@ -139,7 +166,7 @@ class SiteStatistics:
 
     def build_tables(self, levels: Floats) -> Codes:
         """Return the calibrated code of each of `levels` [site, finding, level]."""
-        tables = build_tables(levels, self.sites["gain"], self.sites["offset"])
+        tables = build_site_tables(levels, self.sites)
         # The kernel reads one finding's tables at a time.
         return np.ascontiguousarray(tables.swapaxes(0, 1)).swapaxes(0, 1)
 
@@ -168,6 +195,11 @@ class SiteStatistics:
         if stored.format_version == 1:
             sites = np.zeros(stored.shape, SITE_DTYPE)
             sites["category"] = np.frombuffer(stored.categories, np.uint8).reshape(stored.shape)
+        elif stored.format_version == 2:
+            sites = np.zeros(stored.shape, SITE_DTYPE)
+            fields = np.frombuffer(stored.sites, _FORMAT_2_SITE_DTYPE).reshape(stored.shape)
+            sites[list(fields.dtype.names or ())] = fields
+            sites["max_shift"] = np.inf
         elif stored.format_version == FORMAT_VERSION:
             sites = np.frombuffer(stored.sites, SITE_DTYPE).reshape(stored.shape).copy()
         else:

@@ -1,9 +1,12 @@
 """The noisy test that a cell near its quorum must pass before it is first trusted.
 
 If nearly half of a cell's votes are faulty, noise can lead the bisection to their side. A center's
-*support* is the number of votes that are at most `RADIUS_WIDTHS` window widths below it, or above
-it, whichever is less. It is at most the fault budget if the center is further than that outside
-the honest votes, and nearly the vote count if the votes agree. One vote changes it by at most 1.
+*support* is the number of votes that are at most a radius below it, or above it, whichever is less.
+It is at most the fault budget if the center is further than that outside the honest votes, and
+nearly the vote count if the votes agree. One vote changes it by at most 1.
+
+The radius follows only the votes' deviation. The window also grows with the distance between the
+centers and the votes, which is what the test must detect.
 
 A test replaces another pass over the cell, so it adds no privacy loss.
 """
@@ -14,7 +17,8 @@ from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compu
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import Mask
 from petrel.aggregation.state import State, round_centers, select_previously_trusted_cells
-from petrel.aggregation.windows import Window, get_bounds
+from petrel.aggregation.statistics import FindingParameters
+from petrel.aggregation.windows import get_bounds
 from petrel.protocol.codes import Codes
 from petrel.protocol.noise_schedule import SIGMA
 
@@ -24,6 +28,9 @@ FIRST_TEST_THRESHOLD = SIGMA * 19 // 8
 """The noisy support must exceed the fault budget by this much; noise alone does in under 0.9%."""
 RETEST_THRESHOLD = SIGMA * 19 // 4
 """Noise alone reaches this once in 1,000,000 tests: under 0.5% in a year of hourly rounds."""
+MAX_RETEST_RADIUS = 18
+"""In codes. A retested center may be approaching the votes from a value that faulty sites chose,
+and is then trusted as soon as it is within the radius."""
 RETEST_PERIOD = 2
 """In rounds. The other rounds update the center, so that it can reach the honest votes."""
 
@@ -37,11 +44,16 @@ def select_unverified_cells(
     return has_quorum & lacks_margin & ~select_previously_trusted_cells(parent)
 
 
+def get_support_radius(finding: FindingParameters, is_retest: bool) -> int:
+    """Return the radius in codes."""
+    radius = RADIUS_WIDTHS * (finding.support_width or finding.window.width)
+    return min(radius, MAX_RETEST_RADIUS) if is_retest else radius
+
+
 def count_support(
-    votes: Codes, tables: Codes, voters: Voters, centers: Integers, window: Window
+    votes: Codes, tables: Codes, voters: Voters, centers: Integers, radius: int
 ) -> Integers:
     """Return the noiseless support of `centers` [image] among `votes` [site, image]."""
-    radius = RADIUS_WIDTHS * window.width
     bounds = get_bounds(round_centers(centers), radius, radius)
     sums = ClippedSums(*compute_clipped_sums(votes, tables, voters, *bounds))
     return np.asarray(sums.vote_counts - np.maximum(sums.below_counts, sums.above_counts))

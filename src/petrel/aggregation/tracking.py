@@ -16,17 +16,24 @@ from numpy.typing import NDArray
 from petrel.aggregation import windows
 from petrel.aggregation.alignment import Aligner
 from petrel.aggregation.calibration import (
+    MAX_COMMON_SHIFT_LOGITS,
     Calibration,
     estimate_deviation,
     interpolate_by_convergence,
 )
 from petrel.aggregation.clipped_sums import Integers, Voters
-from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats, Mask, build_tables
+from petrel.aggregation.inputs import RoundInputs, select_covered_images
+from petrel.aggregation.levels import Floats, Mask
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import MAX_STEP, Tile
-from petrel.aggregation.state import CENTER_BITS, MAX_STRIDE, State, get_centers
-from petrel.aggregation.statistics import MAX_WEIGHT, SITE_DTYPE, FindingParameters, SiteStatistics
+from petrel.aggregation.state import CENTER_BITS, CENTERS_PER_LOGIT, MAX_STRIDE, State, get_centers
+from petrel.aggregation.statistics import (
+    MAX_WEIGHT,
+    SITE_DTYPE,
+    FindingParameters,
+    SiteStatistics,
+    build_site_tables,
+)
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
 from petrel.protocol.noise_schedule import SIGMA
@@ -53,8 +60,6 @@ MAX_NOISE_PER_SCALE, MAX_OUTLIER_NOISE_PER_SCALE = 0.09, 0.15
 accumulates with the square root of an ordinary gain; an outlier's gain lasts only a few rounds."""
 STRIDE_PER_NOISE = 2.5
 """Labels with little noise are published more finely, so that small changes reach the sites."""
-MIN_COVERAGE = 0.75
-"""In a provisional finding, an image counts if it has this share of the most votes on any."""
 RANGE_QUANTILES, RANGE_INTERVAL_COUNT = (0.023, 0.988), 9
 """The evenly spaced levels of 4-bit votes span about these quantiles of a site's scores."""
 ROUNDING_MARGIN = 1.3
@@ -108,13 +113,16 @@ class CalibratedSample:
         """Locate the centers with the weights `priors`."""
         sites = np.zeros((len(votes), 1), SITE_DTYPE)
         sites["gain"][:, 0], sites["offset"][:, 0] = calibration.gains, calibration.offsets
-        tables = build_tables(levels, calibration.gains, calibration.offsets)
+        sites["pivot"][:, 0], sites["radius"][:, 0] = calibration.pivots, calibration.radii
+        sites["pivot_code"][:, 0] = calibration.gains * calibration.pivots + calibration.offsets
+        sites["max_shift"][:, 0] = calibration.max_shifts
+        tables = build_site_tables(levels, sites[:, 0])
         sampled = SampledVotes(votes, tables, Voters.from_weights(priors))
         deviation = estimate_deviation(sampled, calibration.deviation)
         window = choose_window(inputs, len(sampled.voters.rows), deviation)
         centers = sampled.locate_centers(window)
         counts = sampled.compute_sums(centers, window).vote_counts
-        is_covered = counts >= min(inputs.trusted_vote_counts[0], MIN_COVERAGE * counts.max())
+        is_covered = select_covered_images(counts, inputs.trusted_vote_counts[0])
         lowest, highest = np.quantile(centers[is_covered] / (1 << CENTER_BITS), RANGE_QUANTILES)
         rounding = has_4_bits * (highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12)
         scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
@@ -134,7 +142,7 @@ class CalibratedSample:
         window = choose_window(self.inputs, voter_count, sample.deviation, move)
         if window == self.window:
             return sample
-        return replace(sample, window=window)._align_centers(aligner)
+        return replace(self, window=window)._align_centers(aligner)
 
     def _measure_move(self, parent_state: State) -> float:
         """Return the distance in codes from the parent's centers, less what faulty sites cause."""
@@ -173,7 +181,8 @@ class CalibratedSample:
             for value in (gain, max(gain, MAX_OUTLIER_NOISE_PER_SCALE * scale / noise))
         )
         stride = min(ceil(STRIDE_PER_NOISE * min(gain, 1) * noise * precision + move), MAX_STRIDE)
-        return FindingParameters(self.window, step, precision, outlier_step, stride)
+        support_width = choose_window(self.inputs, len(voters.rows), self.deviation).width
+        return FindingParameters(self.window, step, precision, outlier_step, stride, support_width)
 
     def _align_centers(self, aligner: Aligner) -> Self:
         """Move the centers to rest under the weights and the limits, and then align them."""
@@ -185,6 +194,11 @@ class CalibratedSample:
         gain, offset = aligner.fit_map(centers[0], self.is_covered)
         sites = self.sites.copy()
         sites["gain"], sites["offset"] = gain * sites["gain"], gain * sites["offset"] + offset
+        shifts = (gain - 1) * sites["pivot_code"] + offset
+        max_shift = MAX_COMMON_SHIFT_LOGITS * CODES_PER_LOGIT
+        sites["offset"] -= shifts - shifts.clip(-max_shift, max_shift)
         aligned = np.rint(gain * centers[0] + offset * (1 << CENTER_BITS)).astype(np.int32)
+        max_move = round(MAX_COMMON_SHIFT_LOGITS * CENTERS_PER_LOGIT)
+        aligned = aligned.clip(centers[0] - max_move, centers[0] + max_move)
         aligned = aligned.clip(0, MAX_CODE << CENTER_BITS)
         return replace(self, sites=sites, centers=aligned, deviation=gain * self.deviation)

@@ -64,12 +64,16 @@ def select_body(
 
 def build_body(predictions: Predictions, site: SiteInfo, pending_digests: set[str]) -> bytes:
     if pending_digests:
-        # Release 0.1.0 sent 8-bit codes, and release 0.2.0 had no rounding phase.
+        # Release 0.1.0 sent 8-bit codes, 0.2.0 had no rounding phase, and 0.3.0 had vote version 1.
         codes, probabilities = predictions.codes, predictions.probabilities
-        for body in (build_codes_body(codes), build_votes_body(probabilities, rounding_phase=0)):
+        for body in (
+            build_codes_body(codes),
+            build_votes_body(probabilities, rounding_phase=0, vote_version=1),
+            build_votes_body(probabilities, site.rounding_phase, vote_version=1),
+        ):
             if hashlib.sha256(body).hexdigest() in pending_digests:
                 return body
-    return build_votes_body(predictions.probabilities, site.rounding_phase)
+    return build_votes_body(predictions.probabilities, site.rounding_phase, site.vote_version)
 
 
 def upload_body(

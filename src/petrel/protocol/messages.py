@@ -53,7 +53,8 @@ class SiteInfo(msgspec.Struct, frozen=True):
     """The caller's enrolment. Votes on findings outside `findings` are ignored.
 
     `proxy_set` is the `id` of the set that the site last accepted. `rounding_phase` shifts the
-    ranges of the site's 4-bit votes, and never changes.
+    ranges of the site's 4-bit votes, and never changes. `vote_version` is the newest version of
+    those votes that the cluster reads.
     """
 
     site: str
@@ -61,6 +62,7 @@ class SiteInfo(msgspec.Struct, frozen=True):
     findings: list[str]
     proxy_set: str | None = None
     rounding_phase: int = 0
+    vote_version: int = 1
 
 
 class ArrayOrder(msgspec.Struct, frozen=True):

@@ -69,8 +69,8 @@ class BodyHeader:
         if len(self.finding_indices) < len(rows):
             rows[:] = votes.build_abstained_row(len(images))
         rows[self.finding_indices] = np.frombuffer(data, np.uint8).reshape(shape).T
-        starts, stops = votes.get_ranges(rows).T
-        if (is_invalid := (starts > stops) | (stops > votes.MAX_POSITION)).any():
+        _, stops, _ = votes.decode_ranges(votes.get_ranges(rows))
+        if (is_invalid := stops > votes.MAX_POSITION).any():
             raise ApiError(
                 ErrorCode.INVALID_VALUE,
                 f"the range of column {is_invalid.argmax()} in the block from row {images.start} "
@@ -97,14 +97,16 @@ def build_codes_body(codes: Codes) -> bytes:
     return b"".join([CODES_MAGIC, is_contained.tobytes(), codes[is_contained].T.tobytes()])
 
 
-def build_votes_body(probabilities: Probabilities, rounding_phase: int = 0) -> bytes:
+def build_votes_body(
+    probabilities: Probabilities, rounding_phase: int = 0, vote_version: int = votes.VOTE_VERSION
+) -> bytes:
     """Serialize valid `probabilities` [finding, image] as VOTES_MEDIA_TYPE."""
     is_contained = ~votes.find_abstained_rows(probabilities)
     parts = [VOTES_MAGIC, is_contained.tobytes()]
     step = votes.get_block_image_count(*probabilities.shape[::-1])
     for start in range(0, probabilities.shape[1], step):
         block = probabilities[is_contained, start : start + step]
-        parts.append(votes.encode_block(block, rounding_phase).T.tobytes())
+        parts.append(votes.encode_block(block, rounding_phase, vote_version).T.tobytes())
     return b"".join(parts)
 
 

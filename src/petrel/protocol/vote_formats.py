@@ -15,7 +15,15 @@ from petrel.protocol import votes
 from petrel.protocol._vote_packing import fill_pairs
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, decode_codes, encode_by_finding
-from petrel.protocol.votes import RANGE_SIZE, Phases, Probabilities, Rows, Thresholds
+from petrel.protocol.votes import (
+    RANGE_SIZE,
+    VOTE_VERSION,
+    Phases,
+    Probabilities,
+    Rows,
+    Thresholds,
+    VoteVersions,
+)
 
 Floats = NDArray[np.float32]
 Indices = NDArray[np.int64]
@@ -32,11 +40,21 @@ class _Format(ABC):
         )
         return self.build_sample(list(map(self.extract_votes, slices, groups)), like)
 
-    def encode_block(self, values: Probabilities | Codes, phases: Phases = 0) -> Rows:
-        return self.encode_blocks([values], phases)[0]
+    def encode_block(
+        self,
+        values: Probabilities | Codes,
+        phases: Phases = 0,
+        versions: VoteVersions = VOTE_VERSION,
+    ) -> Rows:
+        return self.encode_blocks([values], phases, versions)[0]
 
     @abstractmethod
-    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
+    def encode_blocks(
+        self,
+        blocks: Sequence[Probabilities | Codes],
+        phases: Phases,
+        versions: VoteVersions = VOTE_VERSION,
+    ) -> list[Rows]:
         """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
 
     @abstractmethod
@@ -69,8 +87,14 @@ class FourBitFormat(_Format):
     def get_sample_row_size(self, image_count: int) -> int:
         return SAMPLE_HEADER_SIZE + image_count
 
-    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
-        return votes.encode_blocks(list(map(_convert_to_probabilities, blocks)), phases, pack_votes)
+    def encode_blocks(
+        self,
+        blocks: Sequence[Probabilities | Codes],
+        phases: Phases,
+        versions: VoteVersions = VOTE_VERSION,
+    ) -> list[Rows]:
+        probabilities = list(map(_convert_to_probabilities, blocks))
+        return votes.encode_blocks(probabilities, phases, versions, pack_votes)
 
     def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
         """Return a C-contiguous part of `rows`."""
@@ -121,7 +145,12 @@ class EightBitFormat(_Format):
     def get_sample_row_size(self, image_count: int) -> int:
         return image_count
 
-    def encode_blocks(self, blocks: Sequence[Probabilities | Codes], phases: Phases) -> list[Rows]:
+    def encode_blocks(
+        self,
+        blocks: Sequence[Probabilities | Codes],
+        phases: Phases,
+        versions: VoteVersions = VOTE_VERSION,
+    ) -> list[Rows]:
         return [
             values.view(np.uint8) if values.dtype == np.uint8 else encode_by_finding(values.T)
             for values in blocks

@@ -2,7 +2,8 @@
 
 A *row* is one finding's votes on consecutive images of a block: RANGE_SIZE bytes with the range,
 then one byte per pair of images, the first in the low bits. A range is two *positions*: logits in
-units of 1/256 of an 8-bit code.
+units of 1/256 of an 8-bit code. Their order gives the row's *vote version*, which selects its
+levels: version 1 stores (start, stop), and version 2 stores (stop + 1, start).
 
 Each site shifts its ranges by its *rounding phase*. Sites that agree would otherwise have the same
 levels, and rounding errors that no average removes (journal/rounding-phases.md).
@@ -26,8 +27,12 @@ Probabilities = NDArray[np.float16]
 Thresholds = NDArray[np.int16]
 Phases = int | NDArray[np.int64]
 """One rounding phase, or one for each row."""
+VoteVersions = int | NDArray[np.int64]
+"""One vote version, or one for each row."""
 VotePacker = Callable[[Probabilities, Thresholds], Rows]
 
+VOTE_VERSION = 2
+"""The SDKs of releases 0.2.0 and 0.3.0 send version 1, which caps scores far from the range."""
 ABSTENTION = 15
 RANGE_SIZE = 4
 RANGE_IMAGE_COUNT = 128
@@ -40,6 +45,14 @@ MIN_WIDE_RANGE = 9 * POSITIONS_PER_CODE
 """From this width on, votes depend only on 8-bit codes, so bodies of either precision agree."""
 LEVEL_OFFSETS = np.array([-3.5, -1.25, *range(10), 10.25, 12, 15, np.nan], np.float32) / 9
 """From the start of the range, in its widths. Ten levels span it, and five hold the tails."""
+START_VOTE, STOP_VOTE = 2, 11
+"""The votes whose levels are the ends of the range."""
+FIXED_POSITIONS = np.array([85, 113, 141, 169, 197, 232]) * POSITIONS_PER_CODE
+"""Logits -6, -4, -2, 0, 2 and 4.4. In version 2, the six highest levels are at least these, and
+the six lowest at most these. So any score from logit -7 up is near a level, whatever the range."""
+MAX_EXTENDED_STOP, FULLY_EXTENDED_WIDTH = 158 * POSITIONS_PER_CODE, 56 * POSITIONS_PER_CODE
+"""Logit -0.8, and 4 logits. A range extends upward by up to a third of its width, but not beyond
+the first. Ranges narrower than the second extend by a smaller share."""
 PHASE_COUNT = 20
 PHASES_PER_WIDTH = 90
 """A phase shifts a range by a tenth of the step between two of its levels."""
@@ -90,18 +103,23 @@ def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     return np.asarray(pairs | pairs >> 4, np.uint8)
 
 
-def encode_block(probabilities: Probabilities, phases: Phases = 0) -> Rows:
+def encode_block(
+    probabilities: Probabilities, phases: Phases = 0, versions: VoteVersions = VOTE_VERSION
+) -> Rows:
     """Return the rows of one block's `probabilities` [row, image], each in [0, 1] or NaN."""
-    return encode_blocks([probabilities], phases, pack_votes)[0]
+    return encode_blocks([probabilities], phases, versions, pack_votes)[0]
 
 
-def encode_blocks(blocks: Sequence[Probabilities], phases: Phases, pack: VotePacker) -> list[Rows]:
+def encode_blocks(
+    blocks: Sequence[Probabilities], phases: Phases, versions: VoteVersions, pack: VotePacker
+) -> list[Rows]:
     """Like `encode_block`, for blocks of one shape, which share the many small NumPy calls."""
     indices = list_range_indices(blocks[0].shape[1])
-    row_phases = np.broadcast_to(phases, len(blocks[0]))
-    range_scores = np.concatenate([block[:, indices] for block in blocks])
-    ranges = _compute_ranges(range_scores, np.tile(row_phases, len(blocks))[:, None])
     shape = (len(blocks), len(blocks[0]))
+    row_phases = np.broadcast_to(phases, shape).reshape(-1, 1)
+    row_versions = np.broadcast_to(versions, shape).reshape(-1, 1)
+    range_scores = np.concatenate([block[:, indices] for block in blocks])
+    ranges = _compute_ranges(range_scores, row_phases, row_versions)
     thresholds = _compute_thresholds(ranges).reshape(*shape, ABSTENTION)
     headers = ranges.view(np.uint8).reshape(*shape, RANGE_SIZE)
     return [
@@ -113,7 +131,7 @@ def encode_blocks(blocks: Sequence[Probabilities], phases: Phases, pack: VotePac
 def build_abstained_row(image_count: int) -> Rows:
     """Return what `encode_block` gives for a row of NaN."""
     row = np.full(get_row_size(image_count), ABSTENTION << 4 | ABSTENTION, np.uint8)
-    row[:RANGE_SIZE] = np.array(DEFAULT_RANGE, "<u2").view(np.uint8)
+    row[:RANGE_SIZE] = _mark_version_2(np.array(DEFAULT_RANGE)).view(np.uint8)
     row[-1] >>= image_count % 2 * 4
     return row
 
@@ -130,8 +148,17 @@ def select_images(rows: Rows, start: int, stop: int) -> Rows:
 
 
 def get_ranges(rows: Rows) -> NDArray[np.uint16]:
-    """Return [..., 2]."""
+    """Return [..., 2], as stored."""
     return np.ascontiguousarray(rows[..., :RANGE_SIZE]).view("<u2")
+
+
+def decode_ranges(
+    ranges: NDArray[np.uint16],
+) -> tuple[NDArray[np.uint16], NDArray[np.uint16], NDArray[np.bool_]]:
+    """Return the starts and the stops of stored `ranges`, and whether each has vote version 2."""
+    first, second = ranges[..., 0], ranges[..., 1]
+    is_version_2 = first > second
+    return np.minimum(first, second), np.maximum(first, second) - is_version_2, is_version_2
 
 
 def get_votes(pairs: Rows, image_indices: NDArray[np.integer]) -> NDArray[np.uint8]:
@@ -174,7 +201,9 @@ def _get_first_patterns() -> Thresholds:
     return _get_positions().searchsorted(np.arange(MAX_POSITION + 2)).astype(np.int16)
 
 
-def _compute_ranges(probabilities: Probabilities, phases: NDArray[np.int64]) -> NDArray[np.uint16]:
+def _compute_ranges(
+    probabilities: Probabilities, phases: NDArray[np.int64], versions: NDArray[np.int64]
+) -> NDArray[np.uint16]:
     """Leave out the lowest 3 and the highest 1 of 128 scores, so that outliers widen no range."""
     patterns = np.sort((probabilities.view(np.int16) & 0x7FFF).astype(np.int32, order="C"))
     counts = (patterns <= ONE_BITS).sum(axis=1, keepdims=True)
@@ -182,7 +211,33 @@ def _compute_ranges(probabilities: Probabilities, phases: NDArray[np.int64]) -> 
     ranges = _get_positions().take(patterns[np.arange(len(ranks))[:, None], ranks], mode="clip")
     rounded = _round_to_codes(ranges)
     ranges = np.where(rounded[:, 1:] - rounded[:, :1] >= MIN_WIDE_RANGE, rounded, ranges)
-    return np.where(counts > 0, _shift_ranges(ranges, phases), DEFAULT_RANGE).astype("<u2")
+    ranges = np.where(versions == 1, ranges, _extend_ranges(ranges))
+    ranges = np.where(counts > 0, _shift_ranges(ranges, phases), DEFAULT_RANGE)
+    return np.where(versions == 1, ranges, _mark_version_2(ranges)).astype("<u2")
+
+
+def _mark_version_2(ranges: NDArray[np.integer]) -> NDArray[np.uint16]:
+    return np.asarray(np.add(ranges[..., ::-1], (1, 0)), "<u2")
+
+
+def _extend_ranges(ranges: NDArray[np.int32]) -> NDArray[np.int32]:
+    """Return ranges in which the levels that FIXED_POSITIONS do not replace span `ranges`.
+
+    One such level stays below the start, because most rounding phases shift a range upward. Up to
+    three stay above a low stop: those few scores hold much of a rare finding's probability, and
+    coarse levels there would bias its level and scale.
+    """
+    starts, stops = ranges[:, :1], ranges[:, 1:]
+    widths = stops - starts
+    extensions = widths * np.minimum(widths, FULLY_EXTENDED_WIDTH) // (3 * FULLY_EXTENDED_WIDTH)
+    stops = stops + _round_to_codes(np.minimum(extensions, MAX_EXTENDED_STOP - stops).clip(min=0))
+    first_votes = np.maximum(FIXED_POSITIONS.searchsorted(starts) + 1, START_VOTE)
+    above_counts = len(FIXED_POSITIONS) - FIXED_POSITIONS.searchsorted(stops, side="right")
+    last_votes = np.minimum(ABSTENTION - 1 - above_counts, STOP_VOTE)
+    step_counts = np.hstack([START_VOTE - first_votes, STOP_VOTE - last_votes])
+    margins = ((stops - starts) * step_counts // (last_votes - first_votes)).astype(np.int32)
+    margins = np.where(widths >= MIN_WIDE_RANGE, _round_to_codes(margins), margins)
+    return np.asarray(np.hstack([starts, stops]) + margins)
 
 
 def _shift_ranges(ranges: NDArray[np.int32], phases: NDArray[np.int64]) -> NDArray[np.int32]:
@@ -195,13 +250,18 @@ def _shift_ranges(ranges: NDArray[np.int32], phases: NDArray[np.int64]) -> NDArr
 
 def _compute_level_positions(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:
     """The outer levels reach toward the limits, for rare scores that no range image had."""
-    starts, stops = ranges[..., 0].astype(np.float32), ranges[..., 1].astype(np.float32)
+    *ends, is_version_2 = decode_ranges(ranges)
+    starts, stops = (positions.astype(np.float32) for positions in ends)
     levels = (stops - starts)[..., None] * LEVEL_OFFSETS
     levels += starts[..., None]
     levels[..., 0] = np.minimum(levels[..., 0], starts - starts / 3)
+    bounded, count = levels.copy(), len(FIXED_POSITIONS)
+    lowest, highest = bounded[..., :count], bounded[..., ABSTENTION - count : ABSTENTION]
+    np.minimum(lowest, FIXED_POSITIONS, out=lowest)
+    np.maximum(highest, FIXED_POSITIONS, out=highest)
     levels[..., 13] = np.maximum(levels[..., 13], stops + (MAX_POSITION - stops) / 6)
     levels[..., 14] = np.maximum(levels[..., 14], stops + (MAX_POSITION - stops) / 2)
-    return levels.clip(0, MAX_POSITION, out=levels)
+    return np.where(is_version_2[..., None], bounded, levels).clip(0, MAX_POSITION)
 
 
 def _compute_thresholds(ranges: NDArray[np.uint16]) -> Thresholds:
@@ -210,7 +270,8 @@ def _compute_thresholds(ranges: NDArray[np.uint16]) -> Thresholds:
     midpoints = (levels[:, :-1] + levels[:, 1:]).astype(np.int32) // 2
     half_code = POSITIONS_PER_CODE // 2
     code_boundaries = _round_to_codes(midpoints + half_code) - half_code
-    is_wide = ranges[:, 1:] - ranges[:, :1] >= MIN_WIDE_RANGE
+    starts, stops, _ = decode_ranges(ranges)
+    is_wide = (stops - starts >= MIN_WIDE_RANGE)[:, None]
     thresholds = np.full((len(ranges), ABSTENTION), ONE_BITS + 1, np.int16)
     boundaries = np.where(is_wide, code_boundaries, midpoints + 1)
     thresholds[:, :-1] = _get_first_patterns().take(boundaries, mode="clip")

@@ -52,7 +52,7 @@ def recompute_labels(record, uploads, secrets):
                 )
                 proxy_set = teacher.proxy_set
             aggregator.version = teacher.manifest.parent_version or 0
-            aggregator._secret = secret
+            aggregator.secret = secret
             is_suspension = teacher.round in record.suspended_rounds
             aggregator.suspended_indices = record.suspended_indices if is_suspension else ()
             predictions = {

@@ -16,7 +16,7 @@ from petrel.metadata.rounds import get_limits
 from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError
 from petrel.protocol.messages import ArrayOrder, ProxySetInfo, SiteStatus
 from petrel.protocol.proxy_set_description import ProxySetDescription
-from petrel.protocol.votes import get_rounding_phase
+from petrel.protocol.votes import VOTE_VERSION, get_rounding_phase
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.http.access import ALL_ROLES, SITES, Caller
 from petrel.server.http.files import RANGE_HEADER, describe_file_responses, send_file
@@ -110,7 +110,9 @@ class ProxySetHandlers:
         proxy_sets = self.proxy_sets.list_sets()
         round_number = get_current_round_number(self.store.snapshot)
         return SiteStatus(
-            *(caller.name, self.cluster_id, approved, accepted.id, phase, current, signature),
+            *(caller.name, self.cluster_id, approved, accepted.id, phase, VOTE_VERSION),
+            current_proxy_set=current,
+            latest_signature=signature,
             array_order=array_orders.get_array_order(self.store.snapshot, proxy_sets, caller.name),
             accepted_proxy_set=self.proxy_sets.describe_set(accepted),
             has_departed=get_site_state(site, round_number) == "departed",

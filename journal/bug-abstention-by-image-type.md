@@ -1,0 +1,25 @@
+# Calibration erased the difference between image types
+
+## How it showed
+
+A model that tested the teacher on a real cluster found it. 55 sites scored only adult images and 45 only paediatric ones. A median vote of 0.0009 got the label 0.126.
+
+## Cause
+
+Calibration took a site's own mean for its bias and its own deviation for its scale, although both depend on which images it scored. The alignment then extrapolated each site's regression line to images that the site had not scored.
+
+## Fix
+
+`shared_images.py` measures a site's level and scale against the uncalibrated median vote on the same images, and then against the median site among those images' voters. Only images with a cell's quorum count, so that faulty sites do not control the reference. Sites that share no image do not change each other. The alignment uses the same reference.
+
+## Failed and rejected attempts
+
+The first version subtracted one median bias over all sites. With 0/1 answers, a mean lies below the median on positives and above it on negatives, so the sites of one type were shifted by 4 logits. The property test found that.
+
+## Cost
+
+The analysis makes a few more passes over the sample; [version 5 of the rule](combining-version-5.md) has the time. Two groups without shared images keep a real difference in their biases, which no rule can see.
+
+## Test
+
+`test_image_types_keep_their_levels_and_scales_if_sites_abstain_by_type` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0.

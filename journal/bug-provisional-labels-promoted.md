@@ -1,0 +1,25 @@
+# Faulty sites' provisional labels became trusted unchanged
+
+## How it showed
+
+A model that tested the teacher on a real cluster found it. Thirty faulty sites of 200 scored a finding first, in reverse. When 82 honest sites took over, 3,989 of 4,000 inverted labels became trusted in the next version.
+
+## Cause
+
+A cell between its quorum and 2b + 24 votes gets no new first release; a support test promotes its old center. The test's radius was three window widths, and the window grows with the distance between the centers and the votes. So wrong centers widened their own test to 12 logits.
+
+## Fix
+
+The statistics store `support_width`, which follows only the votes' deviation. A retest's radius is also at most 18 codes (1.3 logits), because a center that approaches the votes is promoted as soon as it enters the radius, and three widths of scattered votes are still many logits.
+
+## Failed and rejected attempts
+
+A new first release when a cell first reaches its quorum would be faster. It needs a state bit, and faulty sites could use up that one release by completing the quorum early, so the stricter retest would be needed anyway. It was not built.
+
+## Cost
+
+Such cells stay provisional until they have reached the votes. A cell near its quorum whose honest votes scatter by several logits, and which missed its first test, stays provisional for longer. The statistics have format 3, and the rule has version 5. The radius comes from the sample alone, and one vote still changes the support by at most 1, so the privacy loss is the same.
+
+## Test
+
+`test_provisional_labels_of_faulty_sites_are_trusted_only_once_they_reach_the_honest_votes` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0.

@@ -1,0 +1,33 @@
+# 4-bit votes capped the positives of a rare finding
+
+## How it showed
+
+A model that tested the teacher on a real cluster found it. At a prevalence of 0.3%, unanimous votes above 0.96 got labels of 0.18 to 0.31.
+
+## Cause
+
+A block's range comes from 128 fixed images, which rarely include two positives. The top level was only halfway from the range to logit 6. All sites use the same range images, so no average removed the error.
+
+## Fix
+
+Vote version 2 keeps levels near the logits -6, -4, -2, 0, 2 and 4.4 wherever the range does not reach. They replace the outermost levels, and the encoder widens the range so that the remaining levels still span the scores, and up to three steps above them. The range is a function of the same two order statistics as before, so the privacy bound is unchanged.
+
+Each row says which version it has, by the order of its two range integers; the reverse order was invalid before. So one round can hold both versions, stored uploads need no migration, and released SDKs keep working. `GET /v1/site` announces the version. The SDK sends version 1 while an unresolved record matches those bytes, so a retry across the upgrade gets its original receipt.
+
+## Failed and rejected attempts
+
+- Moving only the top two levels to 45% and 85% of the way leaves gaps of 6 logits, so a score of 0.6 would become 0.97.
+- A new `code_table_version` for the whole round would have needed a conversion of the released SDKs' bodies, and would have ended their resumption on another node.
+- A rounding phase for the fixed levels was not built. Sites of one phase would move together on few images, which is what the collusion scan looks for.
+- Levels at the odd logits from -5 to 5 keep every score on its side of 0.5. But they also replaced levels of ordinary ranges, which doubled the bias of the scale, and two closed-loop tests failed. Without the steps above the range, the chosen levels had a scale bias of up to 2%.
+
+## Cost
+
+- A narrow range has 7 to 9 levels instead of 10 to 12. One site's rounding error rises from 0.15 to between 0.19 and 0.22 of its deviation. The error of the mean over all phases, weighted by p (1 - p), goes from 0.032 to 0.037 logits for scores of -4 ± 1.6 logits, and from 0.068 to 0.038 at -7 ± 1.6.
+- The fixed levels have no rounding phase, so unanimous rare scores keep an error of up to 1.25 logits, and their labels end near 0.99.
+- The rounding bias at -4 ± 1.6 rose from -0.007 to -0.009 logits. The alignment's constants follow it.
+- **Votes of the released SDKs stay capped,** because their bodies lack the information. Most sites must upgrade, or upload `.npy` bodies.
+
+## Test
+
+`test_unanimous_rare_scores_keep_their_value` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0. `tests/upgrade/test_vote_upgrade.py` upgrades a cluster of that release with an open round and an unresolved upload.

@@ -1,0 +1,21 @@
+# Sites that never saw a finding outvoted those that know it
+
+## How it showed
+
+A model that tested the teacher on a real cluster found it. 48 sites voted 0.89 on the positives, with a quorum of 46. The other 52 reported a flat 0.0003, and the label was 0.0027.
+
+## Cause
+
+The flat sites were dropped only if neither kind had the quorum. As a majority, they also made the consensus against which the informed sites were screened.
+
+## Fix
+
+The informed sites are screened alone, and only they count if they have the quorum. With 40 informed sites the labels were as wrong, so flat sites also never outvote more than b informed ones, of which at least one is honest. The finding is then provisional.
+
+## Cost
+
+A finding can lose its trusted tier if over b sites, but fewer than a quorum, have scores that are not flat. Up to b informed sites cannot be told from colluders, and are still outvoted. So are sites whose few positives the sample lacks.
+
+## Test
+
+`test_sites_that_never_saw_a_finding_do_not_outvote_those_that_know_it` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0.

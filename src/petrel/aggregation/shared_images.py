@@ -1,0 +1,85 @@
+"""Compares each site's uncalibrated votes with the other votes on the same images.
+
+A site's own mean and deviation also depend on which images it abstains on. Only its differences
+from the sites that scored the same images show its bias, so sites that share no image never change
+each other's level or scale.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from petrel.aggregation.clipped_sums import Voters
+from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, multiply_exactly
+from petrel.aggregation.inputs import select_covered_images
+from petrel.aggregation.levels import Doubles, Floats, round_to_codes
+from petrel.aggregation.state import CENTERS_PER_LOGIT
+from petrel.aggregation.windows import SampledVotes, Window
+from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
+
+MEDIAN_WINDOW = Window(2, 2)
+RATIO_UNIT = 2**16
+
+
+class SharedImages:
+    """One finding's sample, of which only the `is_covered` images count."""
+
+    def __init__(
+        self, votes: Codes, levels: Floats, weights: NDArray[np.int64], quorum: int
+    ) -> None:
+        """`levels` [site, level] are evenly spaced, and `quorum` is that of a cell."""
+        tables = round_to_codes((levels - MIN_LOGIT) * np.float32(CODES_PER_LOGIT))
+        sampled = SampledVotes(votes, tables, Voters.from_weights(weights))
+        medians = sampled.locate_centers(MEDIAN_WINDOW)
+        vote_counts = sampled.compute_sums(medians, MEDIAN_WINDOW).vote_counts
+        self.is_covered = select_covered_images(vote_counts, quorum)
+        self._has_voted = (votes != NAN_CODE) & self.is_covered
+        # A site without a covered image is compared on all images that it scored.
+        is_isolated = ~self._has_voted.any(axis=1)
+        self._has_voted[is_isolated] = votes[is_isolated] != NAN_CODE
+        self._votes, self._weights = votes * self._has_voted, weights
+        self._medians = medians.astype(np.float64)
+        self._lowest_levels = levels[:, 0].astype(np.float64)
+        self._spacings = (levels[:, MAX_CODE] - self._lowest_levels) / MAX_CODE
+
+    def compare_levels(self, importances: Doubles) -> tuple[Doubles, Doubles, Doubles]:
+        """Return each site's mean logit, the typical site's mean logit on the same images, and the
+        typical site's votes [image] as centers. `importances` [image] are positive integer weights.
+        """
+        totals = multiply_exactly(self._has_voted, importances).clip(min=1)
+        vote_means = multiply_exactly(self._votes, importances) / totals
+        levels = self._lowest_levels + self._spacings * vote_means
+        median_levels = self._average_images(self._medians, importances)
+        biases = np.rint((levels - MIN_LOGIT) * CENTERS_PER_LOGIT - median_levels)
+        typical_votes = self._medians + self._compute_voter_medians(biases)
+        typical_levels = self._average_images(typical_votes, importances)
+        return levels, MIN_LOGIT + typical_levels / CENTERS_PER_LOGIT, typical_votes
+
+    def compare_scales(self, scatter: float) -> Doubles:
+        """Return each site's standard deviation over the typical site's on the same images.
+
+        `scatter` is the typical distance of a vote from the median, in logits.
+        """
+        ones, counts = np.ones(len(self._medians)), self._has_voted.sum(axis=1).clip(min=1)
+        means = self._votes.sum(axis=1, dtype=np.uint32) / counts
+        squares = np.square(self._votes, dtype=np.uint16).sum(axis=1, dtype=np.uint32) / counts
+        deviations = self._spacings * np.sqrt((squares - means**2).clip(min=0))
+        deviations = deviations.clip(min=MIN_DEVIATION_LOGITS)
+        variances = self._average_images(self._medians**2, ones)
+        variances -= self._average_images(self._medians, ones) ** 2
+        ratios = RATIO_UNIT * deviations / np.sqrt(variances / CENTERS_PER_LOGIT**2 + scatter**2)
+        typical_ratios = self._average_images(self._compute_voter_medians(np.ceil(ratios)), ones)
+        return np.asarray(ratios / typical_ratios.clip(min=1))
+
+    def _average_images(self, integers: Doubles, importances: Doubles) -> Doubles:
+        """Return [site]: the weighted mean of `integers` [image] over the site's images."""
+        columns = np.stack([importances, importances * integers], axis=1)
+        totals, sums = multiply_exactly(self._has_voted, columns).T
+        return np.asarray(sums / totals.clip(min=1))
+
+    def _compute_voter_medians(self, values: Doubles) -> Doubles:
+        """Return [image]: the weighted median of `values` [site] over the image's voters."""
+        rows = np.flatnonzero(self._weights)
+        rows = rows[np.argsort(values[rows], kind="stable")]
+        weights = self._has_voted[rows] * self._weights[rows, None].astype(np.uint8)
+        totals = weights.T.cumsum(axis=1, dtype=np.int32)
+        return np.asarray(values[rows[(totals > totals[:, -1:] // 2).argmax(axis=1)]])

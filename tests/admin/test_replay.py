@@ -1,0 +1,78 @@
+"""The public interface of `Aggregator` reproduces a cluster through every operator's change."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from petrel.aggregation import Aggregator
+from petrel.server.config import read_secrets
+from tests.admin.operator_support import (
+    SMALL_NETWORK_SETTINGS,
+    create_predictions,
+    publish_round,
+    run_command,
+    run_json_command,
+)
+from tests.admin.small_network import SHAPE, SITE_INDICES, start_small_network
+
+FIRST_ROTATED_ROUND = 3
+
+
+@pytest.mark.slow
+def test_replay_follows_departures_a_suspension_a_key_rotation_and_retractions(tmp_path):
+    with start_small_network(tmp_path, 1, {"round.min_uploads": 4}) as network:
+        cluster, path = network.cluster, network.cluster.admin_credentials_path
+        settings = {k: v for k, v in SMALL_NETWORK_SETTINGS.items() if k.startswith("aggregation.")}
+        aggregator = Aggregator(len(network.credentials), *SHAPE, settings=settings)
+        predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
+
+        def check_labels():
+            with network.create_client() as client:
+                teacher = client.get_teacher(aggregator.version, include_provisional=True)
+            np.testing.assert_array_equal(
+                teacher.labels, aggregator.get_labels(include_provisional=True)
+            )
+
+        def replay_round():
+            uploads = [(network.credentials[index], each) for index, each in predictions.items()]
+            publish_round(network.operator, uploads)
+            number = aggregator.round_number + 1
+            inputs = run_json_command(path, "round", "show", number)["inputs"]
+            pair = read_secrets(cluster.get_node_directory(0)).pairs[number >= FIRST_ROTATED_ROUND]
+            aggregator.secret = bytes.fromhex(pair.cluster_secret)
+            aggregator.combine_round(predictions, fault_budgets=inputs["fault_budgets"])
+            assert np.isfinite(aggregator.get_labels(include_provisional=True)).any()
+            check_labels()
+            return inputs["fault_budgets"]
+
+        assert replay_round() == [2, 2]
+        first_version = copy.deepcopy(aggregator)
+        run_command(path, "site", "revoke", "site-5", "site-6", "site-7")
+        del predictions[5], predictions[6], predictions[7]
+        run_command(path, "cluster", "rotate-keys", cluster.directory)
+        replay_round()
+        assert replay_round() == [1, 1]
+
+        run_command(path, "site", "suspend", "site-4")
+        aggregator.rosters[4] = False
+        replay_round()
+
+        for first_retracted_version, restored in [(2, first_version), (1, None)]:
+            run_command(path, "teacher", "retract", first_retracted_version, "--reason=test")
+            aggregator.retract_versions(restored)
+            check_labels()
+            replay_round()
+
+
+@pytest.mark.parametrize("fault_budgets", [[1], [1, -1], [1, 10], [1, 0.5], 1])
+def test_invalid_fault_budgets_are_refused(fault_budgets):
+    with pytest.raises(ValueError, match="expected a list of 2 integers from 0 to 9"):
+        Aggregator(9, *SHAPE).combine_round(
+            {0: create_predictions(SHAPE, 0)}, fault_budgets=fault_budgets
+        )
+
+
+def test_retraction_to_another_proxy_set_is_refused():
+    with pytest.raises(ValueError, match="change_proxy_set"):
+        Aggregator(9, *SHAPE).retract_versions(Aggregator(9, 10, 2))
