@@ -3,7 +3,8 @@
 **Found by.** A model that tested the metadata store.
 
 **How it showed.** With a monthly period and `storage.teacher_retention_days`, each archival after a
-restore ended the coordinator with `OverflowError`.
+restore ended the coordinator with `OverflowError`. A model that tested the operator's tools then showed
+that a coordinator's clock, 31 days ahead after a restore, pruned every restored version.
 
 **Cause.** A version's age multiplied the period, as a `timedelta`, by a difference of round
 numbers. Across a jump that also removed the bound against a clock that runs ahead.

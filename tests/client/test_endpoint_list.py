@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from petrel.client.endpoint import Response
+from petrel.client.errors import TransportError
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.credentials import Credentials
@@ -70,3 +71,20 @@ def test_list_needs_the_newest_known_key(create_transport):
     transport.announce_list(EndpointList("cluster", 2**62, [OLD], [RELAY, NEW]), KEYS)
     transport.announce_list(replace(MOVED, round=10), OTHER_KEYS)
     assert sorted(list_urls(create_transport())) == [NEW, RELAY]
+
+
+def test_retired_endpoint_is_asked_for_a_newer_list_once_no_other_answers(create_transport):
+    create_transport().announce_list(MOVED, KEYS)
+    restored = sign_document(EndpointList("cluster", 10**6, [OLD], []), KEYS.private_key)
+    transport, requests = create_transport(), []
+
+    def send_to_restored_cluster(endpoint, method, path, **options):
+        if endpoint.url != OLD:
+            raise TransportError("connection refused")
+        requests.append((path, endpoint._token == CREDENTIALS.token))
+        return Response(200, {}, msgspec.json.encode(restored))
+
+    transport.send_once = send_to_restored_cluster
+    transport.send_request("GET", "/v1/site", retry_seconds=0)
+
+    assert requests == [("/v1/endpoints", False), ("/v1/site", True)]

@@ -38,6 +38,7 @@ QUEUED_RESPONSE_TIMEOUT_SECONDS = 600.0
 """The same for a request whose probes check its progress. It may wait behind a whole burst."""
 PROBE_BACKOFF_FRACTION = 1 / 8
 """Of a request's age. The probes of a long queue would otherwise take much of its node's time."""
+RETIRED_PROBE_INTERVAL_SECONDS = 60
 MAX_BACKOFF_SECONDS = 5.0
 SILENT_PROBE_COUNT = 2
 """A connection is presumed dead once its node has answered this many probes, but not its request.
@@ -83,6 +84,7 @@ class Transport:
         self.endpoint_store = EndpointStore(credentials, state or StateDirectory())
         self.endpoints: list[Endpoint] = []
         self._is_following = False
+        self._next_retired_probe_at = 0.0
         self._update_endpoints()
         self.verifier = DocumentVerifier(
             credentials, self._fetch_signing_keys, state, self._present_signing_key
@@ -255,6 +257,20 @@ class Transport:
             self.follow_endpoint_list(endpoint)
             if error.code is ErrorCode.STALE_NODE:
                 self._present_evidence(endpoint)
+        elif all(each.failure_count for each in self.endpoints):
+            self._probe_retired_endpoints()
+
+    def _probe_retired_endpoints(self) -> None:
+        """A recovery can reinstate removed nodes. They get no token until a list has them."""
+        known = self.endpoint_store.endpoint_list
+        if known is None or time.monotonic() < self._next_retired_probe_at:
+            return
+        for url in known.retired_endpoints:
+            endpoint = Endpoint(url, "none", self.tls_context)
+            endpoint.list_version = known.version + 1
+            self.follow_endpoint_list(endpoint)
+            endpoint.close_connections()
+        self._next_retired_probe_at = time.monotonic() + RETIRED_PROBE_INTERVAL_SECONDS
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self._sort_endpoints(lambda other: other is endpoint)
