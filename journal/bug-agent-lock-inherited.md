@@ -21,3 +21,5 @@ None.
 ## Test
 
 `test_forked_worker_of_a_killed_agent_does_not_hold_its_lock` in `tests/agent/test_agent_directory.py`.
+
+The deployment tester's script creates a cluster with `--sites 3`, which is now refused. A copy with `--sites 10` passes.

@@ -21,3 +21,5 @@ None.
 ## Test
 
 `test_checkpoint_may_have_read_only_entries` in `tests/faults/test_agent_disks.py`.
+
+The deployment tester's script creates a cluster with `--sites 3`, which is now refused. A copy with `--sites 10` passes.

@@ -21,3 +21,5 @@ A program that changes either list in place gets a `TypeError`, and must copy it
 ## Test
 
 `test_caller_cannot_reorder_the_shared_proxy_set` in `tests/client/test_labelled_rows.py`.
+
+The finder's script now stops at that `TypeError`. It passes when it shuffles a copy.

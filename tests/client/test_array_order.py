@@ -149,19 +149,37 @@ def test_restore_changes_no_order(ordered):
     ordered.check_download(new_site, "new", template)
 
 
+@pytest.fixture
+def lost_acceptance(ordered):
+    """A site and its two sets. A restore has lost the acceptance, which machine 0 never saw."""
+    site, template = enrol_site(ordered)
+    set_id = ordered.update_proxy_set()
+    backup = ordered.create_backup()
+    accepted = ordered.call_client(site, 1, "accept_proxy_set", set_id)
+    ordered.restore_backup(backup)
+    return site, template, accepted
+
+
+@pytest.mark.slow
+def test_array_in_the_order_of_a_lost_acceptance_is_refused(ordered, lost_acceptance):
+    site, template, accepted = lost_acceptance
+    with pytest.raises(PredictionError, match="may have lost an acceptance"):
+        ordered.check_upload(site, 0, accepted)
+    ordered.update_proxy_set((template.image_ids, template.findings[::-1]))
+    with pytest.raises(PredictionError, match="may have lost an acceptance"):
+        ordered.check_upload(site, 0, ordered.call_client(site, 0, "get_newest_proxy_set"))
+    ordered.check_upload(site, 0, template)
+
+
 @pytest.mark.slow
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="neither the restored cluster nor this state directory has seen the acceptance",
 )
-def test_acceptance_that_only_an_idle_machine_knows_survives_a_restore(ordered):
-    site, _ = enrol_site(ordered)
-    set_id = ordered.update_proxy_set()
-    backup = ordered.create_backup()
-    accepted = ordered.call_client(site, 1, "accept_proxy_set", set_id)
-    ordered.restore_backup(backup)
-    ordered.check_upload(site, 0, accepted)
+def test_download_has_the_order_of_a_lost_acceptance(ordered, lost_acceptance):
+    site, _, accepted = lost_acceptance
+    ordered.check_download(site, 0, accepted)
 
 
 class RandomHistory:

@@ -6,11 +6,16 @@ directory can miss an acceptance on another machine, and the cluster can lose on
 Invariant: the set of a state directory changes only through an acceptance.
 """
 
+from collections.abc import Sequence
+
 import msgspec
 from msgspec.structs import replace
 
 from petrel.client.errors import ArrayOrderError
 from petrel.protocol.messages import ArrayOrder, ProxySetInfo, SiteInfo
+from petrel.protocol.teacher_comparison import FindingComparison
+
+MIN_ORDER_CORRELATION = 0.2
 
 
 class Enrolment(msgspec.Struct, frozen=True):
@@ -26,6 +31,8 @@ class Enrolment(msgspec.Struct, frozen=True):
     """The cluster's newest set and the accepted one, if they follow the open round's."""
     conflicting_id: str | None = None
     """Another set that the cluster reports for the site, although the site did not accept it."""
+    has_lost_history: bool = False
+    """Whether the cluster may have lost an acceptance that this state directory never saw."""
 
     def list_warnings(self) -> list[str]:
         if self.proxy_set.successor is None or self.site is None:
@@ -80,6 +87,21 @@ def merge_enrolments(stored: Enrolment | None, reported: Enrolment) -> Enrolment
 def _infer_acceptance(proxy_set: ProxySetInfo) -> ArrayOrder:
     """Without a timestamp, the set's number orders acceptances, as in the cluster's migration."""
     return ArrayOrder(proxy_set.id, is_accepted=True, timestamp=proxy_set.number)
+
+
+def indicates_other_order(
+    accepted: Sequence[FindingComparison], other: Sequence[FindingComparison]
+) -> bool:
+    """Whether a column agrees with the teacher only in the other order, and none the reverse."""
+    pairs = [
+        (first, second)
+        for first, second in zip(accepted, other, strict=True)
+        if "not_compared" not in (first.verdict, second.verdict)
+        and (first.verdict == "agrees") != (second.verdict == "agrees")
+    ]
+    return all(second.verdict == "agrees" for _, second in pairs) and any(
+        (second.correlation or 0) >= MIN_ORDER_CORRELATION for _, second in pairs
+    )
 
 
 def check_default_acceptance(

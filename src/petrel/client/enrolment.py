@@ -209,4 +209,11 @@ class EnrolmentReader:
         if accepted.number > current.number:
             later_ids.append(accepted.id)
         current_id = None if is_current else current.id
-        return Enrolment(site, accepted, current_id, status.array_order, later_ids)
+        return Enrolment(
+            site,
+            accepted,
+            current_id,
+            status.array_order,
+            later_ids,
+            has_lost_history=status.has_lost_history,
+        )

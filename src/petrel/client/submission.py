@@ -5,11 +5,11 @@ import logging
 import math
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
-from petrel.client.array_order import Enrolment
+from petrel.client.array_order import Enrolment, indicates_other_order
 from petrel.client.download import ProgressCallback
 from petrel.client.enrolment import EnrolmentReader
 from petrel.client.errors import (
@@ -151,8 +151,10 @@ class Submitter:
                 upload = encode_predictions(load_predictions(source, proxy_set, options))
                 if (upload.proxy_set_id, upload.sha256) in pending_bodies:
                     return upload
-        order_error = enrolment.describe_conflict() or self._describe_order_change(accepted.id)
-        return encode_predictions(load_predictions(source, accepted, options, order_error))
+        upload = encode_predictions(load_predictions(source, accepted, options))
+        if not pending_bodies or (upload.proxy_set_id, upload.sha256) not in pending_bodies:
+            self._check_array_order(upload.predictions, enrolment)
+        return upload
 
     def _iterate_scored_sets(
         self, records: list[UploadRecord], accepted_id: str
@@ -169,6 +171,15 @@ class Submitter:
                 if error.status != 404:
                     raise
 
+    def _check_array_order(self, predictions: Predictions, enrolment: Enrolment) -> None:
+        """Raise PredictionError if a source that was matched by position may have another order."""
+        if predictions.is_positional and (
+            problem := enrolment.describe_conflict()
+            or self._describe_order_change(predictions.proxy_set.id)
+            or self._describe_lost_acceptance(predictions, enrolment)
+        ):
+            raise PredictionError(problem)
+
     def _describe_order_change(self, accepted_id: str) -> str | None:
         if not self._returned_set_ids or accepted_id in self._returned_set_ids:
             return None
@@ -176,6 +187,28 @@ class Submitter:
             "the order of the array is uncertain: this Client returned proxy set "
             f"{self._returned_set_ids[0]}, and the site has since accepted {accepted_id}; call "
             "get_proxy_set() again, and use its order"
+        )
+
+    def _describe_lost_acceptance(
+        self, predictions: Predictions, enrolment: Enrolment
+    ) -> str | None:
+        """Only the scores can show an acceptance that neither the cluster nor this job has seen."""
+        if not enrolment.has_lost_history or enrolment.proxy_set.successor is None:
+            return None
+        newest = self._enrolments.load_set(enrolment.proxy_set.successor)
+        if newest.shape != predictions.proxy_set.shape:
+            return None
+        comparisons = [
+            build_report(replace(predictions, proxy_set=teacher.proxy_set), [], teacher).findings
+            for teacher in self._teachers.fetch_unchecked_teachers([predictions.proxy_set, newest])
+        ]
+        if not comparisons or not indicates_other_order(*comparisons):
+            return None
+        return (
+            f"the array agrees with the teacher in the order of proxy set {newest.id}, and not in "
+            "that of the accepted set; the cluster may have lost an acceptance in a restore. If "
+            f"the site scored that set, run `petrel proxy-set accept --id {newest.id}`; otherwise "
+            "upload a table with image IDs"
         )
 
     def _may_be_saved(self, source: Any, options: ReadOptions) -> bool:
@@ -219,9 +252,9 @@ class Submitter:
         enrolment = self._enrolments.find_enrolment()
         proxy_set = self._enrolments.load_accepted_set(enrolment)
         try:
-            loaded = load_predictions(
-                predictions, proxy_set, ReadOptions(**options), enrolment.describe_conflict()
-            )
+            loaded = load_predictions(predictions, proxy_set, ReadOptions(**options))
+            if loaded.is_positional and (conflict := enrolment.describe_conflict()):
+                raise PredictionError(conflict)
         except PredictionError as error:
             return ValidationReport(False, [str(error)], enrolment.list_warnings(), None, [])
         warnings = loaded.list_warnings(enrolment.site.findings if enrolment.site else None)

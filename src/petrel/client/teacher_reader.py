@@ -14,6 +14,7 @@ from petrel.client.errors import (
     TransportError,
 )
 from petrel.client.history import HistoryChecker, describe_retraction
+from petrel.client.proxy_set import ProxySet
 from petrel.client.state import StateDirectory
 from petrel.client.teacher import Teacher
 from petrel.client.teacher_store import TeacherStore
@@ -124,6 +125,17 @@ class TeacherReader:
             manifest = self._state.record_manifest(served.manifest, served.document)
             patch = served.patch if manifest.signature == served.manifest.signature else None
             return self._fetch_teacher(manifest, include_provisional, on_progress, patch)
+
+    def fetch_unchecked_teachers(self, proxy_sets: list[ProxySet]) -> list[Teacher]:
+        """Return the cluster's latest version on each set, even if it is older than one seen."""
+        if (manifest := fetch_latest_manifest(self._transport)[0]) is None:
+            return []
+        codes = self._store.fetch_codes(manifest, ignore_progress)
+        own_set = self._enrolments.load_set(manifest.proxy_set)
+        return [
+            Teacher(manifest, each, own_set.build_mapping(each).convert_cells(codes, NAN_CODE))
+            for each in proxy_sets
+        ]
 
     def _prepare_base(self, served: ServedManifest) -> bool:
         if has_codes := self._store.prepare_base(served.manifest):

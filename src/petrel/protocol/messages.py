@@ -93,6 +93,7 @@ class SiteStatus(SiteInfo, frozen=True):
     array_order: ArrayOrder | None = None
     accepted_proxy_set: ProxySetInfo | None = None
     has_departed: bool = False
+    has_lost_history: bool = False
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

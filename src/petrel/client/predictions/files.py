@@ -20,6 +20,10 @@ from petrel.tables.options import IMAGE_ID_NAMES, TableError, TableSchema
 FORMATS = "save the predictions as .npy, .npz, CSV or Parquet"
 
 
+class PositionalColumns(dict[str, NDArray[Any]]):
+    """Columns whose image IDs or names were taken from the proxy set, by position."""
+
+
 def build_schema(proxy_set: ProxySet) -> TableSchema:
     return TableSchema(IMAGE_ID_NAMES, proxy_set.findings, has_numeric_values=True)
 
@@ -29,16 +33,14 @@ def get_max_file_size(proxy_set: ProxySet) -> int:
     return 2**24 + 64 * proxy_set.image_count * (len(proxy_set.findings) + 8)
 
 
-def read_file(
-    path: Path, proxy_set: ProxySet, options: ReadOptions, order_error: str | None = None
-) -> Any:
+def read_file(path: Path, proxy_set: ProxySet, options: ReadOptions) -> Any:
     """Return an array, a mapping of columns or a table. Never unpickles."""
     max_size = get_max_file_size(proxy_set)
     content = read_content(path, max_size)
     if content.startswith(npy_format.MAGIC_PREFIX):
         return _read_npy(content)
     if content.startswith(ZIP_MAGICS):
-        return _read_npz(content, proxy_set, order_error)
+        return _read_npz(content, proxy_set)
     return parse_table(content, build_schema(proxy_set), options, max_size)
 
 
@@ -63,9 +65,7 @@ def _read_npy(content: bytes) -> NDArray[Any]:
     return np.ndarray(shape, dtype, content, stream.tell(), order="F" if is_fortran_order else "C")
 
 
-def _read_npz(
-    content: bytes, proxy_set: ProxySet, order_error: str | None
-) -> NDArray[Any] | dict[str, NDArray[Any]]:
+def _read_npz(content: bytes, proxy_set: ProxySet) -> NDArray[Any] | dict[str, NDArray[Any]]:
     try:
         with zipfile.ZipFile(io.BytesIO(content)) as archive:
             names = archive.namelist()
@@ -83,8 +83,6 @@ def _read_npz(
         return arrays.popitem()[1]
     if all(array.ndim == 1 for array in arrays.values()):
         return arrays
-    if order_error and not {"image_ids", "findings"} <= arrays.keys():
-        raise TableError(order_error)
     return _label_matrix(arrays, proxy_set)
 
 
@@ -109,4 +107,5 @@ def _label_matrix(arrays: dict[str, NDArray[Any]], proxy_set: ProxySet) -> dict[
         )
     if len(set(column_names)) < len(column_names):
         raise TableError("the array findings repeats a name; keep one column per finding")
-    return {"image_id": row_names, **dict(zip(column_names, matrix.T, strict=True))}
+    columns = {"image_id": row_names, **dict(zip(column_names, matrix.T, strict=True))}
+    return PositionalColumns(columns) if image_ids is None or findings is None else columns

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.client.errors import PredictionError
-from petrel.client.predictions.files import read_file
+from petrel.client.predictions.files import PositionalColumns, read_file
 from petrel.client.predictions.options import ReadOptions
 from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
 from petrel.client.proxy_set import ProxySet
@@ -31,6 +31,8 @@ class Predictions:
     probabilities: Probabilities = field(repr=False)
     missing_row_count: int = 0
     repeated_row_count: int = 0
+    is_positional: bool = False
+    """Whether the source lacked image IDs or finding names."""
 
     @property
     def codes(self) -> Codes:
@@ -62,15 +64,11 @@ class Predictions:
 
 
 def load_predictions(
-    source: Any,
-    proxy_set: ProxySet,
-    options: ReadOptions | None = None,
-    order_error: str | None = None,
+    source: Any, proxy_set: ProxySet, options: ReadOptions | None = None
 ) -> Predictions:
     """Read an array, tensor, DataFrame, Arrow table, mapping of columns or path.
 
-    Raises PredictionError, which names the row, the column and the remedy. With `order_error`, a
-    source that is matched by position is refused with that message.
+    Raises PredictionError, which names the row, the column and the remedy.
     """
     options = options or ReadOptions()
     is_path = isinstance(source, str | os.PathLike)
@@ -79,15 +77,13 @@ def load_predictions(
         if is_path:
             # Path.expanduser raises RuntimeError for a name such as Excel's `~$scores.csv`.
             path = Path(os.path.expanduser(source))  # noqa: PTH111
-            content = read_file(path, proxy_set, options, order_error)
-        return _load_object(content, proxy_set, options, order_error)
+            content = read_file(path, proxy_set, options)
+        return _load_object(content, proxy_set, options)
     except (PredictionError, TableError) as error:
         raise PredictionError(f"{source}: {error}" if is_path else str(error)) from error
 
 
-def _load_object(
-    source: Any, proxy_set: ProxySet, options: ReadOptions, order_error: str | None
-) -> Predictions:
+def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Predictions:
     if isinstance(source, np.ndarray) and source.dtype.names:
         source = {name: source[name] for name in source.dtype.names}
     if hasattr(source, "to_frame") and not hasattr(source, "columns"):
@@ -100,12 +96,15 @@ def _load_object(
 
         matched = match_predictions(source, proxy_set, options)
         predictions = Predictions(
-            proxy_set, matched.values, int(matched.is_missing.sum()), matched.repeated_row_count
+            proxy_set,
+            matched.values,
+            int(matched.is_missing.sum()),
+            matched.repeated_row_count,
+            is_positional=isinstance(source, PositionalColumns),
         )
-    elif order_error:
-        raise PredictionError(order_error)
     else:
-        predictions = Predictions(proxy_set, _convert_array(_to_array(source), proxy_set, options))
+        probabilities = _convert_array(_to_array(source), proxy_set, options)
+        predictions = Predictions(proxy_set, probabilities, is_positional=True)
     if not options.allow_partial and all(
         find_abstained_rows(row[None])[0] for row in predictions.probabilities
     ):

@@ -3,11 +3,12 @@
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from functools import partial
-from typing import Annotated
+from typing import Annotated, Any
 
 from aiohttp import web
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Table
 from petrel.metadata import array_orders, records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state
 from petrel.metadata.publication import get_latest_teacher
@@ -24,6 +25,7 @@ from petrel.server.http.routes import route
 from petrel.server.proxy_sets import ProxySets, get_image_ids_name
 
 ANONYMOUS_SDK_USER_AGENT = "python-urllib3/"
+LOST_HISTORY_TABLES: list[Table[Any]] = [records.LOST_HISTORIES, records.FORK]
 
 ProxySetId = Annotated[str, "A proxy set's `id`."]
 image_ids_route = partial(
@@ -116,6 +118,7 @@ class ProxySetHandlers:
             array_order=array_orders.get_array_order(self.store.snapshot, proxy_sets, caller.name),
             accepted_proxy_set=self.proxy_sets.describe_set(accepted),
             has_departed=get_site_state(site, round_number) == "departed",
+            has_lost_history=any(map(self.store.snapshot.count_records, LOST_HISTORY_TABLES)),
         )
 
     def _select_current_set(self, request: web.Request, caller: Caller) -> ProxySet:
