@@ -7,10 +7,9 @@ published the labels of version 2 again. The history no longer marked it.
 
 **Cause:** The cluster took the latest manifest's list for all retractions.
 
-**Fix:** The retraction and the history follow a full list to the manifest before its first entry,
-which has the earlier ones.
+**Fix:** The retraction, the history and the SDK follow a full list to the manifest before its first
+entry, which has the earlier ones. `petrel teacher list` joins the lists of the manifests it shows.
 
-**Cost:** One more manifest is read per 100 retractions. The SDK and `petrel teacher list` still
-know only the last 100, so a site that is absent for more is not warned of the older ones.
+**Cost:** One more manifest is read per 100 retractions.
 
 **Test:** `tests/admin/test_many_retractions.py`.

@@ -1,5 +1,6 @@
 """`petrel teacher`."""
 
+from collections.abc import Iterable
 from statistics import fmean
 
 import click
@@ -17,7 +18,7 @@ from petrel.cli.operator_support import (
 )
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import MAX_LISTED_VERSIONS, PruneResult
-from petrel.protocol.messages import Manifest
+from petrel.protocol.messages import Retraction
 
 
 @click.group()
@@ -37,6 +38,8 @@ teacher.add_command(accept_teacher)
 def list_teachers(client: OperatorClient, count: int) -> Output:
     """List the newest versions."""
     manifests = client.list_teachers(count)
+    # Each manifest lists only the last retractions.
+    retractions = dict.fromkeys(each for manifest in manifests for each in manifest.retractions)
     rows = [
         (
             manifest.version,
@@ -44,7 +47,7 @@ def list_teachers(client: OperatorClient, count: int) -> Output:
             format_time(manifest.published_at),
             f"{fmean(manifest.coverage):.1%}",
             manifest.sha256[:16],
-            _describe_retraction(manifests[-1], manifest.version),
+            _describe_retraction(retractions, manifest.version),
         )
         for manifest in manifests
     ]
@@ -52,9 +55,9 @@ def list_teachers(client: OperatorClient, count: int) -> Output:
     return manifests, format_table(headers, rows)
 
 
-def _describe_retraction(latest: Manifest, version: int) -> str:
-    retraction = latest.find_retraction(version)
-    return f"yes: {retraction.reason}" if retraction else ""
+def _describe_retraction(retractions: Iterable[Retraction], version: int) -> str:
+    covering = (each for each in retractions if each.first_version <= version <= each.last_version)
+    return next((f"yes: {retraction.reason}" for retraction in covering), "")
 
 
 @teacher.command("retract")

@@ -5,11 +5,11 @@ from functools import partial
 
 import msgspec
 
-from petrel.client.errors import HistoryForkError, ProblemError, StateError
+from petrel.client.errors import HistoryForkError, ProblemError, StateError, TransportError
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
-from petrel.protocol.messages import Manifest, Retraction, SeenVersion
+from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction, SeenVersion
 
 logger = logging.getLogger(__name__)
 
@@ -32,8 +32,30 @@ class HistoryChecker:
         """Warn if the newest manifest seen retracts the last teacher that this site received."""
         newest = self._state.read_newest_manifest(cluster_id)
         version = self._state.read_delivered_version(cluster_id, self._site_name)
-        if newest and version and (retraction := newest.find_retraction(version)):
-            logger.warning("%s", describe_retraction(version, retraction))
+        if not (newest and version):
+            return
+        try:
+            with self._transport.override_retry_seconds(0):
+                if retraction := self.find_retraction(newest, version):
+                    logger.warning("%s", describe_retraction(version, retraction))
+        except (ProblemError, TransportError) as error:
+            logger.warning("Cannot check whether version %d is retracted: %s", version, error)
+
+    def find_retraction(self, manifest: Manifest, version: int) -> Retraction | None:
+        """Ask the cluster only if `version` precedes the retractions that `manifest` can list."""
+        listed = manifest.retractions
+        retraction = manifest.find_retraction(version)
+        if (
+            retraction
+            or len(listed) < MAX_LISTED_RETRACTION_COUNT
+            or version >= listed[0].last_version
+        ):
+            return retraction
+        response = self._transport.send_request("GET", f"/v1/teachers/{listed[0].last_version}")
+        earlier = self._transport.verifier.verify_document(response.body, Manifest)
+        return (
+            self.find_retraction(earlier, version) if earlier.version < manifest.version else None
+        )
 
     def record_delivery(self, manifest: Manifest) -> None:
         """Call it before a teacher is returned to the site, which may then train on it."""

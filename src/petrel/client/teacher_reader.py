@@ -96,7 +96,7 @@ class TeacherReader:
             raise VerificationError(f"got version {manifest.version}; expected {version}")
         self.get_latest_manifest()
         latest = self._state.record_manifest(manifest, document)
-        if retraction := latest.find_retraction(version):
+        if retraction := self._history.find_retraction(latest, version):
             logger.warning("%s", describe_retraction(version, retraction))
         codes = self._store.fetch_codes(manifest, on_progress)
         teacher = self._build_teacher(manifest, codes, include_provisional, on_progress, None)

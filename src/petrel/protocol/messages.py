@@ -144,6 +144,9 @@ class PrivacyParameters(msgspec.Struct, frozen=True, omit_defaults=True):
     lost_history_rho: float = 0.0
 
 
+MAX_LISTED_RETRACTION_COUNT = 100
+
+
 class Retraction(msgspec.Struct, frozen=True):
     """The versions `first_version` to `last_version` must not be used.
 

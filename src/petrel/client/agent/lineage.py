@@ -9,9 +9,8 @@ from collections.abc import Callable, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from petrel.protocol.messages import Manifest, Retraction
+from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
 
-MAX_LISTED_RETRACTION_COUNT = 100
 MIN_CHECKPOINT_COUNT = 3
 """The initial checkpoint, the best and the latest."""
 DEFAULT_CHECKPOINT_COUNT = 8

@@ -3,10 +3,8 @@
 from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot
-from petrel.protocol.messages import Manifest
+from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest
 from petrel.server.blobs.archive import Archive
-
-MAX_LISTED_RETRACTION_COUNT = 100
 
 
 async def complete_retractions(

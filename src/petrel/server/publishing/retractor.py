@@ -16,10 +16,10 @@ from petrel.metadata.records import ProxySet, Version
 from petrel.placement.geometry import Geometry
 from petrel.protocol.accounting import describe_retraction_privacy
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
-from petrel.protocol.messages import Manifest, Retraction
+from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.blobs.retractions import MAX_LISTED_RETRACTION_COUNT, complete_retractions
+from petrel.server.blobs.retractions import complete_retractions
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu, run_with_fsync
 from petrel.server.methods import TeacherDigests
