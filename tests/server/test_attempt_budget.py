@@ -1,13 +1,17 @@
 """An attempt that the cluster failed counts against no limit of its site, at any node."""
 
+import asyncio
 import itertools
 import shutil
 import time
 from contextlib import contextmanager
+from unittest.mock import Mock
 
 import pytest
 
+from petrel.protocol.errors import ErrorCode, UnavailableError
 from petrel.protocol.upload_body import CODES_MAGIC, CODES_MEDIA_TYPE
+from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.simulation.local_cluster import LocalCluster
 from tests.server.raw_http import RawConnection, format_digest
 
@@ -75,3 +79,19 @@ def test_site_is_not_limited_after_its_gateway_stopped(cluster):
         time.sleep(0.1)
     exhaust_shared_budget(cluster, "repeating-1", 1)
     assert upload_body(cluster, site, 1) == 201
+
+
+async def test_lost_exemption_is_sent_again():
+    errors, has_arrived = [UnavailableError("unreachable")], asyncio.Event()
+
+    async def call_node(*_):
+        if errors:
+            raise errors.pop()
+        has_arrived.set()
+
+    peers = Mock(call=call_node, statuses={1: None})
+    peers.registry.node_list.present_nodes = {1}
+    budget = AttemptBudget(Mock(), peers, Mock())
+    budget._start_limiter = Mock()
+    budget.record_failure(Mock(), "attempt", ErrorCode.NOT_DURABLE)
+    await asyncio.wait_for(has_arrived.wait(), 20)

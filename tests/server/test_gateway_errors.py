@@ -1,6 +1,6 @@
 """The gateway names the true cause of a refusal."""
 
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -24,7 +24,9 @@ async def test_peers_that_return_during_the_registration_are_not_full(
         peers.list_operational_nodes.return_value = [0, 1, 2]
         return round_, Mock()
 
-    saver = Mock(decide_unless_saved=register_attempt)
+    saver = Mock(
+        decide_unless_saved=register_attempt, find_archived_upload=AsyncMock(return_value=None)
+    )
     instance = gateway.Gateway(peers, *(Mock() for _ in range(6)), saver)
     with pytest.raises(expected_error):
         await instance._register_attempt(Mock(body=Mock(sha256=None)), None)

@@ -120,3 +120,18 @@ def test_data_directory_confirms_no_guessed_upload(uploaders, receipts):
             assert hexadecimal.encode() not in stored
             assert bytes.fromhex(hexadecimal) not in stored
         assert f'"{key}"'.encode() not in stored
+
+
+def test_retries_of_an_archived_key_abort_no_current_upload(uploaders, receipts):
+    uploader, body = uploaders[0], create_body(0)
+    operator = uploader.cluster.operator
+    path = f"/v1/rounds/{operator.get_current_round().round}/uploads"
+    headers = {"Petrel-Proxy-Set": operator.get_proxy_set().id, "Upload-Length": str(len(body))}
+    started = uploader.send_request("POST", path, headers=headers | {"Idempotency-Key": "current"})
+    for _ in range(4):
+        assert uploader.send_upload("key-0", body)[0] == 200
+    path += f"/{json.loads(started.body)['upload_id']}"
+    assert (
+        uploader.send_request("PATCH", path, headers={"Upload-Offset": "0"}, body=body).status
+        == 201
+    )

@@ -1,6 +1,8 @@
 """The end of an upload's session in the worker that writes it."""
 
 import asyncio
+import itertools
+from types import SimpleNamespace
 
 import pytest
 
@@ -57,3 +59,14 @@ async def test_failed_chunk_ends_the_upload_and_reports_its_cause():
         async with session.continue_at(0):
             raise NotDurableError("too few holders")
     assert causes == [ErrorCode.NOT_DURABLE]
+
+
+@pytest.mark.parametrize(("step_seconds", "expected_seconds"), [(0.0001, 0), (0.01, 1)])
+async def test_only_slow_chunks_count_as_a_delay(monkeypatch, step_seconds, expected_seconds):
+    clock = SimpleNamespace(monotonic=itertools.count(step=step_seconds).__next__)
+    monkeypatch.setattr("petrel.server.upload.session.time", clock)
+    session = UploadSession(PLAN, None, lambda cause: None)
+    for offset in range(100):
+        async with session.continue_at(offset):
+            await session.add_chunk(b"x")
+    assert session.get_progress().wait_seconds == expected_seconds

@@ -7,9 +7,11 @@ An attempt that the cluster failed is exempt. Its gateway tells the other nodes,
 cannot reach the gateway assumes it.
 """
 
+import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from petrel.etcd.store import MetadataStore
@@ -26,6 +28,7 @@ from petrel.server.methods import EXEMPT_ATTEMPT, Empty, FailedAttempt
 # Many sites need a retry at once, after a node's failure or a timeout.
 FREE_ATTEMPT_COUNT = 3
 FREE_ATTEMPT_INTERVAL_SECONDS = 45
+EXEMPTION_RETRY_SECONDS = 1
 # With more cells per byte a body is so cheap to send that it counts as FREE_ATTEMPT_COUNT.
 MAX_CELLS_PER_BYTE = 4
 # For the further attempts of all sites on this node: about a twentieth of one core.
@@ -81,10 +84,20 @@ class AttemptBudget:
         if code in CLUSTER_ERROR_CODES:
             self._start_limiter.return_token(request.token_sha256)
             attempt = FailedAttempt(request.round_number, request.site_name, attempt_id)
-            for node_index in self._peers.statuses:
-                spawn_task(self._peers.call(node_index, EXEMPT_ATTEMPT, attempt))
+            for node_index in self._peers.registry.node_list.present_nodes:
+                spawn_task(self._send_exemption(node_index, attempt))
+
+    async def _send_exemption(self, node_index: int, attempt: FailedAttempt) -> None:
+        """Repeat it until it arrives, or the site has gained another free attempt anyway."""
+        timeout_at = time.monotonic() + FREE_ATTEMPT_INTERVAL_SECONDS
+        while time.monotonic() < timeout_at:
+            with suppress(ApiError):
+                await self._peers.call(node_index, EXEMPT_ATTEMPT, attempt)
+                return
+            await asyncio.sleep(EXEMPTION_RETRY_SECONDS)
 
     async def exempt_attempt(self, attempt: FailedAttempt) -> Empty:
+        self._advance_round(attempt.round_number)  # The gateway's mirror may be ahead.
         if attempt.round_number == self._round_number:
             self._histories[attempt.site_name].exempt_ids.add(attempt.attempt_id)
         return Empty()
@@ -118,9 +131,12 @@ class AttemptBudget:
             self._shared_cells.charge(self._get_cell_count())
 
     def _select_attempts(self) -> Table[list[records.Attempt]]:
-        """Return the newest round's table, and forget the histories of earlier rounds."""
-        round_number = get_newest_round(self._store.snapshot).number
-        if round_number != self._round_number:
+        """Return the newest round's table."""
+        self._advance_round(get_newest_round(self._store.snapshot).number)
+        return records.ATTEMPTS.select_round(self._round_number)
+
+    def _advance_round(self, round_number: int) -> None:
+        """Forget the histories of the rounds before `round_number`."""
+        if round_number > self._round_number:
             self._round_number = round_number
             self._histories.clear()
-        return records.ATTEMPTS.select_round(round_number)

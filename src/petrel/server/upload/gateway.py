@@ -310,6 +310,11 @@ class Gateway:
         self, attempt: LocalAttempt, previous_id: str | None
     ) -> Storing | AlreadySaved:
         request = attempt.request
+        # A registration aborts the site's oldest attempt, which a retry of a saved key must not.
+        table = records.ATTEMPTS.select_round(request.round_number)
+        has_attempts = self._store.snapshot.get(table, request.site_name)
+        if has_attempts and (archived := await self._saver.find_archived_upload(request)):
+            return archived
         holders = self._select_holders(get_newest_round(self._store.snapshot).membership)
         operational_nodes = self._peers.list_operational_nodes()
         body_digest = self._compute_body_digest(request, attempt.body)

@@ -13,6 +13,8 @@ from petrel.server.upload.pipeline import Pipeline
 from petrel.server.upload.priority import MIN_BACKLOGGED_CHUNK_BYTES, Priority, get_priority
 
 MAX_SENDER_PAUSE_SECONDS = 5.0
+MIN_WAIT_SECONDS = 0.001
+"""A shorter step is the normal cost of a chunk, which a site could multiply with tiny ones."""
 
 
 class UploadSession:
@@ -61,7 +63,8 @@ class UploadSession:
 
     def get_wait_seconds(self, now: float) -> float:
         """Return for how long the cluster, and not the sender, has delayed this upload."""
-        return self._wait_seconds + (now - self.active_at if self.is_busy else 0)
+        step_seconds = now - self.active_at if self.is_busy else 0
+        return self._wait_seconds + (step_seconds if step_seconds >= MIN_WAIT_SECONDS else 0)
 
     async def wait_for_admission(self) -> None:
         """Wait, once, until no upload that has begun needs the worker. Raises ApiError."""
