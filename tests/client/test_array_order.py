@@ -100,6 +100,17 @@ def test_acceptance_without_id_refuses_a_set_that_replaced_the_exported_one(orde
     ordered.check_upload(site, 0, exported)
 
 
+def test_roster_never_takes_an_undone_finding(ordered):
+    site, template = enrol_site(ordered)
+    try:
+        for name in ("added", "Added", "added"):
+            ordered.update_proxy_set((template.image_ids, [*template.findings, name]))
+        ordered.operator.approve_findings([site.name], ["added"])
+        assert ordered.call_client(site, 0, "get_site").findings == ["added"]
+    finally:
+        ordered.update_proxy_set((template.image_ids, template.findings))
+
+
 def test_site_causes_a_bounded_number_of_writes(ordered):
     site, template = enrol_site(ordered)
     with ordered.create_client(site) as client:

@@ -1,6 +1,7 @@
 """What the state directory tells a later call: upload outcomes, and the teachers seen."""
 
 import itertools
+import os
 import signal
 import sys
 
@@ -10,6 +11,7 @@ import pytest
 from petrel import Client, HistoryForkError, NotSavedError, OutcomeUnknownError, PetrelError
 from petrel.client.upload_transfer import UploadRecord
 from tests.admin.operator_support import wait_until
+from tests.admin.small_network import start_small_network
 from tests.client.network import SiteShell, wait_for_process
 from tests.client.ordered_network import drop_receipt, start_ordered_network
 
@@ -197,6 +199,24 @@ def test_cache_needs_no_cluster_after_an_acceptance(ordered):
     assert report.is_valid and report.teacher_version == version
 
 
+def test_state_directory_in_home_is_the_same_from_any_directory(site, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.chdir(tmp_path)
+    assert Client(site, state_directory="~/state").state.root == tmp_path / "home/state/v1"
+    (earlier_root := tmp_path / "~/state/v1").mkdir(parents=True)
+    assert Client(site, state_directory="~/state").state.root == earlier_root
+
+
+def test_saved_teacher_replaces_the_target_of_a_link_and_no_special_file(client, tmp_path):
+    teacher = client.get_latest_teacher()
+    (tmp_path / "link.npy").symlink_to("target.npy")
+    teacher.save(tmp_path / "link.npy")
+    assert np.array_equal(np.load(tmp_path / "target.npy"), teacher.labels, equal_nan=True)
+    os.mkfifo(tmp_path / "pipe")
+    with pytest.raises(PetrelError, match="not a regular file"):
+        teacher.save(tmp_path / "pipe")
+
+
 @pytest.mark.slow
 def test_latest_manifest_never_goes_backwards(ordered, client):
     backup = ordered.create_backup()
@@ -207,3 +227,21 @@ def test_latest_manifest_never_goes_backwards(ordered, client):
         client.get_latest_manifest()
     assert ordered.network.publish_round() == client.get_latest_manifest().version
     assert client.get_cached_teacher() is None
+
+
+@pytest.mark.slow
+def test_old_version_keeps_the_cached_provisional_labels(tmp_path):
+    def abstain_on_first_images(index, values):
+        if index >= 5:
+            values[:50] = np.nan
+        return values
+
+    with start_small_network(tmp_path, 1, {"aggregation.max_faulty_fraction": 0.25}) as network:
+        for _ in range(2):
+            network.publish_round(change=abstain_on_first_images)
+        with network.create_client() as client:
+            latest = client.get_latest_teacher(include_provisional=True)
+            assert client.get_teacher(1, include_provisional=True).is_provisional.any()
+    with network.create_client() as client, client.transport.override_retry_seconds(0):
+        cached = client.get_cached_teacher(include_provisional=True)
+    assert np.array_equal(cached.codes, latest.codes)

@@ -230,10 +230,24 @@ def test_round_that_closes_during_the_upload_is_replaced_by_the_next(
         assert client.get_receipt(round_number) is None
 
 
-def test_receipt_with_a_wrong_signature_is_not_trusted(credentials):
+def test_round_with_a_wrong_signature_gets_no_predictions(credentials, interceptor):
     other_key = msgspec.structs.replace(credentials, signing_public_keys=["11" * 32])
+    with pytest.raises(NotSavedError, match="signature"):
+        Client(interceptor.route(other_key)).upload_predictions(PREDICTIONS)
+    assert not interceptor.list_paths("PATCH")
+
+
+def test_receipt_with_a_wrong_signature_is_not_trusted(credentials, interceptor):
+    def replace_signature(exchange):
+        if exchange.command != "PATCH":
+            return exchange.relay()
+        response = exchange.forward()
+        body = msgspec.json.encode(response.json() | {"signature": "11" * 64})
+        return exchange.reply(response.status, body, response.headers)
+
+    interceptor.hook = replace_signature
     with pytest.raises(OutcomeUnknownError, match="signature"):
-        Client(other_key).upload_predictions(PREDICTIONS)
+        Client(interceptor.route(credentials)).upload_predictions(PREDICTIONS)
 
 
 def test_concurrent_jobs_get_one_receipt(credentials):

@@ -11,6 +11,7 @@ from petrel.cli.client_support import ProgressPrinter, Seconds, pass_client
 from petrel.cli.options import print_json
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.output_file import OutputChangedError, observe_file
+from petrel.client.paths import resolve_output_path
 from petrel.client.site import Client
 from petrel.client.teacher import TABLE_SUFFIXES, Teacher
 from petrel.files.atomic_writes import replace_atomically
@@ -82,8 +83,9 @@ def download(
         raise click.UsageError("expected at most one of --cached, --wait-for-round and --version")
     if output_path.suffix.lower() in TABLE_SUFFIXES:
         require_table_support()
+    target_path = resolve_output_path(output_path)
     while True:
-        with suppress(OutputChangedError), observe_file(output_path) as rename_guard:
+        with suppress(OutputChangedError), observe_file(target_path) as rename_guard:
             teacher = (
                 _read_cached_teacher(client, include_provisional)
                 if is_cached
@@ -133,7 +135,7 @@ def _write_mask(
     """Write it inside the output's guard, so that overlapping jobs leave files of one version."""
     with rename_guard:
         try:
-            with replace_atomically(path) as file:
+            with replace_atomically(resolve_output_path(path)) as file:
                 np.save(file, teacher.is_provisional)
         except OSError as error:
             raise click.ClickException(f"cannot write {path}: {error.strerror}") from error

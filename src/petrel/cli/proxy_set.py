@@ -9,6 +9,7 @@ import click
 
 from petrel.cli.client_support import pass_client
 from petrel.cli.options import print_json
+from petrel.client.paths import resolve_output_path
 from petrel.client.proxy_set import ProxySet, fetch_proxy_set_info
 from petrel.client.site import Client
 from petrel.files.atomic_writes import replace_atomically
@@ -73,7 +74,7 @@ def export(
             click.echo(current.build_template(), nl=False)
         return
     try:
-        with replace_atomically(output_path) as file:
+        with replace_atomically(resolve_output_path(output_path)) as file:
             file.write(current.build_template())
     except OSError as error:
         raise click.ClickException(f"cannot write {output_path}: {error.strerror}") from error

@@ -17,6 +17,7 @@ from petrel.client.errors import (
     TransportError,
 )
 from petrel.client.history import HistoryChecker
+from petrel.client.paths import expand_home
 from petrel.client.predictions import InputScale, ReadOptions
 from petrel.client.proxy_set import ProxySet
 from petrel.client.receipts import look_up_receipt
@@ -63,7 +64,7 @@ class Client:
         self.transport = Transport(
             credentials,
             retry_seconds=retry_seconds,
-            ca_file=Path(ca_file) if ca_file else None,
+            ca_file=expand_home(ca_file) if ca_file else None,
             state=self.state,
         )
         self._verifier = self.transport.verifier
@@ -84,7 +85,7 @@ class Client:
         retry_seconds: float = DEFAULT_RETRY_SECONDS,
     ) -> Self:
         return cls(
-            read_credentials(Path(path).expanduser()),
+            read_credentials(expand_home(path)),
             state_directory=state_directory,
             ca_file=ca_file,
             retry_seconds=retry_seconds,

@@ -30,6 +30,7 @@ import msgspec
 import platformdirs
 
 from petrel.client.errors import StateError
+from petrel.client.paths import expand_home
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
 from petrel.files.directories import create_directory
 from petrel.files.locks import LockTimeoutError, lock_file
@@ -66,7 +67,12 @@ class StateDirectory:
 
     def __init__(self, directory: Path | None = None) -> None:
         default = os.environ.get(STATE_DIRECTORY_VARIABLE) or platformdirs.user_state_dir("petrel")
-        self.root = Path(directory or default).absolute() / FORMAT_VERSION
+        self.root = expand_home(directory or default).absolute() / FORMAT_VERSION
+        # Releases before 0.4.0 did not expand `~`, and their directory may have pending uploads.
+        literal_root = Path(directory or default).absolute() / FORMAT_VERSION
+        if literal_root != self.root and literal_root.is_dir():
+            logger.warning("Using %s; move it to %s.", literal_root.parent, self.root.parent)
+            self.root = literal_root
 
     def get_token_path(self, token: str) -> Path:
         return self.root / "tokens" / f"{_hash_name(token)}.json"
@@ -210,15 +216,19 @@ class StateDirectory:
             return msgspec.json.decode(content or b"", type=Manifest)
         return self.read_newest_manifest(cluster_id)
 
+    def read_cached_version(self, cluster_id: str) -> int:
+        """Return that manifest's version if its codes exist, and otherwise 0."""
+        manifest = self.read_downloaded_manifest(cluster_id)
+        version = manifest.version if manifest else 0
+        return version if version in self._list_teachers(cluster_id) else 0
+
     def record_download(self, manifest: Manifest) -> None:
         """Make it the cached teacher, unless its codes are not cached or a later download is."""
         cluster_id = manifest.cluster_id
         directory = self._get_cluster_directory(cluster_id)
         with self.lock_directory(directory):
-            versions = self._list_teachers(cluster_id)
-            previous = self.read_downloaded_manifest(cluster_id)
-            min_version = previous.version if previous and previous.version in versions else 0
-            if manifest.version in versions and manifest.version >= min_version:
+            is_newest = manifest.version >= self.read_cached_version(cluster_id)
+            if is_newest and manifest.version in self._list_teachers(cluster_id):
                 self.write_cache(directory / DOWNLOADED_FILE, msgspec.json.encode(manifest))
                 self._delete_unused_codes(cluster_id)
 

@@ -43,6 +43,8 @@ from petrel.client.validation import ValidationReport, build_report
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.messages import Receipt, SiteInfo
 
+ORDER_CHECK_RETRY_SECONDS = 60
+
 logger = logging.getLogger(__name__)
 
 
@@ -198,9 +200,17 @@ class Submitter:
         newest = self._enrolments.load_set(enrolment.proxy_set.successor)
         if newest.shape != predictions.proxy_set.shape:
             return None
+        retry_seconds = min(self._transport.retry_seconds, ORDER_CHECK_RETRY_SECONDS)
+        try:
+            # A teacher that the restore lost must not prevent the uploads that would replace it.
+            with self._transport.override_retry_seconds(retry_seconds):
+                teachers = self._teachers.fetch_unchecked_teachers([predictions.proxy_set, newest])
+        except ProblemError as error:
+            logger.warning("Cannot compare the array's order with the teacher: %s", error)
+            return None
         comparisons = [
             build_report(replace(predictions, proxy_set=teacher.proxy_set), [], teacher).findings
-            for teacher in self._teachers.fetch_unchecked_teachers([predictions.proxy_set, newest])
+            for teacher in teachers
         ]
         if not comparisons or not indicates_other_order(*comparisons):
             return None

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.client.paths import resolve_output_path
 from petrel.client.proxy_set import ProxySet
 from petrel.files.atomic_writes import replace_atomically
 from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
@@ -113,7 +114,7 @@ class Teacher:
         """
         path = Path(path)
         try:
-            with replace_atomically(path, rename_guard=rename_guard) as file:
+            with replace_atomically(resolve_output_path(path), rename_guard=rename_guard) as file:
                 if path.suffix.lower() in TABLE_SUFFIXES:
                     require_table_support()
                     from petrel.client.teacher_table import write_teacher_table

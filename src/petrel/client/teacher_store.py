@@ -88,10 +88,18 @@ class TeacherStore:
         def download_codes() -> Codes:
             content = self._download(manifest, "provisional", on_progress)
             codes = add_provisional_codes(manifest, trusted_codes, content)
-            self._state.write_cache(path, content)
+            if self._will_be_cached(manifest):
+                self._state.write_cache(path, content)
             return codes
 
         return self._try_endpoints(download_codes)
+
+    def _will_be_cached(self, manifest: Manifest) -> bool:
+        """An older or retracted version must not replace the cached teacher's files."""
+        newest = self._state.read_newest_manifest(manifest.cluster_id)
+        is_retracted = newest is not None and newest.find_retraction(manifest.version) is not None
+        cached_version = self._state.read_cached_version(manifest.cluster_id)
+        return manifest.version >= cached_version and not is_retracted
 
     def _load_cache(self, manifest: Manifest) -> CachedCodes | None:
         """Another job may have cached a later version than this one has in memory."""

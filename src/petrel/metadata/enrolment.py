@@ -60,7 +60,7 @@ def enrol_sites(
     added_sites = {}
     for new_site in request.sites:
         check_new_name(new_site.name)
-        roster = _parse_roster(new_site.findings, findings)
+        roster = _parse_roster(transaction.snapshot, new_site.findings, findings)
         site = sites.get(new_site.name)
         if site and not site.is_revoked and site.token_sha256 == new_site.token_sha256:
             if site.roster != roster:
@@ -134,7 +134,7 @@ def change_rosters(
     now: datetime,
 ) -> None:
     """The change applies to every round that closes after it."""
-    roster = _parse_roster(request.findings, findings)
+    roster = _parse_roster(transaction.snapshot, request.findings, findings)
 
     def replace_roster(name: str, site: Site) -> Site:
         _check_not_revoked(name, site)
@@ -194,10 +194,16 @@ def read_newest_round(transaction: Transaction) -> Round:
     return newest
 
 
-def _parse_roster(approved: Sequence[str] | None, findings: Sequence[str]) -> list[int] | None:
+def _parse_roster(
+    snapshot: Snapshot, approved: Sequence[str] | None, findings: Sequence[str]
+) -> list[int] | None:
     if approved is None:
         return None
-    indices = {finding.casefold(): index for index, finding in enumerate(findings)}
+    # `findings` is by key, and also has those of undone updates.
+    newest = snapshot.get(records.PROXY_SETS, snapshot.count_records(records.PROXY_SETS) - 1)
+    keys = newest.finding_keys if newest else range(len(findings))
+    findings = newest.findings if newest else findings
+    indices = {finding.casefold(): key for key, finding in zip(keys, findings, strict=True)}
     for finding in approved:
         if finding.casefold() not in indices:
             raise ApiError(

@@ -157,6 +157,7 @@ class AgentDirectory:
     def write_checkpoint(self, number: int, save: Callable[[Path], None]) -> None:
         """Replace what an interrupted attempt left under this result of `find_unused_number`."""
         path = self.get_checkpoint_path(number)
+        create_directory(self._markers_path)
         (self._markers_path / str(number)).touch()
         sync_directory(self._markers_path)
         delete_tree(path)

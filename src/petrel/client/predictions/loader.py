@@ -3,13 +3,13 @@
 import os
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.client.errors import PredictionError
+from petrel.client.paths import expand_home
 from petrel.client.predictions.files import PositionalColumns, read_file
 from petrel.client.predictions.options import ReadOptions
 from petrel.client.predictions.values import convert_to_probabilities, round_to_float16
@@ -73,11 +73,7 @@ def load_predictions(
     options = options or ReadOptions()
     is_path = isinstance(source, str | os.PathLike)
     try:
-        content = source
-        if is_path:
-            # Path.expanduser raises RuntimeError for a name such as Excel's `~$scores.csv`.
-            path = Path(os.path.expanduser(source))  # noqa: PTH111
-            content = read_file(path, proxy_set, options)
+        content = read_file(expand_home(source), proxy_set, options) if is_path else source
         return _load_object(content, proxy_set, options)
     except (PredictionError, TableError) as error:
         raise PredictionError(f"{source}: {error}" if is_path else str(error)) from error
