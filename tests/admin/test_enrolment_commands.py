@@ -203,11 +203,11 @@ def run_at_terminal(credentials_path, typed_text, *arguments):
 
 
 def test_names_from_a_table_are_shown_and_confirmed_at_a_terminal(admin, tmp_path):
-    (table := tmp_path / "sites.csv").write_text("name\nNorth\nSouth\nConfidential\n")
+    (table := tmp_path / "sites.csv").write_text("name\nNorth\nSouth\nVertraulich\n")
     command = ["site", "add", "--from-csv", table, "--output-directory", tmp_path / "sites"]
     assert run_at_terminal(admin, "\n", *command) == 1
     assert "North" not in run_command(admin, "site", "list")
-    assert "  North\n  South\n  Confidential\nEnrolled 3 sites" in run_command(admin, *command)
+    assert "  North\n  South\n  Vertraulich\nEnrolled 3 sites" in run_command(admin, *command)
 
 
 def test_destructive_commands_ask_for_confirmation_at_a_terminal(cluster, admin):
