@@ -58,7 +58,9 @@ ABSENT_KEY = encode_key("/")
 
 def _decode_change(entry: dict[str, str], is_deletion: bool = False) -> KeyChange:
     value = None if is_deletion else b64decode(entry.get("value", ""))
-    return KeyChange(b64decode(entry["key"]).decode(), value, int(entry["mod_revision"]))
+    # A key that is not UTF-8 is damaged, and must reach the check of its record's checksum.
+    key = b64decode(entry["key"]).decode(errors="replace")
+    return KeyChange(key, value, int(entry["mod_revision"]))
 
 
 def create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:

@@ -93,7 +93,7 @@ class MetadataStore:
 
     @property
     def read_age_seconds(self) -> float:
-        """Since the last linearizable read; infinite if a read or the watch has failed since."""
+        """Since the last linearizable read began; infinite after a failed read or watch."""
         return asyncio.get_running_loop().time() - self._confirmed_at
 
     @property
@@ -110,6 +110,7 @@ class MetadataStore:
         """Return a snapshot with every write committed before this call; raise UnavailableError."""
         if not self._member.is_serving:
             raise UnavailableError(self._member.describe_outage())
+        requested_at = asyncio.get_running_loop().time()
         try:
             async with asyncio.timeout(READ_TIMEOUT_SECONDS):
                 self._read_requested.set()
@@ -117,7 +118,7 @@ class MetadataStore:
                 await self._wait_for_revision(await asyncio.shield(self._next_read))
         except TimeoutError:
             raise UnavailableError("this node cannot reach a metadata quorum") from None
-        self._confirmed_at = asyncio.get_running_loop().time()
+        self._confirmed_at = max(self._confirmed_at, requested_at)
         self._confirmed_read_count = max(self._confirmed_read_count, read_number)
         return self.snapshot
 

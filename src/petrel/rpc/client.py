@@ -9,21 +9,18 @@ from contextlib import ExitStack
 
 import aiohappyeyeballs
 import msgspec
-import structlog
 
-from petrel.protocol.errors import ApiError, UnavailableError
+from petrel.protocol.errors import UnavailableError
 from petrel.rpc import handshake
 from petrel.rpc.addresses import NodeAddress, PeerCertificates
 from petrel.rpc.channel import open_channel
 from petrel.rpc.connection import Connection, Payload, start_connection
 from petrel.rpc.dispatch import MethodTable, decode_message
 from petrel.rpc.methods import ConnectionKind, Method, Reply, Request
-from petrel.rpc.tasks import spawn_task
+from petrel.rpc.tasks import spawn_task, translate_defects
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 SUSPENSION_SECONDS = 10.0
-
-logger = structlog.get_logger()
 
 
 class PeerTimeoutError(UnavailableError):
@@ -79,7 +76,10 @@ class PeerClient:
         try:
             async with asyncio.timeout(method.timeout_seconds):
                 if node_index == self.node_index:
-                    return await self._call_own_handler(method, request, payload)
+                    handler = self.handlers.get_handler(method)
+                    with translate_defects(f"method {method.id}"):  # As a remote call does.
+                        reply, parts = await handler(request, memoryview(b"".join(payload)))
+                    return reply, memoryview(b"".join(parts))
                 connection = await self._get_connection(node_index, method.connection_kind)
                 return await send_request(connection, method, request, payload)
         except TimeoutError:
@@ -90,22 +90,6 @@ class PeerClient:
             raise PeerTimeoutError(
                 f"node {node_index} did not answer method {method.id} in {method.timeout_seconds} s"
             ) from None
-
-    async def _call_own_handler(
-        self, method: Method[Request, Reply], request: Request, payload: Payload
-    ) -> tuple[Reply, memoryview]:
-        """Raises only ApiError, as a remote call does, so that no defect ends the calling loop."""
-        try:
-            handler = self.handlers.get_handler(method)
-            reply, parts = await handler(request, memoryview(b"".join(payload)))
-        except ApiError:
-            raise
-        except Exception as error:
-            logger.exception("task failed", method=method.id)
-            raise UnavailableError(
-                f"method {method.id} failed on node {self.node_index}; see its log"
-            ) from error
-        return reply, memoryview(b"".join(parts))
 
     async def _get_connection(self, node_index: int, kind: ConnectionKind) -> Connection:
         """Raises UnavailableError."""

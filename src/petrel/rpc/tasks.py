@@ -1,14 +1,14 @@
 """Tasks that outlive their caller, and concurrent calls to several nodes."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, Generic, TypeVar
 
 import structlog
 
-from petrel.protocol.errors import ApiError
+from petrel.protocol.errors import ApiError, UnavailableError
 
 Result = TypeVar("Result")
 
@@ -30,6 +30,18 @@ def _finish_task(task: asyncio.Task[Any]) -> None:
     error = None if task.cancelled() else task.exception()
     if error is not None and not isinstance(error, ApiError):
         logger.error("task failed", exc_info=error)
+
+
+@contextmanager
+def translate_defects(description: str) -> Iterator[None]:
+    """Log any error other than ApiError, and raise UnavailableError, which ends no loop."""
+    try:
+        yield
+    except ApiError:
+        raise
+    except Exception as error:
+        logger.exception("task failed")
+        raise UnavailableError(f"{description} failed unexpectedly; see the node's log") from error
 
 
 class FanOut(Generic[Result]):

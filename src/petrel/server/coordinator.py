@@ -11,6 +11,7 @@ from petrel.metadata import history, publication, rounds
 from petrel.metadata.retention import find_first_kept_version
 from petrel.metadata.round_ordinals import get_round_ordinal
 from petrel.rpc.peers import Peers
+from petrel.rpc.tasks import translate_defects
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.history.sites import SiteRecorder
@@ -69,7 +70,7 @@ class Coordinator:
         while self.is_active and (
             round_ := publication.find_publishable_round(self._store.snapshot)
         ):
-            with self._failures.track_step("publish a round"):
+            with self._failures.track_step("publish a round"), translate_defects("a step"):
                 await self._publisher.publish_round(self._store.snapshot, round_.number)
             await self._store.read_snapshot()
 

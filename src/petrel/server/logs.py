@@ -1,10 +1,13 @@
 """JSON lines on standard error, for Petrel's own events and for those of libraries."""
 
 import logging
+import os
 import sys
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
+from typing import TextIO, cast
 
 import structlog
 from aiohttp.http import HttpProcessingError
@@ -23,16 +26,30 @@ def configure_logging(node_index: int) -> None:
         structlog.processors.format_exc_info,
     ]
     renderer = structlog.processors.JSONRenderer()
+    stream = cast(TextIO, _LossyStream())
     structlog.configure(
-        [*processors, renderer], logger_factory=structlog.WriteLoggerFactory(sys.stderr)
+        [*processors, renderer], logger_factory=structlog.WriteLoggerFactory(stream)
     )
-    handler = logging.StreamHandler()
+    handler = logging.StreamHandler(stream)
     formatter = structlog.stdlib.ProcessorFormatter(renderer, foreign_pre_chain=processors)
     handler.setFormatter(formatter)
     handler.addFilter(RepetitionFilter())
     handler.addFilter(_redact_malformed_request)
     logging.basicConfig(handlers=[handler], level=logging.WARNING)
     logging.captureWarnings(True)
+
+
+class _LossyStream:
+    """Standard error, without a buffer. Text that cannot be written is dropped."""
+
+    def write(self, text: str) -> None:
+        remainder = text.encode()
+        with suppress(OSError):
+            while remainder:
+                remainder = remainder[os.write(sys.stderr.fileno(), remainder) :]
+
+    def flush(self) -> None:
+        pass
 
 
 def divide_record_limit(process_count: int) -> None:

@@ -75,6 +75,7 @@ def run_node(node_directory: Path, data_directory: Path) -> None:
     configure_logging(directory.config.node_index)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A dump would have decrypted votes and keys.
     threadpool_limits(1)
     faulthandler.enable()
     try:
