@@ -1,6 +1,7 @@
 """Thread pools and task patterns that the node's services share."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Generic, TypeVar, TypeVarTuple
@@ -49,6 +50,26 @@ class SingleFlight(Generic[Key, Result]):
             self._tasks[key] = spawn_task(start())
             self._tasks[key].add_done_callback(lambda _: self._tasks.pop(key))
         return await asyncio.shield(self._tasks[key])
+
+
+class CancellableSingleFlight(Generic[Key, Result]):
+    """Like SingleFlight, but a run is cancelled with its last caller."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[Key, asyncio.Task[Result]] = {}
+        self._caller_counts = Counter[Key]()
+
+    async def run(self, key: Key, start: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
+        if key not in self._tasks or self._tasks[key].done():
+            self._tasks[key] = spawn_task(start())
+        self._caller_counts[key] += 1
+        try:
+            return await asyncio.shield(self._tasks[key])
+        finally:
+            self._caller_counts[key] -= 1
+            if not self._caller_counts[key]:
+                del self._caller_counts[key]
+                self._tasks.pop(key).cancel()
 
 
 class TaskCache(Generic[Key, Result]):

@@ -16,18 +16,21 @@ from petrel.metadata.publication import get_first_kept_version
 from petrel.metadata.records import Version
 from petrel.protocol.errors import ApiError, ErrorCode, UnavailableError, VerificationError
 from petrel.protocol.messages import Manifest
+from petrel.rpc.tasks import spawn_task
 from petrel.server.blobs import patch_chains
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.patch_chains import PatchChain
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_teacher_blobs
-from petrel.server.concurrency import SingleFlight, run_on_disk
+from petrel.server.concurrency import CancellableSingleFlight, SingleFlight, run_on_disk
 from petrel.server.processes.compute_pool import ComputePool
 from petrel.storage.blob_store import BlobMissingError, BlobName, BlobStore
 
 COMPUTED_FILE_COUNT = 8
 PAUSE_FACTOR = 4
-"""Downloads of old versions then occupy a fifth of a core at most."""
+"""Downloads of old versions then occupy a fifth of a core, or more if each takes over a second."""
+MAX_PAUSE_SECONDS = 4.0
+"""The duration of a computation includes any stall of the disk or the node."""
 
 logger = structlog.get_logger()
 
@@ -50,9 +53,10 @@ class TeacherCodes:
         self._pool = pool
         self._computed_names: dict[BlobName, None] = {}
         """The least recently read one is first."""
-        self._computations = SingleFlight[tuple[BlobName, bool], None]()
+        self._computations = SingleFlight[BlobName, None]()
+        self._downloads = CancellableSingleFlight[BlobName, None]()
         self._download_lock = asyncio.Lock()
-        self._resume_at = 0.0
+        """Held during a computation for a download, and during the pause after it."""
 
     async def read_range(
         self, manifest: Manifest, start: int = 0, stop: int = sys.maxsize, is_download: bool = False
@@ -64,8 +68,10 @@ class TeacherCodes:
             return await self._blobs.read_range(name, start, stop)
         with suppress(BlobMissingError):
             return await self._read_computed(name, start, stop)
-        compute = self._compute_in_turn if is_download else self._compute_file
-        await self._computations.run((name, is_download), partial(compute, manifest.version, name))
+        if is_download:
+            await self._downloads.run(name, partial(self._compute_in_turn, manifest.version, name))
+        else:
+            await self._computations.run(name, partial(self._compute_file, manifest.version, name))
         return await self._read_computed(name, start, stop)
 
     async def drop_codes(self, snapshot: Snapshot, version: Version) -> Version:
@@ -93,13 +99,19 @@ class TeacherCodes:
         return content
 
     async def _compute_in_turn(self, number: int, name: BlobName) -> None:
-        async with self._download_lock:
-            await asyncio.sleep(self._resume_at - time.monotonic())
-            started_at = time.monotonic()
-            try:
-                await self._compute_file(number, name)
-            finally:
-                self._resume_at = time.monotonic() + PAUSE_FACTOR * (time.monotonic() - started_at)
+        """Cancellation drops a computation that still waits. One that has started finishes."""
+        await self._download_lock.acquire()
+        await asyncio.shield(spawn_task(self._compute_and_unlock(number, name)))
+
+    async def _compute_and_unlock(self, number: int, name: BlobName) -> None:
+        started_at = time.monotonic()
+        try:
+            await self._read_computed(name, 0, 0)
+        except BlobMissingError:
+            await self._compute_file(number, name)
+        finally:
+            pause_seconds = min(PAUSE_FACTOR * (time.monotonic() - started_at), MAX_PAUSE_SECONDS)
+            asyncio.get_running_loop().call_later(pause_seconds, self._download_lock.release)
 
     async def _compute_file(self, number: int, name: BlobName) -> None:
         snapshot, versions = self._store.snapshot, {}

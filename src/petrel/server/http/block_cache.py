@@ -6,7 +6,7 @@ from typing import Any
 
 from cachetools import TTLCache
 
-from petrel.server.concurrency import SingleFlight
+from petrel.server.concurrency import CancellableSingleFlight
 
 CAPACITY_BYTES = 64 * 2**20
 # Bounds the time for which a cached block can hide a damaged file.
@@ -18,7 +18,7 @@ class BlockCache:
         self._blocks: TTLCache[Hashable, bytes] = TTLCache(
             CAPACITY_BYTES, LIFETIME_SECONDS, getsizeof=len
         )
-        self._loads = SingleFlight[Hashable, bytes]()
+        self._loads = CancellableSingleFlight[Hashable, bytes]()
 
     async def read_block(
         self,

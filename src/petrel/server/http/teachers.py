@@ -1,6 +1,8 @@
 """The routes of manifests and teacher files. A file is served only through a committed manifest."""
 
-from collections.abc import Callable
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
@@ -25,7 +27,7 @@ from petrel.protocol.messages import (
 )
 from petrel.server.blobs.archive import Archive
 from petrel.server.http.access import ALL_ROLES, Caller
-from petrel.server.http.exchange import OpenFile
+from petrel.server.http.exchange import EXCHANGE, OpenFile
 from petrel.server.http.files import (
     RANGE_HEADER,
     describe_file_responses,
@@ -70,6 +72,8 @@ class TeacherHandlers:
         self._store = store
         self._archive = archive
         self._reader = reader
+        self._open_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        """By token. Opening an old version joins a queue, in which each token gets one entry."""
 
     @route(
         "GET",
@@ -134,7 +138,7 @@ class TeacherHandlers:
             return await self._send_stored_file(request, version, "patch")
         manifest, base_manifest = [await self._find_kept_manifest(v) for v in (version, base)]
         return await self._send_file(
-            request, await self._reader.open_patch(manifest, base_manifest)
+            request, partial(self._reader.open_patch, manifest, base_manifest)
         )
 
     @file_route("/v1/teachers/{version}/provisional")
@@ -150,7 +154,7 @@ class TeacherHandlers:
     ) -> web.StreamResponse:
         """float16 probabilities, decoded from the codes; NaN is a withheld label."""
         manifest = await self._find_kept_manifest(version)
-        return await self._send_file(request, await self._reader.open_labels(manifest))
+        return await self._send_file(request, partial(self._reader.open_labels, manifest))
 
     async def _send_with_patch(
         self, request: web.Request, version: records.Version
@@ -167,9 +171,15 @@ class TeacherHandlers:
         self, request: web.Request, version: int, kind: BlobKind
     ) -> web.StreamResponse:
         manifest = await self._find_kept_manifest(version)
-        return await self._send_file(request, await self._reader.open_stored_file(manifest, kind))
+        return await self._send_file(
+            request, partial(self._reader.open_stored_file, manifest, kind)
+        )
 
-    async def _send_file(self, request: web.Request, file: TeacherFile) -> web.StreamResponse:
+    async def _send_file(
+        self, request: web.Request, open_file: Callable[[], Awaitable[TeacherFile]]
+    ) -> web.StreamResponse:
+        async with self._open_locks[request[EXCHANGE].client]:
+            file = await open_file()
         timeout_seconds = self._get_idle_timeout()
         return await send_file(request, file.size, file.etag, file.read_block, timeout_seconds)
 
