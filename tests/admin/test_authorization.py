@@ -221,3 +221,10 @@ def test_weakening_a_setting_needs_the_key_even_before_the_first_upload(name, va
 
 def test_every_safe_direction_names_a_setting():
     assert SAFE_DIRECTIONS.keys() <= flatten_settings(Settings()).keys()
+
+
+def test_listing_every_finding_counts_because_it_excludes_a_site_from_later_ones():
+    cluster = Cluster(40)
+    cluster.approve(list_names(6), FINDINGS)
+    with expect_refusal("7 sites of any later finding"):
+        cluster.approve(["site-6"], FINDINGS)

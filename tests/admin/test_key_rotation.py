@@ -117,12 +117,13 @@ def test_cluster_directory_alone_replaces_every_operator_token(network):
             client.recover_operator()
     admin_path.unlink()
 
-    assert "Revoked: admin, thief" in run_shell_block("incidents.md#Keys", 0, network.directory)
+    output = run_shell_block("incidents.md#Keys", 0, network.directory)
 
-    for credentials in (operator.credentials, thief):
+    assert "Revoked: admin, monitor, thief" in output
+    for credentials in (operator.credentials, thief, monitor):
         with OperatorClient(credentials) as client, pytest.raises(ProblemError, match="revoked"):
             client.list_sites()
-    with OperatorClient(monitor) as client:
+    with OperatorClient.from_credentials(admin_path) as client:
         assert [*client.iterate_audit_entries()][-1].action == "operator.recover"
     run_command(admin_path, "site", "add", "new", "--output-directory", network.directory)
     run_command(network.directory / "new.toml", "check", "--state-directory", network.directory)

@@ -1,5 +1,6 @@
 """A request acts only while its token is valid, at most once, and within the token's rights."""
 
+import csv
 import json
 import time
 from functools import partial
@@ -9,8 +10,10 @@ import pytest
 
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.operator import OperatorClient
+from petrel.protocol.cluster_key import PROOF_HEADER, create_proof, find_cluster_key
 from petrel.protocol.credentials import hash_token
 from petrel.protocol.privacy_events import read_privacy_events
+from tests.admin.operator_support import run_command
 from tests.admin.small_network import SHAPE, start_small_network
 from tests.server.api_routes import list_routes, prepare_request
 from tests.server.raw_http import RawConnection
@@ -190,3 +193,32 @@ def test_proxy_set_update_reveals_no_reference_image(
 def test_token_cannot_test_a_guess_of_the_reference_labels(token_only, reference_labels):
     with pytest.raises(ProblemError, match="cluster_key_required"):
         token_only.set_reference_labels(reference_labels)
+
+
+def test_audit_export_has_no_formula_when_split_at_semicolons(network):
+    reason = "checking;=1+1;"
+    network.operator.resume_rounds()
+    network.operator.pause_rounds(reason)
+
+    output = run_command(network.cluster.admin_credentials_path, "audit", "export", "--csv")
+
+    cells = [cell for row in csv.reader(output.splitlines(), delimiter=";") for cell in row]
+    assert not any(cell.startswith("=") for cell in cells)
+    assert json.loads(list(csv.reader(output.splitlines()))[-1][3]) == {"reason": reason}
+
+
+def test_unused_image_ids_have_a_quota_that_only_the_key_lifts(network, token_only):
+    token_only.prepare_proxy_set_update(b"image\n", ["finding"])
+    key = find_cluster_key(network.cluster.admin_credentials_path)
+    path = "/v1/admin/proxy-set/image-ids?sha256="
+    headers = {"Expect": "100-continue", "Content-Length": 2**30}
+    proof = {PROOF_HEADER: create_proof(key, "", path + "a" * 64, b"")}
+
+    def get_status(sha256, headers, body=b""):
+        with RawConnection(token_only.credentials) as connection:
+            return connection.send_request(f"PUT {path}{sha256}", headers, body)[0]
+
+    assert get_status("a" * 64, headers) == 403
+    assert get_status("a" * 64, headers | proof) == 100
+    assert get_status("b" * 64, headers | proof) == 403
+    assert get_status("a" * 64, proof, b"other\n") == 400

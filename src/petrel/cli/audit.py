@@ -33,11 +33,12 @@ def export_audit_log(output: TextIO, as_csv: bool, credentials_path: Path, as_js
     with OperatorClient.from_credentials(credentials_path) as client:
         entries = list(client.iterate_audit_entries())
     if as_csv:
-        # No cell can be a formula: see check_new_name; details start with a brace.
+        # No cell can be a formula: see check_new_name; details start with a brace, and have no
+        # semicolon, at which some locales split cells.
         writer = csv.writer(output)
         writer.writerow(["time", "actor", "action", "details"])
         for entry in entries:
-            details = msgspec.json.encode(entry.details).decode()
+            details = msgspec.json.encode(entry.details).decode().replace(";", r"\u003b")
             writer.writerow([entry.time.isoformat(), entry.actor, entry.action, details])
     else:
         output.write(

@@ -24,7 +24,7 @@ from petrel.metadata.enrolment import MAX_SITE_COUNT
 from petrel.placement.membership import get_fault_tolerance
 from petrel.protocol.node_messages import MAX_NODE_COUNT
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, MAX_IMAGE_COUNT
-from petrel.protocol.settings import Settings, override_settings
+from petrel.protocol.settings import Settings, apply_new_values
 from petrel.provisioning import (
     certificate_files,
     cluster_directory,
@@ -142,7 +142,7 @@ def initialize_cluster(
     )
     chosen = choose_network_settings(site_count) if site_count else {}
     overrides = {f"aggregation.{name}": value for name, value in chosen.items()}
-    settings = override_settings(Settings(), overrides | parse_assignments(assignments))
+    settings = apply_new_values(Settings(), overrides | parse_assignments(assignments))
     if site_count:
         quorum = compute_default_min_uploads(site_count, settings.aggregation)
         if (min_uploads := settings.round.min_uploads or quorum) > site_count:
@@ -273,6 +273,24 @@ def renew_certificates(directory: Path, validity_days: int) -> None:
         outcome = f"valid until {expiry:%Y-%m-%d}" if expiry else "skipped: another CA issued it"
         click.echo(f"{path}: {outcome}")
     click.echo("Copy the files to their hosts, then restart the nodes one at a time.")
+
+
+@cluster.command("replace-peer-authority")
+@click.argument("directory", type=DIRECTORY)
+def replace_peer_authority(directory: Path) -> None:
+    """Replace the cluster key and every peer certificate, so that no leaked one is accepted.
+
+    Stop all nodes first: those with old and new certificates cannot reach each other.
+    """
+    with lock_cluster_directory(directory):
+        try:
+            cluster_directory.replace_peer_authority(directory)
+        except OSError as error:
+            raise click.ClickException(f"cannot update {directory}: {error}; repeat it") from error
+    click.echo(
+        "Copy each node's peer.crt, peer.key and peer-ca.crt to its host, and start all nodes."
+    )
+    click.echo(f"Back up {directory} again: it has a new cluster key.")
 
 
 @cluster.command("install-certificate")

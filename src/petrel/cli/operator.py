@@ -68,23 +68,33 @@ def revoke_operator(client: OperatorClient, name: str) -> Output:
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     help="The file that `cluster init` got, if DIRECTORY/admin.toml is gone.",
 )
+@click.option(
+    "--keep-other-tokens",
+    is_flag=True,
+    help="The token was lost, not stolen: keep every read-only and site token.",
+)
 @json_option
-def recover_operator(directory: Path, ca_certificate_path: Path | None, as_json: bool) -> None:
-    """Replace every operator's token by a new DIRECTORY/admin.toml. Read-only tokens stay.
+def recover_operator(
+    directory: Path, ca_certificate_path: Path | None, keep_other_tokens: bool, as_json: bool
+) -> None:
+    """Replace every operator's token by a new DIRECTORY/admin.toml.
 
-    It needs the running cluster and its cluster directory, and no token.
+    It also invalidates what a thief could have issued: read-only tokens, and site tokens that were
+    issued without the cluster key. It needs the running cluster and its directory, and no token.
     """
     from petrel.provisioning import admin_credentials
     from petrel.provisioning.directory_lock import lock_cluster_directory
 
     with lock_cluster_directory(directory):
-        path, revoked_names = admin_credentials.replace_operator_tokens(
-            directory, ca_certificate_path
+        path, revoked_names, site_names = admin_credentials.replace_operator_tokens(
+            directory, ca_certificate_path, keep_other_tokens
         )
     if as_json:
-        print_json({"credentials": str(path), "revoked": revoked_names})
-    else:
-        click.echo(f"Wrote {path}. Revoked: {', '.join(revoked_names) or 'none'}")
+        print_json({"credentials": str(path), "revoked": revoked_names, "sites": site_names})
+        return
+    click.echo(f"Wrote {path}. Revoked: {', '.join(revoked_names) or 'none'}")
+    if site_names:
+        click.echo(f"These sites need `petrel site rotate`: {', '.join(site_names)}")
 
 
 def _format_operators(operators: list[OperatorDetails]) -> Output:

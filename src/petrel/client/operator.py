@@ -1,5 +1,6 @@
 """The client of the operator API."""
 
+import hashlib
 import secrets
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -100,9 +101,14 @@ class OperatorClient:
 
     def prepare_proxy_set_update(self, image_id_file: bytes, findings: list[str]) -> ProxySetUpdate:
         """Send a successor's image IDs, each with a newline. That changes nothing yet."""
-        predecessor, path = self.get_proxy_set(), "/v1/admin/proxy-set/image-ids"
+        predecessor, headers = self.get_proxy_set(), {}
+        path = f"/v1/admin/proxy-set/image-ids?sha256={hashlib.sha256(image_id_file).hexdigest()}"
+        if self._cluster_key:
+            headers[PROOF_HEADER] = create_proof(self._cluster_key, PROBE_CHALLENGE, path, b"")
         response = self.transport.call_with_retries(
-            lambda endpoint: self.transport.send_once(endpoint, "PUT", path, body=image_id_file)
+            lambda endpoint: self.transport.send_once(
+                endpoint, "PUT", path, headers=headers, body=image_id_file
+            )
         )
         return ProxySetUpdate(predecessor.id, response.decode(StoredImageIds).name, findings)
 
@@ -242,9 +248,14 @@ class OperatorClient:
         request = messages.OperatorRevocation(name)
         return self._post("operators/revoke", request, list[messages.OperatorDetails])
 
-    def recover_operator(self) -> list[str]:
-        """Make this client's token the only operator's; return the revoked names. Needs the key."""
-        path = f"/v1/operator-recovery/{hash_token(self.credentials.token)}"
+    def recover_operator(self, *, keep_other_tokens: bool = False) -> list[str]:
+        """Make this client's token the only operator's; return the revoked names. Needs the key.
+
+        It also invalidates read-only tokens, and site tokens that were issued without the key,
+        unless `keep_other_tokens`.
+        """
+        query = "?keep_other_tokens=true" if keep_other_tokens else ""
+        path = f"/v1/operator-recovery/{hash_token(self.credentials.token)}{query}"
         return self._send_signed(path, None, list[str])
 
     def list_key_generations(self) -> list[messages.KeyGeneration]:
@@ -408,7 +419,7 @@ class OperatorClient:
         body = b"" if request is None else msgspec.json.encode(request)
         while True:
             if key := self._cluster_key:
-                headers[PROOF_HEADER] = create_proof(key, challenge, path.partition("?")[0], body)
+                headers[PROOF_HEADER] = create_proof(key, challenge, path, body)
             try:
                 response = self.transport.send_request("POST", path, headers=headers, json=request)
                 return response.decode(response_type)

@@ -7,13 +7,12 @@ from typing import Any
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
-from petrel.metadata.bootstrap import FIRST_OPERATOR_NAME
 from petrel.metadata.publication import get_latest_version, prune_versions
 from petrel.metadata.records import Principal
 from petrel.metadata.rounds import get_settings
 from petrel.protocol.admin_messages import NewOperator, check_new_name
 from petrel.protocol.errors import ConflictError
-from petrel.protocol.settings import flatten_settings, override_settings
+from petrel.protocol.settings import apply_new_values, flatten_settings
 
 MAX_OPERATOR_COUNT = 100
 """One transaction of `recover_operator` must be able to revoke them all."""
@@ -67,33 +66,13 @@ def revoke_operator(transaction: Transaction, name: str, actor: str, now: dateti
     record_action(transaction, now, actor, "operator.revoke", name=name)
 
 
-def recover_operator(
-    transaction: Transaction, token_sha256: str, actor: str, now: datetime
-) -> list[str]:
-    """Replace every token of the role `operator` by one; return the names that lost theirs."""
-    principal = Principal("operator", FIRST_OPERATOR_NAME)
-    if transaction.get_all(records.TOKENS).get(token_sha256) == principal:
-        return []
-    revoked = {
-        digest: holder.name
-        for digest, holder in get_operators(transaction.snapshot).items()
-        if holder.role == "operator" or holder.name.casefold() == FIRST_OPERATOR_NAME
-    }
-    add_token(transaction, token_sha256, principal)
-    for digest in revoked:
-        transaction.delete(records.TOKENS, digest)
-    names = sorted(revoked.values())
-    record_action(transaction, now, actor, "operator.recover", revoked=names)
-    return names
-
-
 def change_settings(
     transaction: Transaction, overrides: Mapping[str, Any], actor: str, now: datetime
 ) -> None:
     """The new values apply to every round that opens afterwards. Raises INVALID_SETTING."""
     transaction.require_unchanged(records.SETTINGS)
     previous = get_settings(transaction.snapshot)
-    settings = override_settings(previous, overrides)
+    settings = apply_new_values(previous, overrides)
     if settings == previous:
         return
     transaction.put(records.SETTINGS, "", settings)

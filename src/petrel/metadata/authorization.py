@@ -36,6 +36,8 @@ PROTECTED_TABLES: dict[str, Table[Any]] = {
     "the nodes": NODE_LIST,
 }
 """Once an upload has been saved, every write to these needs the key."""
+UNSIGNED_SITE_TOKENS = Table("unsigned-site-tokens", list[str])
+"""The SHA-256 of each site token that was issued without the key, so perhaps by a thief."""
 
 
 def authorize_writes(
@@ -81,27 +83,44 @@ def authorize_writes(
             reasons.append(excess)
 
     if signed_challenge is None and reasons:
-        raise _create_key_error("; ".join(reasons))
+        raise create_key_error("; ".join(reasons))
     if reasons:
         _record_key_use(transaction, reasons, list(state.changed_sites))
         changed_sites = {}
     elif signed_challenge is not None:
         # Otherwise every routine command would renew the allowance of a stolen token.
         changed_sites = state.changed_sites
+    if signed_challenge is None and sites:
+        _record_unsigned_tokens(transaction)
     challenge = hashlib.sha256(f"{state.challenge} {now.isoformat()}".encode()).hexdigest()
     transaction.put(records.CLUSTER_KEY_STATE, "", ClusterKeyState(challenge, changed_sites))
+
+
+def get_unsigned_site_tokens(transaction: Transaction) -> dict[str, str]:
+    """Return the site's name for each of UNSIGNED_SITE_TOKENS that is still valid."""
+    tokens = transaction.snapshot.get_all(records.TOKENS)
+    digests = transaction.get(UNSIGNED_SITE_TOKENS) or []
+    return {digest: tokens[digest].name for digest in digests if digest in tokens}
+
+
+def _record_unsigned_tokens(transaction: Transaction) -> None:
+    writes = transaction.get_writes(records.TOKENS)
+    if digests := [digest for digest, principal in writes.items() if principal]:
+        transaction.put(
+            UNSIGNED_SITE_TOKENS, "", [*get_unsigned_site_tokens(transaction), *digests]
+        )
 
 
 def authorize_read(snapshot: Snapshot, signed_challenge: str | None, reason: str) -> None:
     """Require a current proof. Raises CLUSTER_KEY_REQUIRED or StaleChallengeError."""
     if signed_challenge is None:
-        raise _create_key_error(reason)
+        raise create_key_error(reason)
     state = snapshot.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
     if signed_challenge != state.challenge:
         raise StaleChallengeError(state.challenge)
 
 
-def _create_key_error(reason: str) -> ApiError:
+def create_key_error(reason: str) -> ApiError:
     return ApiError(
         ErrorCode.CLUSTER_KEY_REQUIRED,
         f"{reason}. This needs the cluster key: use the admin.toml in the cluster directory, or "
@@ -128,10 +147,13 @@ def has_saved_upload(transaction: Transaction) -> bool:
 
 
 def _get_roster_mask(site: Site | None, finding_count: int) -> int:
-    """Bit `finding_count` stands for the whole network, whose size enters every fault budget."""
+    """Bit `finding_count` stands for the whole network, whose size enters every fault budget.
+
+    The next bit stands for findings that are added later, on which sites without a roster vote.
+    """
     if site is None:
         return 0
-    roster = range(finding_count) if site.roster is None else site.roster
+    roster = range(finding_count + 2) if site.roster is None else site.roster
     return sum(1 << index for index in {*roster, finding_count})
 
 
@@ -181,7 +203,8 @@ def _describe_excess(
     ) + Counter(int(entry.original_mask, 16) for entry in changed_sites.values())
     changed_masks = Counter(int(entry.changed_mask, 16) for entry in changed_sites.values())
     affected_masks, fraction = Counter(new_masks), _get_allowed_fraction(snapshot)
-    for index, scope in enumerate([*(f"the finding {name!r}" for name in findings), "the network"]):
+    scopes = [*(f"the finding {name!r}" for name in findings), "the network", "any later finding"]
+    for index, scope in enumerate(scopes):
         site_count, changed_count, affected_count = (
             sum(count for mask, count in masks.items() if mask >> index & 1)
             for masks in (active_masks, changed_masks, affected_masks)

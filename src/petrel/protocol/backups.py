@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-FILE_NAME_PATTERN = r"^[a-z-]+-[0-9]+-[0-9a-f]{64}$"
+FILE_NAME_PATTERN = r"^[a-z-]+-[0-9]{1,18}-[0-9a-f]{64}$"
 FileName = Annotated[str, Meta(pattern=FILE_NAME_PATTERN)]
 """A blob's kind, round and SHA-256."""
 

@@ -12,6 +12,18 @@ from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ApiError, ErrorCode
 
 MAX_DURATION_SECONDS = 366 * 86400
+MIN_PERIOD_SECONDS = 0.1
+NEW_VALUE_RANGES: dict[str, tuple[float, float]] = {
+    # Quorums are 32-bit integers.
+    "aggregation.min_contributors": (2, 1_000_000),
+    # The privacy loss divides by its square.
+    "aggregation.noise_sigma_logits": (1e-6, 256),
+    # A client that resumes an upload sends a GET and then a PATCH.
+    "limits.requests_per_second": (2, 1_000_000),
+    # It also applies to the body of the request that would raise it again.
+    "limits.idle_timeout_seconds": (1, 3600),
+}
+"""Narrower than the types below, which must decode every value that a cluster has stored."""
 
 Redundancy = Literal["replicated", "coded"]
 Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
@@ -75,3 +87,31 @@ def override_settings(settings: Settings, overrides: Mapping[str, Any]) -> Setti
         return msgspec.convert(sections, Settings, strict=False)
     except msgspec.ValidationError as error:
         raise ApiError(ErrorCode.INVALID_SETTING, f"invalid setting: {error}") from error
+
+
+def apply_new_values(settings: Settings, overrides: Mapping[str, Any]) -> Settings:
+    """Like `override_settings`, for an operator's values, which must be in NEW_VALUE_RANGES."""
+    result = override_settings(settings, overrides)
+    values = flatten_settings(result)
+    for name, (minimum, maximum) in NEW_VALUE_RANGES.items():
+        if name in overrides and not minimum <= values[name] <= maximum:
+            raise ApiError(
+                ErrorCode.INVALID_SETTING, f"invalid setting: {name} must be {minimum} to {maximum}"
+            )
+    if "round.period_seconds" in overrides and 0 < result.round.period_seconds < MIN_PERIOD_SECONDS:
+        raise ApiError(
+            ErrorCode.INVALID_SETTING,
+            f"invalid setting: round.period_seconds must be 0 or at least {MIN_PERIOD_SECONDS}",
+        )
+    limits = result.limits
+    # A client waits for several seconds after a 429, and its upload must outlast that.
+    if (
+        limits != settings.limits
+        and max(limits.requests_per_second, limits.idle_timeout_seconds) < 10
+    ):
+        raise ApiError(
+            ErrorCode.INVALID_SETTING,
+            "invalid setting: limits.requests_per_second or limits.idle_timeout_seconds must be "
+            "at least 10",
+        )
+    return result

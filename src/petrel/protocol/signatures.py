@@ -46,13 +46,23 @@ def decode_document(body: bytes, document_type: type[Signed]) -> Signed:
 def decode_signed(body: bytes, document_type: type[Signed], public_keys: Iterable[str]) -> Signed:
     """Decode `body`, or raise VerificationError unless one of `public_keys` signed it."""
     document, name = decode_document(body, document_type), _get_name(document_type)
+    if find_signer(body, document, public_keys) is None:
+        raise VerificationError(f"the {name}'s signature matches no key in signing_public_keys")
+    return document
+
+
+def find_signer(body: bytes, document: Signed, public_keys: Iterable[str]) -> str | None:
+    """Return the key that signed `body`, from which `document` was decoded."""
     signature = bytes.fromhex(document.signature)
-    message = _build_message(document_type, msgspec.json.decode(body))
+    try:
+        message = _build_message(type(document), msgspec.json.decode(body))
+    except (ValueError, RecursionError):  # In a field that the typed decoding has skipped.
+        return None
     for public_key in public_keys:
         with suppress(InvalidSignature):
             Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)).verify(signature, message)
-            return document
-    raise VerificationError(f"the {name}'s signature matches no key in signing_public_keys")
+            return public_key
+    return None
 
 
 def _get_name(document_type: type[Signed]) -> str:

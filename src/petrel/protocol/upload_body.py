@@ -126,8 +126,11 @@ def read_npy_header(stream: io.BytesIO) -> tuple[tuple[int, ...], bool, np.dtype
     """Return the shape, whether the order is Fortran's, and the dtype; raise ValueError."""
     try:
         if npy_format.read_magic(stream) == (1, 0):
-            return npy_format.read_array_header_1_0(stream)
-        return npy_format.read_array_header_2_0(stream)
+            header = npy_format.read_array_header_1_0(stream)
+        else:
+            header = npy_format.read_array_header_2_0(stream)
+        np.array(header[0], np.int64)  # Raises for a dimension that is too long to format.
+        return header
     except Exception:
         # NumPy evaluates the header, so any type of exception can result. Its message quotes the
         # content, which must not reach a response or a log.

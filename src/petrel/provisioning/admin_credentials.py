@@ -21,9 +21,12 @@ from petrel.server.config import NodeDirectory
 
 
 def replace_operator_tokens(
-    cluster_path: Path, ca_certificate_path: Path | None
-) -> tuple[Path, list[str]]:
-    """Return the new credentials file and the revoked names. Repeat it after an interruption."""
+    cluster_path: Path, ca_certificate_path: Path | None, keep_other_tokens: bool
+) -> tuple[Path, list[str], list[str]]:
+    """Return the new credentials file, the revoked operators and the sites that need a new token.
+
+    Repeat it after an interruption.
+    """
     path = cluster_path / cluster_directory.ADMIN_CREDENTIALS_FILE
     nodes = [NodeDirectory(path) for path in cluster_directory.list_node_paths(cluster_path)]
     authority = cluster_directory.read_authorities(cluster_path).public
@@ -41,9 +44,20 @@ def replace_operator_tokens(
         name=FIRST_OPERATOR_NAME,
     )
     with OperatorClient(credentials, cluster_key=find_cluster_key(path, cluster_path)) as client:
-        revoked_names = client.recover_operator()
-    try:
-        replace_private_file(path, msgspec.toml.encode(credentials))
-    except OSError as error:
-        raise CredentialsError(f"cannot write {path}: {error}; repeat the command") from error
-    return path, revoked_names
+        revoked_names = client.recover_operator(keep_other_tokens=keep_other_tokens)
+        try:
+            replace_private_file(path, msgspec.toml.encode(credentials))
+        except OSError as error:
+            raise CredentialsError(f"cannot write {path}: {error}; repeat the command") from error
+        return path, revoked_names, _list_sites_without_token(client)
+
+
+def _list_sites_without_token(client: OperatorClient) -> list[str]:
+    """An interrupted run may have invalidated some, so this reads every recovery's audit record."""
+    names = set[str]()
+    for entry in client.iterate_audit_entries():
+        if entry.action == "operator.recover":
+            names.update(entry.details.get("sites", []))
+        elif entry.action in ("site.rotate", "site.revoke"):
+            names.difference_update(entry.details["sites"])
+    return sorted(names)

@@ -8,7 +8,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Transaction
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import migrations, records
 from petrel.metadata.records import Principal, Role
 from petrel.metadata.rounds import get_limits
@@ -84,10 +84,9 @@ class Authorizer:
                 if transaction.get(records.TOKENS, digest) != principal:
                     raise ApiError(ErrorCode.INVALID_TOKEN, INVALID_TOKEN_DETAIL)
 
-            async def confirm_token() -> None:
-                require_token(Transaction(await self._store.read_snapshot()))
-
-            request[EXCHANGE].confirm_token = confirm_token
+            request[EXCHANGE].confirm_token = lambda: confirm_token(
+                self._store, digest, self._store.started_read_count
+            )
             self._active_request_counts[digest] += 1
             try:
                 with self._store.guard_writes(require_token):
@@ -96,6 +95,14 @@ class Authorizer:
                 self._active_request_counts[digest] -= 1
 
         return authorize_request
+
+
+async def confirm_token(store: MetadataStore, token_sha256: str, read_count: int) -> Snapshot:
+    """Return `store.read_snapshot_after(read_count)` if it has the token. Raises ApiError."""
+    snapshot = await store.read_snapshot_after(read_count)
+    if snapshot.get(records.TOKENS, token_sha256) is None:
+        raise ApiError(ErrorCode.INVALID_TOKEN, INVALID_TOKEN_DETAIL)
+    return snapshot
 
 
 def _check_role(principal: Principal | None, roles: Collection[Role]) -> Principal:

@@ -10,8 +10,11 @@ from petrel.protocol.credentials import hash_token
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.server.http.exchange import EXCHANGE
 from petrel.server.http.responses import create_problem_response
-from petrel.server.listener.cpu_accounts import REQUEST_SECONDS, CpuScheduler
+from petrel.server.listener.cpu_accounts import PARSED_BYTE_SECONDS, REQUEST_SECONDS, CpuScheduler
 from petrel.server.listener.registry import ANONYMOUS
+
+MAX_SITE_BODY_BYTES = 2**18
+MAX_OPERATOR_BODY_BYTES = 2**20
 
 STORE = web.AppKey("store", MetadataStore)
 SCHEDULER = web.AppKey("scheduler", CpuScheduler)
@@ -37,6 +40,19 @@ async def admit_request(request: web.Request, handler: Handler) -> web.StreamRes
     if is_uncharged and not exchange.head.is_first:
         response.force_close()
     return response
+
+
+async def read_json_body(request: web.Request, max_bytes: int) -> bytes:
+    """Return the body once the client's account has paid for parsing it. Raises ApiError."""
+    body = bytearray()
+    while chunk := await request.content.readany():
+        body += chunk
+        if len(body) > max_bytes:
+            raise ApiError(ErrorCode.BODY_TOO_LARGE, f"the body exceeds {max_bytes} bytes")
+        account = request.app[SCHEDULER].get_account(request[EXCHANGE].client)
+        await account.acquire(len(chunk) * PARSED_BYTE_SECONDS)
+        await account.acquire(0)
+    return bytes(body)
 
 
 def _identify_client(request: web.Request) -> tuple[str, bool]:

@@ -30,7 +30,7 @@ class Exchange:
     open_files: dict[str, list[OpenFile]]
     """By key, the files that the worker is sending, with one entry for each request."""
     client: str
-    confirm_token: Callable[[], Awaitable[None]] | None = None
+    confirm_token: Callable[[], Awaitable[object]] | None = None
     """Awaited at the end of a body that the node reads. Raises ApiError."""
 
     def assign_client(self, client: str) -> None:

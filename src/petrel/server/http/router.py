@@ -14,6 +14,11 @@ from petrel.protocol.cluster_key import PROOF_HEADER, verify_proof
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 from petrel.server.http.access import Authorizer, Caller
+from petrel.server.http.admission import (
+    MAX_OPERATOR_BODY_BYTES,
+    MAX_SITE_BODY_BYTES,
+    read_json_body,
+)
 from petrel.server.http.responses import create_json_response, create_problem_response
 from petrel.server.http.routes import Route, get_routes
 
@@ -51,11 +56,14 @@ class Router:
         request: web.Request,
         caller: Caller | None = None,
     ) -> web.StreamResponse:
-        body = b"" if route.body_type is None else await request.read()
+        max_bytes = MAX_SITE_BODY_BYTES if "site" in route.roles else MAX_OPERATOR_BODY_BYTES
+        body = b"" if route.body_type is None else await read_json_body(request, max_bytes)
         arguments = route.parse_arguments(request, body)
         proof = request.headers.get(PROOF_HEADER, "")
         if route.checks_proof and (proof or caller is None):
-            challenge = verify_proof(self._authority, proof, request.path, body)
+            query = request.rel_url.raw_query_string
+            target = f"{request.path}?{query}" if query else request.path
+            challenge = verify_proof(self._authority, proof, target, body)
             caller = replace(caller or KEY_HOLDER, signed_challenge=challenge)
         if route.checks_proof and caller and REQUEST_ID_HEADER in request.headers:
             caller = _add_request_id(caller, request)

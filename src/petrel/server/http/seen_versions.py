@@ -20,17 +20,16 @@ from petrel.metadata.forks import (
 from petrel.metadata.high_water_marks import find_lost_history, is_in_lost_page
 from petrel.metadata.rounds import RoundRule, get_newest_round
 from petrel.protocol.admin_messages import Fork
-from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError, VerificationError
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Manifest, SeenVersion
-from petrel.protocol.signatures import decode_signed
+from petrel.protocol.signatures import find_signer
 from petrel.protocol.signing_keys import SeenKey, SigningKey
 from petrel.server.blobs.archive import Archive
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.http.access import ALL_ROLES, Caller
+from petrel.server.http.admission import MAX_SITE_BODY_BYTES, read_json_body
 from petrel.server.http.openapi import Content
 from petrel.server.http.routes import route
-
-MAX_MANIFEST_BYTES = 2**18
 
 logger = structlog.get_logger()
 
@@ -55,7 +54,7 @@ class SeenVersionHandlers:
         If the cluster signed it and lacks it, the answer is `history_forked`, and publication
         stops.
         """
-        body = await request.clone(client_max_size=MAX_MANIFEST_BYTES).read()
+        body = await read_json_body(request, MAX_SITE_BODY_BYTES)
         try:
             manifest = msgspec.json.decode(body, type=Manifest)
             signature = bytes.fromhex(manifest.signature)
@@ -68,7 +67,7 @@ class SeenVersionHandlers:
             return SeenVersion(manifest.version, is_lost=False)
         generations = self.store.snapshot.get(records.KEYS)
         states = self.keys.classify_public_keys(get_newest_round(snapshot).number)
-        signer = next((key for key in states if _is_signed_by(body, key)), None)
+        signer = find_signer(body, manifest, states)
         if signer is not None and is_in_lost_page(snapshot, manifest.version):
             return SeenVersion(manifest.version, is_lost=False)
         fork = Fork(manifest, caller.name, self.get_time())
@@ -124,11 +123,3 @@ class SeenVersionHandlers:
                 "waits until an operator runs `petrel teacher acknowledge-fork`",
             )
         return key
-
-
-def _is_signed_by(document: bytes, public_key: str) -> bool:
-    try:
-        decode_signed(document, Manifest, [public_key])
-    except (VerificationError, RecursionError):
-        return False
-    return True

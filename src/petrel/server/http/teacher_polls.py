@@ -12,7 +12,7 @@ from petrel.etcd.store import QUORUM_CHECK_INTERVAL_SECONDS, MetadataStore
 from petrel.etcd.transaction import Snapshot, Table
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_version
-from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.server.http.access import confirm_token
 
 MAX_WAIT_SECONDS = 60
 MAX_READ_AGE_SECONDS = QUORUM_CHECK_INTERVAL_SECONDS + 1
@@ -32,7 +32,4 @@ async def wait_for_version(
     read_count, list_revision = store.started_read_count, store.snapshot.get_revision(NODE_LIST)
     tables: list[Table[Any]] = [records.LATEST_VERSION, NODE_LIST]
     await store.wait_until(tables, is_answer_due, min(wait_seconds, MAX_WAIT_SECONDS))
-    snapshot = await store.read_snapshot_after(read_count)
-    if snapshot.get(records.TOKENS, token_sha256) is None:
-        raise ApiError(ErrorCode.INVALID_TOKEN, "the token was revoked or rotated")
-    return snapshot
+    return await confirm_token(store, token_sha256, read_count)

@@ -11,12 +11,12 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata.attempts import UploadRequest
 from petrel.metadata.rounds import get_limits
 from petrel.protocol import messages
-from petrel.protocol.errors import ApiError, InvalidInputError
+from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
 from petrel.protocol.messages import Receipt, UploadProgress
 from petrel.protocol.upload_body import MAGIC_BY_MEDIA_TYPE
 from petrel.server.blobs.receipts import compute_key_digests
 from petrel.server.http import digests
-from petrel.server.http.access import SITES, Caller
+from petrel.server.http.access import SITES, Caller, confirm_token
 from petrel.server.http.exchange import EXCHANGE
 from petrel.server.http.frontend.messages import ResumedContent
 from petrel.server.http.openapi import BINARY_MEDIA_TYPE, Content, Parameter
@@ -124,8 +124,7 @@ class UploadHandlers:
         )
         return _create_outcome_response(started, 201)
 
-    # Every waiting upload repeats this probe, and a linearizable read involves all voters.
-    @route("GET", UPLOAD_PATH, SITES, max_read_age_seconds=1)
+    @route("GET", UPLOAD_PATH, SITES)
     async def get_upload_progress(
         self, caller: Caller, round: RoundNumber, upload_id: UploadId
     ) -> UploadProgress:
@@ -141,7 +140,7 @@ class UploadHandlers:
         responses={**RECEIPTS, 202: Content("More bytes are expected.", UploadProgress)},
         raw_headers=[CONTENT_DIGEST_HEADER],
         raw_body=Content("The next bytes of the body.", media_types=[BINARY_MEDIA_TYPE]),
-        # A chunk saves nothing, and the commit is conditional on the token.
+        # A chunk saves nothing, so the token is confirmed after it, usually by a shared read.
         max_read_age_seconds=1,
     )
     async def continue_upload(
@@ -153,6 +152,20 @@ class UploadHandlers:
         offset: OffsetHeader,
     ) -> web.Response:
         """Append bytes to a resumable upload, at any node."""
+        read_count = self.store.started_read_count
+        try:
+            outcome = await self._append_content(request, caller, round, upload_id, offset)
+        except ApiError as error:
+            if error.code is ErrorCode.OFFSET_MISMATCH:
+                await confirm_token(self.store, caller.token_sha256, read_count)
+            raise
+        if outcome.receipt is None:  # A commit is conditional on the token.
+            await confirm_token(self.store, caller.token_sha256, read_count)
+        return _create_outcome_response(outcome, 202)
+
+    async def _append_content(
+        self, request: web.Request, caller: Caller, round: int, upload_id: str, offset: int
+    ) -> UploadOutcome:
         declared_sha256 = digests.parse_digest(request.headers, digests.CONTENT_DIGEST)
         if digests.REPR_DIGEST in request.headers:
             raise InvalidInputError(
@@ -161,10 +174,9 @@ class UploadHandlers:
         gateway_index = await self._find_gateway(caller, round, upload_id)
         exchange = request[EXCHANGE]
         content = ResumedContent(caller.name, upload_id, gateway_index, offset, declared_sha256)
-        outcome = await exchange.frontend.receive_content(
+        return await exchange.frontend.receive_content(
             exchange.head.request_id, content, self._get_idle_timeout()
         )
-        return _create_outcome_response(outcome, 202)
 
     def _get_idle_timeout(self) -> float:
         return get_limits(self.store.snapshot).idle_timeout_seconds

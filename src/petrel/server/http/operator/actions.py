@@ -55,16 +55,13 @@ class OperatorActions:
         now, request_id = self.get_time(), caller.request_id or secrets.token_hex(16)
 
         def decide_and_authorize(transaction: Transaction) -> Result:
-            result, snapshot = (
-                decide(transaction, *arguments, caller.name, now),
-                transaction.snapshot,
-            )
-            if operator_requests.has_committed(snapshot, request_id, decide.__name__):
-                transaction.discard_writes()
-            if not transaction.has_writes:
-                return result
-            findings = self.proxy_sets.list_findings_by_key()
-            with _announce_action_count(snapshot):
+            with _announce_action_count(snapshot := transaction.snapshot):
+                result = decide(transaction, *arguments, caller.name, now)
+                if operator_requests.has_committed(snapshot, request_id, decide.__name__):
+                    transaction.discard_writes()
+                if not transaction.has_writes:
+                    return result
+                findings = self.proxy_sets.list_findings_by_key()
                 authorize_writes(transaction, caller.signed_challenge, findings, now, key_reason)
                 if caller.request_id:
                     operator_requests.check_action_count(

@@ -11,7 +11,7 @@ from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.restoration import BACKUP_PURPOSE, export_metadata
 from petrel.metadata.rounds import get_limits
 from petrel.protocol.backups import BackupCompletion, BackupIndex, FileName
-from petrel.protocol.errors import NotFoundError, UnavailableError
+from petrel.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
@@ -56,6 +56,8 @@ class BackupHandlers:
     @route("POST", "/v1/backup/completion", OBSERVERS)
     async def record_completion(self, body: BackupCompletion) -> BackupCompletion:
         """Report a finished backup. The status warns if the last one is old."""
+        if body.created_at.year < 1970:
+            raise InvalidInputError(f"created_at is {body.created_at}; expected that of an index")
         now = self.actions.get_time()
         await self.store.run_transaction(backups.record_completion, body.created_at, now)
         return body

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import administration, keys, migrations, records
+from petrel.metadata import keys, migrations, operator_recovery, records
 from petrel.protocol.admin_messages import KeyGeneration, KeyStaging, Sha256
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.signing_keys import SigningKey
@@ -59,20 +59,27 @@ class CredentialHandlers:
         raw_headers=[PROOF_PARAMETER],
         checks_proof=True,
     )
-    async def recover_operator(self, caller: Caller, token_sha256: Sha256) -> list[str]:
+    async def recover_operator(
+        self, caller: Caller, token_sha256: Sha256, keep_other_tokens: bool = False
+    ) -> list[str]:
         """Replace every token of the role `operator` by one. Takes the cluster key and no token.
 
-        Returns the names of the revoked tokens.
+        Unless `keep_other_tokens`, it also invalidates read-only tokens, and site tokens that were
+        issued without the key. Returns the names of the revoked operator and read-only tokens.
         """
         if not migrations.is_current(await self.store.read_snapshot()):
             raise UnavailableError("the cluster is starting, or migrating its stored data")
-        return await self.actions.run_action(
+        names = await self.actions.run_action(
             caller,
-            administration.recover_operator,
+            operator_recovery.recover_operator,
             token_sha256,
-            key_reason="the operators' tokens would be replaced",
+            caller.signed_challenge,
+            keep_other_tokens,
             is_revocation=True,
         )
+        while await self.store.run_transaction(operator_recovery.invalidate_site_tokens):
+            pass
+        return names
 
 
 def _list_generations(snapshot: Snapshot) -> list[KeyGeneration]:

@@ -11,9 +11,11 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
+from petrel.metadata.authorization import create_key_error
 from petrel.metadata.proxy_sets import LabelConversion, add_successor
 from petrel.metadata.records import LabelOrigin, ReferenceLabelSet
 from petrel.metadata.rounds import get_newest_round, get_settings
+from petrel.protocol.admin_messages import Sha256
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, InvalidInputError
 from petrel.protocol.proxy_set import compute_proxy_set_id
 from petrel.protocol.proxy_set_updates import (
@@ -27,14 +29,21 @@ from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu, run_on_disk, run_with_fsync
 from petrel.server.http.access import OPERATORS, Caller
 from petrel.server.http.openapi import Content
-from petrel.server.http.operator.actions import OperatorActions, operator_route, require_cluster_key
+from petrel.server.http.operator.actions import (
+    PROOF_PARAMETER,
+    OperatorActions,
+    operator_route,
+    require_cluster_key,
+)
 from petrel.server.http.operator.findings import seal_reference_labels
 from petrel.server.http.routes import route
 from petrel.server.proxy_set_successors import Successor, SuccessorPlanner
-from petrel.server.proxy_sets import KEY_DTYPE, ProxySets
+from petrel.server.proxy_sets import KEY_DTYPE, ProxySets, list_proxy_set_blobs
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
 from petrel.storage.blob_store import BlobName, parse_blob_name
 from petrel.storage.encryption import Keyring
+
+MAX_UNUSED_FILE_COUNT = 100
 
 
 @dataclass(frozen=True)
@@ -46,26 +55,57 @@ class ProxySetUpdateHandlers:
     actions: OperatorActions
     update_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """An update holds two sets' image IDs in memory."""
+    unsigned_staging_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Concurrent requests would each get the whole quota."""
 
     @route(
         "PUT",
         "/v1/admin/proxy-set/image-ids",
         OPERATORS,
         raw_body=Content("UTF-8, with a newline after each ID.", media_types=["text/plain"]),
+        raw_headers=[PROOF_PARAMETER],
+        checks_proof=True,
     )
-    async def store_image_ids(self, request: web.Request) -> StoredImageIds:
-        """Store the image IDs of a successor. It changes nothing yet."""
+    async def store_image_ids(
+        self, request: web.Request, caller: Caller, sha256: Sha256 | None = None
+    ) -> StoredImageIds:
+        """Store the image IDs of a successor. It changes nothing yet.
+
+        Unused files have a quota, unless a proof of the cluster key covers the body's `sha256`.
+        """
         if request.content_length is None or request.content_length > MAX_IMAGE_ID_FILE_BYTES:
             raise ApiError(
                 ErrorCode.BODY_TOO_LARGE,
                 f"expected a Content-Length of at most {MAX_IMAGE_ID_FILE_BYTES}",
             )
+        if caller.signed_challenge is not None and sha256:
+            return await self._receive_image_ids(request, sha256)
+        async with self.unsigned_staging_lock:
+            await self._check_staging_quota(request.content_length)
+            return await self._receive_image_ids(request, sha256)
+
+    async def _check_staging_quota(self, byte_count: int) -> None:
+        snapshot = self.store.snapshot
+        names = await run_on_disk(self.blobs.store.list_blobs)
+        used = map(list_proxy_set_blobs, snapshot.get_all(records.PROXY_SETS).values())
+        unused = [name for name in names.difference(*used) if name.kind == "image-ids"]
+        byte_count += sum([await self.blobs.ensure_blob(name) for name in unused])
+        if byte_count > MAX_IMAGE_ID_FILE_BYTES or len(unused) >= MAX_UNUSED_FILE_COUNT:
+            reason = (
+                f"the nodes would keep over {MAX_IMAGE_ID_FILE_BYTES} bytes or "
+                f"{MAX_UNUSED_FILE_COUNT} files of unused image IDs"
+            )
+            raise create_key_error(reason)
+
+    async def _receive_image_ids(self, request: web.Request, sha256: str | None) -> StoredImageIds:
         writer, is_terminated = await run_on_disk(self.blobs.store.create_writer), False
         while chunk := await request.content.readany():
             await run_on_disk(writer.append, chunk)
             is_terminated = chunk.endswith(b"\n")
         if not is_terminated:
             raise InvalidInputError("the body must have a newline after each image ID")
+        if sha256 not in (None, writer.digests.sha256.hexdigest()):
+            raise ApiError(ErrorCode.DIGEST_MISMATCH, "sha256 is not that of the body")
         number = self.proxy_sets.get_staging_round()
         name = await run_with_fsync(self.blobs.store.commit, writer, "image-ids", number)
         await self.blobs.distribute_blobs([name])
@@ -98,9 +138,8 @@ class ProxySetUpdateHandlers:
         self, caller: Caller, body: ProxySetUpdate, new_id: str, name: BlobName, snapshot: Snapshot
     ) -> ProxySetChange:
         # The preview's count and the error for unfit labels both tell which images have labels.
-        if snapshot.get(records.NEXT_REFERENCE_LABELS) or (
-            get_newest_round(snapshot).reference_labels_id
-        ):
+        origin = await self._find_label_origin(snapshot)
+        if origin.label_set_id or snapshot.get(records.NEXT_REFERENCE_LABELS):
             require_cluster_key(caller, snapshot, "the answer depends on the reference labels")
         successor = await SuccessorPlanner(self.proxy_sets, self.blobs).plan_successor(
             new_id,
@@ -110,7 +149,6 @@ class ProxySetUpdateHandlers:
             get_settings(snapshot).aggregation,
         )
         previous = snapshot.get(records.NEXT_REFERENCE_LABELS)
-        origin = await self._find_label_origin(snapshot)
         label_set, encrypted = await self._convert_labels(snapshot, origin, successor)
         counts = [each.image_count if each else 0 for each in (previous, label_set)]
         withdrawn_count = max(0, counts[0] - counts[1])

@@ -1,0 +1,17 @@
+# An isolated node answered a revoked token for a second
+
+**Found by** a model that tested the core under faults.
+
+**Symptom.** Just after a revocation, an isolated node answered the PATCH and the GET of a resumable
+upload with 202 and 200. Nothing was saved.
+
+**Cause.** Both routes authorized from a read that was up to 1 s old.
+
+**Fix.** The GET makes a linearizable read. The PATCH receives its bytes first, and answers without
+a receipt only after a read that began after its arrival, which it usually shares with other
+requests. `/metrics` still uses the mirror, because it must report an outage.
+
+**Cost.** Such an answer can wait for one read, which is up to 0.4 s more while reads are paced.
+That was not measured under load.
+
+**Tests.** `tests/server/test_isolated_upload_token.py`.

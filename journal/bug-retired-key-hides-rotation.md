@@ -1,0 +1,20 @@
+# Open: a leaked node directory can impersonate the cluster to a site
+
+**Found by** a model that compared the documents with the promises.
+
+**Symptom.** A thief who has a node's directory, and can redirect a site's connections, receives its
+uploads. Until the site has learnt of a rotation, the retired key also signs teachers and endpoint
+lists that it accepts.
+
+**Cause.** The site's credentials trust the leaked certificate and key, and the site learns of their
+replacement only from the cluster.
+
+**Fix.** None. To such a site, the thief's answers are those of a cluster that never rotated, so no
+check of its own can tell them apart. It needs new credentials from a new authority, or endorsements
+that expire. Those would need the offline authority at short intervals, and would stop every site
+when a renewal is late.
+
+**Rejected.** Verifying the current round before an upload does not help, because the thief can
+relay the real one.
+
+**Tests.** `tests/client/test_leaked_signing_key.py` is expected to fail.

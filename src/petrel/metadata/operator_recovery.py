@@ -1,0 +1,80 @@
+"""The transaction that ends a thief's access, with the cluster key and no token.
+
+Invariant: nothing that a token can do replaces its challenge, so a thief cannot postpone it.
+"""
+
+import hashlib
+from datetime import datetime
+
+import msgspec
+
+from petrel.etcd.transaction import Table, Transaction
+from petrel.metadata import records
+from petrel.metadata.administration import add_token, get_operators
+from petrel.metadata.audit_log import record_action
+from petrel.metadata.authorization import get_unsigned_site_tokens
+from petrel.metadata.bootstrap import FIRST_OPERATOR_NAME
+from petrel.metadata.records import Principal
+from petrel.protocol.cluster_key import StaleChallengeError
+
+MAX_DELETION_COUNT = 100
+
+
+class Recovery(msgspec.Struct, frozen=True):
+    time: datetime
+    pending_site_tokens: list[str]
+    """The SHA-256 of each site token that it has yet to delete."""
+
+
+LAST_RECOVERY = Table("last-operator-recovery", Recovery)
+
+
+def recover_operator(
+    transaction: Transaction,
+    token_sha256: str,
+    signed_challenge: str | None,
+    keep_other_tokens: bool,
+    actor: str,
+    now: datetime,
+) -> list[str]:
+    """Replace every operator's and read-only token by one; return the names that lost theirs.
+
+    It also lists UNSIGNED_SITE_TOKENS for `invalidate_site_tokens`. With `keep_other_tokens`,
+    those and the read-only ones stay. Idempotent. Raises StaleChallengeError.
+    """
+    principal = Principal("operator", FIRST_OPERATOR_NAME)
+    if transaction.get_all(records.TOKENS).get(token_sha256) == principal:
+        return []
+    # A proof from a lost history must not be valid again.
+    state = transaction.get(LAST_RECOVERY), sorted(transaction.get_all(records.LOST_HISTORIES))
+    if signed_challenge != (challenge := hashlib.sha256(msgspec.json.encode(state)).hexdigest()):
+        raise StaleChallengeError(challenge)
+    revoked = {
+        digest: holder.name
+        for digest, holder in get_operators(transaction.snapshot).items()
+        if not keep_other_tokens
+        or holder.role == "operator"
+        or holder.name.casefold() == FIRST_OPERATOR_NAME
+    }
+    add_token(transaction, token_sha256, principal)
+    for digest in revoked:
+        transaction.delete(records.TOKENS, digest)
+    site_tokens = {} if keep_other_tokens else get_unsigned_site_tokens(transaction)
+    transaction.put(LAST_RECOVERY, "", Recovery(now, list(site_tokens)))
+    names, site_names = sorted(revoked.values()), sorted(site_tokens.values())
+    record_action(transaction, now, actor, "operator.recover", revoked=names, sites=site_names)
+    return names
+
+
+def invalidate_site_tokens(transaction: Transaction) -> bool:
+    """Delete some of the site tokens that a recovery has listed; return whether there was any.
+
+    They can exceed what one transaction may write. Their sites stay enrolled.
+    """
+    recovery = transaction.get(LAST_RECOVERY)
+    if recovery is None or not (digests := recovery.pending_site_tokens):
+        return False
+    for digest in digests[:MAX_DELETION_COUNT]:
+        transaction.delete(records.TOKENS, digest)
+    transaction.put(LAST_RECOVERY, "", Recovery(recovery.time, digests[MAX_DELETION_COUNT:]))
+    return True

@@ -1,0 +1,163 @@
+"""The commands that end a thief's access, and what an operator token alone can still do."""
+
+import asyncio
+import shutil
+import ssl
+
+import pytest
+
+from petrel import Client
+from petrel.client.errors import ProblemError
+from petrel.client.operator import OperatorClient
+from petrel.client.transport import Transport
+from petrel.etcd.client import EtcdClient, EtcdError
+from petrel.protocol.errors import UnavailableError
+from petrel.rpc.client import call_once
+from petrel.server import methods
+from petrel.server.config import NodeDirectory
+from tests.admin.operator_support import run_command, run_json_command
+from tests.admin.small_network import start_small_network
+from tests.server.raw_http import RawConnection
+
+
+@pytest.fixture
+def network(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        yield network
+
+
+@pytest.fixture
+def thief(network):
+    with OperatorClient(network.operator.add_operator("thief"), retry_seconds=60) as client:
+        yield client
+
+
+def is_token_valid(credentials):
+    with RawConnection(credentials) as connection:
+        return {200: True, 401: False}[connection.send_request("GET /v1/rounds/current")[0]]
+
+
+def recover_operator(cluster, *options):
+    arguments = "operator", "recover", cluster.directory, *options
+    return run_json_command(cluster.admin_credentials_path, *arguments)
+
+
+def test_recovery_invalidates_every_token_that_a_thief_issued(network, thief):
+    """They are more than one transaction can delete."""
+    sites = thief.add_sites([f"fake-{index}" for index in range(150)])
+    network.upload_round([1])
+    sites.append(thief.rotate_site_token("site-0"))
+    reader = thief.add_operator("reader", "read-only")
+
+    result = recover_operator(network.cluster)
+
+    assert not any(map(is_token_valid, [thief.credentials, reader, *sites]))
+    assert all(map(is_token_valid, network.credentials[1:]))
+    assert result["sites"] == sorted(site.name for site in sites)
+    with OperatorClient.from_credentials(network.cluster.admin_credentials_path) as operator:
+        rotated = operator.rotate_site_token("site-0")
+    assert "site-0" not in recover_operator(network.cluster)["sites"]
+    assert is_token_valid(rotated)
+
+
+def test_recovery_of_a_lost_token_can_keep_the_others(network, thief):
+    kept = [thief.add_operator("reader", "read-only"), *thief.add_sites(["new"])]
+
+    result = recover_operator(network.cluster, "--keep-other-tokens")
+
+    assert result["revoked"] == ["admin", "thief"] and result["sites"] == []
+    assert all(map(is_token_valid, kept))
+
+
+def test_thief_cannot_postpone_a_recovery_with_changes(network, thief, monkeypatch):
+    send_request, values = Transport.send_request, list(range(1, 6))
+
+    def send_after_a_change(transport, method, path, **options):
+        if "operator-recovery" in path:
+            assert values, "the recovery repeats its request after every change"
+            thief.set_settings({"storage.max_backup_age_hours": values.pop()})
+        return send_request(transport, method, path, **options)
+
+    monkeypatch.setattr(Transport, "send_request", send_after_a_change)
+
+    recover_operator(network.cluster)
+
+    assert not is_token_valid(thief.credentials)
+
+
+def test_proof_of_a_recovery_cannot_be_replayed(network, monkeypatch):
+    send_request, requests = Transport.send_request, []
+
+    def send_and_record(transport, method, path, **options):
+        if "operator-recovery" in path:
+            requests.append((path, options["headers"]["Petrel-Key-Proof"]))
+        return send_request(transport, method, path, **options)
+
+    monkeypatch.setattr(Transport, "send_request", send_and_record)
+    recover_operator(network.cluster)
+    path, proof = requests[-1]
+    recover_operator(network.cluster)
+
+    with RawConnection(network.credentials[0]) as connection:
+        problem = connection.send_request(f"POST {path}", {"Petrel-Key-Proof": proof})[2]
+
+    assert problem["code"] == "stale_challenge"
+
+
+async def read_etcd_revision(address, certificates):
+    client = EtcdClient(
+        address.etcd_client_url, certificates.create_context(ssl.Purpose.SERVER_AUTH)
+    )
+    try:
+        return await client.get_revision()
+    finally:
+        await client.close()
+
+
+@pytest.mark.slow
+def test_new_peer_authority_excludes_a_leaked_node_directory_and_keeps_uploads(tmp_path):
+    with start_small_network(tmp_path, 3) as network:
+        cluster, leaked_path = network.cluster, tmp_path / "leaked"
+        network.upload_round()
+        node_path, admin_path = cluster.get_node_directory(1), cluster.admin_credentials_path
+        shutil.copytree(node_path, leaked_path, ignore=shutil.ignore_patterns("data"))
+        target = cluster.addresses[0], NodeDirectory(leaked_path).peer_certificates
+        assert asyncio.run(call_once(*target, methods.HAS_KEY_GENERATION, "")) is False
+        for index in range(3):
+            cluster.kill_node(index)
+
+        run_command(admin_path, "cluster", "replace-peer-authority", cluster.directory)
+
+        for index in range(3):
+            cluster.start_node(index)
+        cluster.wait_until_ready()
+        shutil.copy(node_path / "peer-ca.crt", leaked_path)  # Only the nodes' check may refuse it.
+        with pytest.raises(UnavailableError):
+            asyncio.run(call_once(*target, methods.HAS_KEY_GENERATION, ""))
+        with pytest.raises(EtcdError):
+            asyncio.run(read_etcd_revision(*target))
+        with OperatorClient.from_credentials(admin_path, retry_seconds=60) as network.operator:
+            assert network.close_round(1) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a token alone can make one site leave")
+def test_token_alone_cannot_cause_a_departure(network, thief):
+    network.upload_round([0])
+    with pytest.raises(ProblemError, match="cluster_key_required"):
+        thief.revoke_sites(["site-0"])
+
+
+@pytest.mark.xfail(strict=True, reason="a token alone enrols any sites before the first upload")
+def test_token_alone_cannot_enrol_a_majority(thief):
+    with pytest.raises(ProblemError, match="cluster_key_required"):
+        thief.add_sites([f"fake-{index}" for index in range(30)])
+
+
+@pytest.mark.xfail(strict=True, reason="a token alone reads an upload's SHA-256 after a rotation")
+def test_token_alone_cannot_read_the_digest_of_an_upload(network, thief, tmp_path):
+    network.upload_round([0])
+    with (
+        pytest.raises(ProblemError),
+        Client(thief.rotate_site_token("site-0"), state_directory=tmp_path / "thief") as client,
+    ):
+        assert client.get_receipt(1).sha256
