@@ -17,11 +17,15 @@ CHECKS = [
     "content_type_conformance",
     "response_schema_conformance",
 ]
-# Generated requests revoke the caller's own token, so that route runs last. With it runs the one
-# route that always needs the cluster key, which the generator cannot prove.
-REFUSED_OPERATIONS = ["declare_fork", "revoke_operator"]
+# Generated requests revoke the caller's own token, so that route runs last. With it run the
+# routes that always need the cluster key, which the generator cannot prove.
+REFUSED_OPERATIONS = ["declare_fork", "recover_operator", "revoke_operator"]
 SELECTIONS = {
-    "site": ["--include-tag=site", "--include-tag=public"],
+    "site": [
+        "--include-tag=site",
+        "--include-tag=public",
+        "--exclude-operation-id=recover_operator",
+    ],
     "operator": [
         "--include-tag=operator",
         *(f"--exclude-operation-id={name}" for name in REFUSED_OPERATIONS),

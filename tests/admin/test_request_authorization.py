@@ -222,3 +222,20 @@ def test_unused_image_ids_have_a_quota_that_only_the_key_lifts(network, token_on
     assert get_status("a" * 64, headers | proof) == 100
     assert get_status("b" * 64, headers | proof) == 403
     assert get_status("a" * 64, proof, b"other\n") == 400
+
+
+def test_new_token_does_not_resume_an_upload_that_cannot_commit(network):
+    [site] = network.operator.add_sites(["rotated"])
+    [route] = [route for route in list_routes(site) if route.method == "PATCH"]
+    values, headers, body = prepare_request(network.operator, site, route)
+
+    with RawConnection(network.operator.rotate_site_token("rotated")) as connection:
+        assert connection.send_request(f"GET {route.format_path(values)}")[0] == 404
+        line = f"PUT /v1/rounds/{values['round']}/upload"
+        assert connection.send_request(line, headers, body)[0] == 201
+
+
+@pytest.mark.parametrize("name", ["cluster key", "Coordinator", "restore"])
+def test_operator_cannot_have_a_name_that_the_audit_log_reserves(token_only, name):
+    with pytest.raises(ProblemError, match="for the cluster itself"):
+        token_only.add_operator(name)

@@ -16,6 +16,7 @@ from petrel.protocol.settings import apply_new_values, flatten_settings
 
 MAX_OPERATOR_COUNT = 100
 """One transaction of `recover_operator` must be able to revoke them all."""
+RESERVED_ACTOR_NAMES = ("cluster key", "coordinator", "restore")
 
 
 def get_operators(snapshot: Snapshot) -> dict[str, Principal]:
@@ -36,6 +37,8 @@ def add_operator(transaction: Transaction, request: NewOperator, actor: str, now
     principal = Principal(request.role, request.name)
     if transaction.get_all(records.TOKENS).get(request.token_sha256) == principal:
         return
+    if request.name.casefold() in RESERVED_ACTOR_NAMES:
+        raise ConflictError(f"the audit log uses the name {request.name!r} for the cluster itself")
     operators = get_operators(transaction.snapshot).values()
     if len(operators) >= MAX_OPERATOR_COUNT:
         raise ConflictError(f"the cluster has {MAX_OPERATOR_COUNT} operators; revoke one first")

@@ -120,6 +120,10 @@ def rotate_site_token(
         if site.token_sha256 != request.token_sha256:
             add_token(transaction, request.token_sha256, Principal("site", name))
             transaction.delete(records.TOKENS, site.token_sha256)
+            # They can never commit, so the new token must not resume them.
+            attempts = records.ATTEMPTS.select_round(read_newest_round(transaction).number)
+            if transaction.get(attempts, name):
+                transaction.put(attempts, name, [])
         return replace(site, token_sha256=request.token_sha256)
 
     if names := _update_sites(transaction, [request.name], replace_token):
