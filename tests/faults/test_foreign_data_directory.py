@@ -1,4 +1,4 @@
-"""A node refuses the data directory of another cluster, before that can join a recovery."""
+"""A node refuses the data directory of another cluster or node, before any recovery."""
 
 import shutil
 
@@ -38,3 +38,22 @@ def test_directory_of_a_pilot_replaces_no_data(tmp_path, has_marker):
         cluster.start_node(0)
         cluster.wait_until_ready()
         assert network.publish_round().version == 2
+
+
+def test_swapped_directories_are_refused(tmp_path):
+    def swap_directories():
+        first, second = map(cluster.get_data_directory, (0, 1))
+        first.rename(tmp_path / "data")
+        second.rename(first)
+        (tmp_path / "data").rename(second)
+        for index in (0, 1):
+            cluster.start_node(index)
+
+    with LocalCluster(tmp_path / "cluster", 3) as cluster:
+        for index in (0, 1):
+            cluster.kill_node(index)
+        swap_directories()
+        wait_until(lambda: not cluster.is_running(0) and not cluster.is_running(1), 60)
+        assert "has the data of node 1; expected node 0" in cluster.get_log_path(0).read_text()
+        swap_directories()
+        cluster.wait_until_ready()

@@ -1,4 +1,4 @@
-"""Keeping the data directory of another cluster out of this one."""
+"""Keeping a node from running on the data directory of another cluster or another node."""
 
 import mmap
 import re
@@ -8,27 +8,35 @@ from pathlib import Path
 from petrel.etcd.supervisor.member_directory import MemberDirectoryError
 from petrel.files.directories import sync_directory
 
-MARKER_PREFIX = "cluster-"
 STORED_ID_PATTERN = re.compile(rb'"cluster_id":"([0-9a-f]+)"')
 
 
-def claim_directory(path: Path, cluster_id: str) -> None:
-    """Mark the member directory at `path`. Raises MemberDirectoryError if it is another cluster's.
+def claim_directory(path: Path, cluster_id: str, node_index: int) -> None:
+    """Mark the member directory at `path`. Raises MemberDirectoryError if it is not this node's.
 
-    A recovery would rank that cluster's log with the others, and could replace them all with it.
+    A recovery would rank another cluster's log with the others, and could replace them all with it.
+    Another node's log has the member ID of that node, so no leader would be elected.
     """
-    if (marker_path := path / f"{MARKER_PREFIX}{cluster_id}").exists():
-        return
-    marked_ids = {each.name.removeprefix(MARKER_PREFIX) for each in path.glob(f"{MARKER_PREFIX}*")}
-    found_ids = marked_ids or _find_stored_ids(path / "member" / "snap" / "db")
-    if found_ids and cluster_id not in found_ids:
-        raise MemberDirectoryError(
-            f"{path.parent} has the data of cluster {min(found_ids)}, but this node belongs to "
-            f"cluster {cluster_id}. Use this node's data directory, or an empty one"
-        )
-    with suppress(OSError):  # On a full disk, the next start reads the database again.
-        marker_path.touch()
-        sync_directory(path)
+    cluster_ids = _list_markers(path, "cluster") or _find_stored_ids(path / "member/snap/db")
+    owners = [
+        ("cluster", cluster_id, cluster_ids),
+        ("node", str(node_index), _list_markers(path, "node")),
+    ]
+    for kind, expected_id, found_ids in owners:
+        if found_ids and expected_id not in found_ids:
+            raise MemberDirectoryError(
+                f"{path.parent} has the data of {kind} {min(found_ids)}; expected {kind} "
+                f"{expected_id}. Use this node's data directory, or an empty one"
+            )
+    with suppress(OSError):  # On a full disk, a later start writes them.
+        for kind, expected_id, _ in owners:
+            if not (marker_path := path / f"{kind}-{expected_id}").exists():
+                marker_path.touch()
+                sync_directory(path)
+
+
+def _list_markers(path: Path, kind: str) -> set[str]:
+    return {marker.name.removeprefix(f"{kind}-") for marker in path.glob(f"{kind}-*")}
 
 
 def _find_stored_ids(database_path: Path) -> set[str]:

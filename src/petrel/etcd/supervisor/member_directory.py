@@ -3,6 +3,7 @@
 bootstrap-token    permits the first start of a node whose own directory is read-only
 etcd/lock          held by the node and by its etcd process
 etcd/cluster-ID    names the cluster that the directory belongs to
+etcd/node-INDEX    names its node
 etcd/voter.json    present only if member/ belongs to a voter, or to a new node that is to be one
 etcd/nodes.json    the newest node list that the node knows, once that has changed
 etcd/history.json  the timelines that the node knows
@@ -41,7 +42,7 @@ Content = TypeVar("Content")
 
 
 class MemberDirectoryError(PetrelError):
-    """Another process uses the directory, or it belongs to another cluster."""
+    """Another process uses the directory, or it belongs to another cluster or node."""
 
 
 class VoterMarker(msgspec.Struct, frozen=True):

@@ -206,7 +206,12 @@ class MemberSupervisor:
         binary = await asyncio.to_thread(find_etcd_binary, self._etcd_binary)
         self._status = MemberStatus(MemberState.WAITING_FOR_LOCK)
         async with self._directory.acquire_lock() as lock_descriptor:
-            await asyncio.to_thread(claim_directory, self._directory.path, self._options.cluster_id)
+            await asyncio.to_thread(
+                claim_directory,
+                self._directory.path,
+                self._options.cluster_id,
+                self._peers.node_index,
+            )
             stamp = DiskStamp(self._directory.path / STAMP_FILE, self._witness_path)
             member = LocalMember(self._options, self._directory, stamp, binary, lock_descriptor)
             address = self._peers.registry.node_list.addresses[self._peers.node_index]
