@@ -161,3 +161,12 @@ def test_healthy_sites_that_distill_raise_no_alert():
 def test_inversion_on_half_a_percent_of_the_images_raises_an_alert():
     inverted = np.where((np.arange(len(LOGITS)) % 200 == 0)[:, None], -LOGITS, LOGITS)
     assert list_alerts([encode_logits(LOGITS)] * 4 + [encode_logits(inverted)])
+
+
+@pytest.mark.parametrize("changed_count", [1000, 200])
+def test_gradual_fall_of_the_positives_is_a_drift(changed_count):
+    logits = np.where(np.arange(len(LOGITS))[:, None] < 1000, 3, -5) + (LOGITS + 3) / 5
+    is_changed = np.arange(len(LOGITS))[:, None] < changed_count
+    falls = [0, 0, 0, *np.linspace(0, 3.6, 8)]
+    alerts = list_alerts(encode_logits(logits - fall * is_changed) for fall in falls)
+    assert {kind for _, kind, _ in alerts} == {"drift"}

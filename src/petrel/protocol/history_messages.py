@@ -19,6 +19,7 @@ class FindingSummary(Struct, frozen=True):
     equal labels, and 1 for unrelated ones. The scores are on the reference labels. Their changes
     are since the finding's previous score, on the cells that both versions published.
     `odds_drift` is the factor by which the mean label's odds differ from the baseline's.
+    `shift_drift` is the difference from its sorted labels that 1% of the sorted labels exceed.
     """
 
     finding: str
@@ -31,6 +32,7 @@ class FindingSummary(Struct, frozen=True):
     auroc_change: float | None = None
     average_precision_change: float | None = None
     odds_drift: float | None = None
+    shift_drift: float | None = None
 
 
 class VersionSummary(Struct, frozen=True):

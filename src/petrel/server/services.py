@@ -166,7 +166,7 @@ class Services:
         self.scan_worker = ScanWorker(peers, store, workspaces, blobs, keyring, load)
         files = HistoryFiles(store, blobs, keyring)
         self.version_recorder = versions = VersionRecorder(
-            store, archive, codes, files, keyring, load
+            store, archive, codes, files, keyring, load, proxy_sets
         )
         self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring, load)
         self.upload_checker = checker = UploadChecker(store, archive, codes, files, workspaces)

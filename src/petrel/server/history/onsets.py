@@ -7,7 +7,7 @@ from itertools import accumulate
 import numpy as np
 
 from petrel.protocol.history_messages import TeacherAlert, VersionSummary
-from petrel.server.history.quality import MAX_DRIFT_ODDS_RATIO
+from petrel.server.history.quality import MAX_DRIFT_ODDS_RATIO, MAX_SHIFT
 
 MIN_SLOPE_RATIO = 2
 MIN_RISE_SHARE = 0.02
@@ -23,6 +23,8 @@ def find_onset_version(alert: TeacherAlert, versions: Sequence[VersionSummary]) 
         values = [None if f.auroc is None else x for f, x in zip(findings, losses, strict=True)]
     elif (findings[-1].odds_drift or 1) >= MAX_DRIFT_ODDS_RATIO:
         values = [finding.odds_drift and math.log(finding.odds_drift) for finding in findings]
+    elif (findings[-1].shift_drift or 0) >= MAX_SHIFT:
+        values = [finding.shift_drift for finding in findings]
     else:
         values = [finding.drift for finding in findings]
     series = {

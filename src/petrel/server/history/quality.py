@@ -17,6 +17,7 @@ from petrel.protocol.codes import NAN_CODE, Codes, decode_codes
 from petrel.protocol.history_messages import AlertKind, FindingSummary, TeacherAlert
 from petrel.protocol.messages import Manifest
 from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
+from petrel.protocol.proxy_set import CellMapping, match_keys
 from petrel.protocol.ranking import compute_ranking_scores
 from petrel.protocol.reference_labels import ReferenceLabels
 
@@ -30,6 +31,7 @@ UNRELATED_MOVE = 2.576 * math.sqrt(2)
 MAX_NOISE_LEVEL = 0.035
 """Also assumed until a finding's level is measured."""
 MAX_DRIFT_ODDS_RATIO = 10
+MAX_SHIFT = 0.3
 MAX_SCORE_FALL = 0.05
 SCORE_FALL_PER_LABEL = 0.4
 """With n labels of the rarer class, the AUROC may also fall by this over sqrt(n)."""
@@ -39,21 +41,27 @@ class Distance(NamedTuple):
     """`pattern` ignores level and scale, which distillation changes most.
 
     It is 1 - correlation if all labels move alike, and far more if 1% of them move by themselves.
-    `odds_ratio` compares the mean probabilities, and is at least 1.
+    `odds_ratio` compares the mean probabilities, and is at least 1. `shift` is the difference
+    of the sorted probabilities that 1% of them exceed, which shows a move of all positives.
     """
 
     pattern: float
     odds_ratio: float
+    shift: float
 
 
 def get_max_change(noise_level: float) -> Distance:
-    return Distance(round(max(0.04, 3 * noise_level), 2), 3)
+    return Distance(round(max(0.04, 3 * noise_level), 2), 3, MAX_SHIFT)
 
 
 def get_max_drift(noise_level: float, version_count: int) -> Distance:
     """Distillation moves a healthy teacher away from its baseline, quickly at first."""
     allowance = min(0.35, 0.06 + 0.025 * math.sqrt(version_count))
-    return Distance(round(allowance + 3 * noise_level, 2), MAX_DRIFT_ODDS_RATIO)
+    return Distance(
+        round(allowance + 3 * noise_level, 2),
+        MAX_DRIFT_ODDS_RATIO,
+        round(MAX_SHIFT + allowance / 2, 2),
+    )
 
 
 class Baseline(Struct, frozen=True):
@@ -80,13 +88,11 @@ class Baseline(Struct, frozen=True):
     """On the labelled images: each finding's codes in the last version that had a score."""
     skipped_number_count: int = 0
     """Of the version numbers that restores and forks have skipped since `version`."""
+    reference_indices: bytes = b""
+    """The images of the reference codes. Release 0.3.0 did not record them."""
 
     def get_image_indices(self) -> NDArray[np.int64]:
         return np.frombuffer(self.image_indices, "<i8")
-
-    def is_comparable(self, manifest: Manifest) -> bool:
-        own = (self.proxy_set, self.algorithm_version)
-        return own == (manifest.proxy_set, manifest.algorithm_version)
 
     def accept_previous(self) -> "Baseline":
         return replace(
@@ -169,6 +175,7 @@ def assess_version(
             change=change and change.pattern,
             drift=drift and drift.pattern,
             odds_drift=drift and round(drift.odds_ratio, 3),
+            shift_drift=drift and drift.shift,
         )
         if reference and best is not None and scored is not None:
             positions, is_positive = reference.labels.select_finding(index)
@@ -196,6 +203,9 @@ def assess_version(
         previous_codes=(codes if is_restored else _fill_withheld(codes, previous)).tobytes(),
         version_count=baseline.version_count + bool((codes != NAN_CODE).any()),
         noise_levels=noise_levels,
+        reference_indices=reference.labels.image_indices.astype("<i8").tobytes()
+        if reference
+        else b"",
         best_reference_codes=b"" if best is None else best.tobytes(),
         previous_reference_codes=b"" if scored is None else scored.tobytes(),
     )
@@ -214,10 +224,27 @@ def _discard_outdated(
         baseline = replace(baseline, skipped_number_count=count)
     labels_id = reference.id if reference else ""
     if labels_id != baseline.reference_labels_id:
-        baseline = replace(baseline, previous_reference_codes=b"")
-    if is_early or is_replacement(manifest) or labels_id != baseline.reference_labels_id:
-        baseline = replace(baseline, reference_labels_id=labels_id, best_reference_codes=b"")
+        baseline = replace(
+            baseline,
+            reference_labels_id=labels_id,
+            best_reference_codes=_select_rows(baseline, baseline.best_reference_codes, reference),
+            previous_reference_codes=_select_rows(
+                baseline, baseline.previous_reference_codes, reference
+            ),
+        )
+    if is_early or is_replacement(manifest):
+        baseline = replace(baseline, best_reference_codes=b"")
     return baseline
+
+
+def _select_rows(baseline: Baseline, content: bytes, reference: Reference | None) -> bytes:
+    """Return the reference codes `content` of `baseline` on the images of other labels."""
+    if not (reference and content and baseline.reference_indices):
+        return b""
+    indices = np.frombuffer(baseline.reference_indices, "<i8")
+    codes = np.frombuffer(content, np.uint8).reshape(len(indices), -1)
+    rows = match_keys(indices, reference.labels.image_indices)
+    return CellMapping(rows, np.arange(codes.shape[1])).convert_cells(codes, NAN_CODE).tobytes()
 
 
 def compute_distance(left: Codes, right: Codes) -> Distance | None:
@@ -229,9 +256,15 @@ def compute_distance(left: Codes, right: Codes) -> Distance | None:
     deviations = pair.std(axis=1, keepdims=True).clip(min=MIN_DEVIATION_CODES)
     scores = (pair - pair.mean(axis=1, keepdims=True)) / deviations
     move = np.quantile(np.abs(scores[0] - scores[1]), MOVE_QUANTILE)
-    means = decode_codes(pair).mean(axis=1, dtype=np.float64)
+    probabilities = decode_codes(np.sort(pair, axis=1)).astype(np.float64)
+    shift = np.quantile(np.abs(probabilities[0] - probabilities[1]), MOVE_QUANTILE)
+    means = probabilities.mean(axis=1)
     odds = means / (1 - means)
-    return Distance(round(float(move / UNRELATED_MOVE) ** 2, 4), float(odds.max() / odds.min()))
+    return Distance(
+        round(float(move / UNRELATED_MOVE) ** 2, 4),
+        float(odds.max() / odds.min()),
+        round(float(shift), 4),
+    )
 
 
 class _Score(NamedTuple):
@@ -283,6 +316,11 @@ def _describe_excess(distance: Distance | None, limit: Distance, version: int) -
         return (
             f"The mean label's odds differ {distance.odds_ratio:.1f}-fold from version {version}; "
             f"expected at most {limit.odds_ratio}-fold."
+        )
+    if distance and distance.shift > limit.shift:
+        return (
+            f"Over 1% of the labels have moved together by {distance.shift:.2f} since version "
+            f"{version}; expected at most {limit.shift}."
         )
     return None
 

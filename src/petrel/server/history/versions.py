@@ -22,6 +22,7 @@ from petrel.protocol.history_messages import (
     VersionSummary,
 )
 from petrel.protocol.messages import Manifest
+from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsChange
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import LostFileError
@@ -29,11 +30,13 @@ from petrel.server.blobs.retractions import complete_retractions
 from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.history import quality
+from petrel.server.history.conversion import convert_baseline
 from petrel.server.history.files import HistoryFiles
 from petrel.server.history.onsets import find_onset_version
 from petrel.server.history.quality import Assessment, Baseline, Reference
 from petrel.server.history.teacher_rows import read_teacher_rows
 from petrel.server.node_load import NodeLoad
+from petrel.server.proxy_sets import ProxySets
 from petrel.server.round_plans import REFERENCE_LABELS_PURPOSE
 from petrel.storage.encryption import Keyring
 
@@ -54,6 +57,7 @@ class VersionRecorder:
     files: HistoryFiles
     keyring: Keyring
     load: NodeLoad
+    proxy_sets: ProxySets
 
     async def read_history(self, snapshot: Snapshot, count: int, before: int) -> VersionHistory:
         """Return the last `count` recorded versions with a number below `before`."""
@@ -98,9 +102,7 @@ class VersionRecorder:
         alerts = {(alert.kind, alert.finding): alert for alert in history.list_alerts(snapshot)}
         new_alerts = []
         for manifest in manifests:
-            if baseline is None or not baseline.is_comparable(manifest):
-                seed = self.keyring.compute_digest("history-sample", manifest.proxy_set)
-                baseline = quality.create_baseline(manifest, seed)
+            baseline = await self._adapt_baseline(baseline, manifest)
             baseline, findings, raised = await self._assess_version(snapshot, baseline, manifest)
             summaries.append(await self._summarize(snapshot, manifest, baseline, findings))
             alerts = {k: a for k, a in alerts.items() if not manifest.find_retraction(a.version)}
@@ -116,6 +118,26 @@ class VersionRecorder:
         await self.store.run_transaction(history.record_versions, changes, result)
         for alert in new_alerts:
             logger.warning("teacher alert", **msgspec.structs.asdict(alert))
+
+    async def _adapt_baseline(self, baseline: Baseline | None, manifest: Manifest) -> Baseline:
+        """Return a baseline with the proxy set and the combining rule of `manifest`."""
+        if baseline and baseline.algorithm_version != manifest.algorithm_version:
+            baseline = None
+        if baseline and baseline.proxy_set == manifest.proxy_set:
+            return baseline
+        seed = self.keyring.compute_digest("history-sample", manifest.proxy_set)
+        fresh = quality.create_baseline(manifest, seed)
+        if baseline and (mapping := await self._load_mapping(baseline.proxy_set, manifest)):
+            return await run_on_cpu(convert_baseline, baseline, fresh, mapping)
+        return fresh
+
+    async def _load_mapping(self, source_id: str, manifest: Manifest) -> CellMapping | None:
+        """Return None if a restore has lost the keys of either set."""
+        source, target = map(self.proxy_sets.find_set, (source_id, manifest.proxy_set))
+        try:
+            return await self.proxy_sets.load_mapping(source, target) if source and target else None
+        except LostFileError:
+            return None
 
     async def _date_alert(
         self,
@@ -165,11 +187,15 @@ class VersionRecorder:
         sealed = snapshot.get_all(records.REFERENCE_LABELS)[label_set.id]
         content = self.keyring.unseal(REFERENCE_LABELS_PURPOSE, sealed)
         change = msgspec.msgpack.decode(content, type=ReferenceLabelsChange)
+        labels, labels_id = ReferenceLabels.from_change(change), label_set.id
         if change.proxy_set != manifest.proxy_set:
-            return None
-        labels = ReferenceLabels.from_change(change)
+            if (mapping := await self._load_mapping(change.proxy_set, manifest)) is None:
+                return None
+            labels, labels_id = labels.convert_labels(mapping), labels_id + manifest.proxy_set
+            if not len(labels.image_indices):
+                return None
         codes = await read_teacher_rows(self.codes, manifest, labels.image_indices)
-        return Reference(label_set.id, labels, codes)
+        return Reference(labels_id, labels, codes)
 
     async def _summarize(
         self,
