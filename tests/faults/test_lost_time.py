@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime, timedelta
+from functools import partial
 
 import psutil
 import pytest
@@ -59,6 +60,11 @@ def send_upload(network, site_index, node_index, number, is_complete=True):
             return transport.send_once(endpoint, "PUT", path, headers=headers, body=body)
         headers["Upload-Length"] = str(len(body))
         return transport.send_once(endpoint, "POST", f"{path}s", headers=headers)
+
+
+def try_upload(network, site_index, number):
+    with suppress(ProblemError):
+        return send_upload(network, site_index, 0, number)
 
 
 def wait_for_extension(network, deadline, min_seconds):
@@ -127,6 +133,27 @@ def test_coordinator_without_descriptors_is_replaced_and_named(network):
     finally:
         resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
     wait_until(lambda: not list_fault_details(network))
+
+
+def test_node_that_missed_versions_reports_repairs_until_it_has_them(network):
+    cluster, first_number = network.cluster, begin_round(network, 600).round
+    process = psutil.Process(cluster.get_process_id(2))
+    process.suspend()
+    try:
+        for number in range(first_number, first_number + 5):
+            for site_index in range(MIN_UPLOADS):
+                wait_until(partial(try_upload, network, site_index, number))
+            version = network.close_round(number)
+    finally:
+        process.resume()
+
+    def has_caught_up():
+        report = network.operator.get_status().nodes[2]
+        return report.latest_version == version and report.pending_repair_count == 0
+
+    wait_until(has_caught_up)
+    directory = cluster.get_data_directory(2) / "blobs"
+    assert all(any(directory.glob(f"codes-{first_number + index}-*")) for index in range(5))
 
 
 def test_every_gateway_avoids_nodes_that_cannot_store_files(tmp_path):

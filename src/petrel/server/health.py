@@ -81,7 +81,9 @@ class NodeHealth:
 
     @property
     def repair_backlog(self) -> int:
-        return self._blob_reconciler.repair_backlog + self._fragment_reconciler.repair_backlog
+        blobs = self._blob_reconciler
+        blob_count = max(blobs.repair_backlog, blobs.has_uncounted_versions)
+        return blob_count + self._fragment_reconciler.repair_backlog
 
     @property
     def is_diverged(self) -> bool:

@@ -73,14 +73,27 @@ class BlobReconciler:
         self._undeletable: set[BlobName] = set()
         self._reconciled_state: object = None
         self._next_scan_at = 0.0
+        self._skipped_version = self._scanned_version = 0
         self._page_blobs: dict[int, PageBlobs] = {}
         """By page index. Without it, each scan would decode the whole archive."""
 
     @property
     def has_repairs(self) -> bool:
-        return bool(self.repair_backlog or self._corrupt)
+        return bool(self.repair_backlog or self._corrupt) or self.has_uncounted_versions
+
+    @property
+    def has_uncounted_versions(self) -> bool:
+        """Whether the node has missed a version since the scan that gave `repair_backlog`."""
+        return self._find_skipped_version() > self._scanned_version
+
+    def _find_skipped_version(self) -> int:
+        """Return the newest version that was superseded before this node fetched it."""
+        latest = get_latest_teacher(self._store.snapshot)
+        parent_version = (latest.manifest.parent_version or 0) if latest else 0
+        return parent_version if parent_version > self.stored_version else self._skipped_version
 
     async def fetch_latest_teacher(self) -> None:
+        self._skipped_version = self._find_skipped_version()
         if latest := get_latest_teacher(self._store.snapshot):
             for name in list_version_blobs(latest):
                 if not self._blobs.is_lost(name):
@@ -114,7 +127,7 @@ class BlobReconciler:
         self._corrupt.intersection_update(self._referenced)
         intact = present - self._corrupt
         missing = [name for name in self._referenced if name not in intact]
-        self.repair_backlog = len(missing)
+        self.repair_backlog, self._scanned_version = len(missing), get_latest_version(snapshot)
         for name in missing:
             with suppress(ApiError):
                 await self._blobs.scrub_blob(name)

@@ -7,6 +7,7 @@ from datetime import datetime
 from petrel.aggregation.network_size import MIN_CONTRIBUTORS, choose_network_settings
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import incidents, records, rounds
+from petrel.metadata.lost_changes import CONFIRMATION_REQUEST
 from petrel.metadata.records import Round
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol.messages import ROUND_STATE_HEADER, ROUND_WAIT_HEADER
@@ -27,7 +28,9 @@ def find_remedy(
     """
     if round_.is_finished:
         return None
-    if snapshot.get(records.PAUSE):
+    if pause := snapshot.get(records.PAUSE):
+        if pause.needs_confirmation:
+            return f"Rounds are paused. {CONFIRMATION_REQUEST}"
         if votes := incidents.find_suspended_votes(snapshot):
             cause = incidents.describe_suspended_votes(votes)
             return f"Rounds are paused. {cause} {incidents.describe_resume_options(votes)}"
