@@ -10,7 +10,7 @@ Scores that deviate by under 4 codes were multiplied by a factor without a bound
 
 ## Fix
 
-A site's table is no longer a line. It stays within 1 logit of the line of slope 1 that removes only the site's bias, plus what the site's own scale correction needs. Beyond 4 deviations of the site's scores, that limit decays to 3 codes. This one limit covers the stretch, sharpening and the alignment.
+A site's table is no longer a line. It stays within 1 logit of the line of slope 1 that removes only the site's bias, plus what the site's own scale correction needs. Beyond 4 deviations of the consensus, that limit decays to 3 codes. This one limit covers the stretch, sharpening and the alignment.
 
 ## Failed and rejected attempts
 

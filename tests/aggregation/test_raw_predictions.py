@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit, logit
 
-from petrel.aggregation import Aggregator
+from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
 from tests.aggregation.synthetic_votes import SECRET
 from tests.aggregation.vote_histories import VoteHistory, find_wrong_labels
 
@@ -146,3 +146,85 @@ def test_images_without_a_vote_change_no_provisional_label(rng, unscored_share):
 
     for labels in combine_rounds([votes] * 3, include_provisional=True):
         assert np.nanmedian(labels[is_positive]) == pytest.approx(expit(2), abs=0.04)
+
+
+def test_disagreement_on_the_negatives_does_not_sharpen_unanimous_votes(rng):
+    logits = rng.normal(rng.normal(-5, 0.4, 8000), 1, (100, 8000))
+    logits[:, ::100] = rng.normal(-1, 0.1, (100, 80))
+
+    for labels in check_honest_rounds(expit(logits)):
+        assert np.median(labels[::100]) < 0.37 and labels[::100].max() < 0.5
+
+
+@pytest.mark.parametrize("settings", [{"noise_sigma_logits": 32}, {"clip_radius_logits": 0.5}])
+def test_more_noise_does_not_make_attacked_cells_trusted(rng, settings):
+    """Of a roster of 60, 21 honest and 12 faulty sites vote on the first 600 images."""
+    logits = rng.normal(rng.normal(-4, 2, 20_000), 0.5, (200, 20_000))
+    logits[:12, :600], logits[33:, :600] = 6, np.nan
+    rosters = np.arange(200)[:, None] < 60
+
+    for labels in combine_rounds([expit(logits)] * 3, rosters=rosters, settings=settings):
+        assert (logit(labels[:600]) > logits[12:33, :600].max(axis=0) + 4).mean() < 0.01
+        assert np.isfinite(labels[600:]).mean() > 0.5
+
+
+@pytest.mark.parametrize("is_inverted", [False, True])
+def test_colluders_do_not_screen_out_the_honest_sites_of_a_weak_finding(rng, is_inverted):
+    signal = rng.normal(size=4000)
+    logits = rng.normal(0.22 * signal - 4, 1, (200, 4000))
+    logits[:30] = -4 - np.sign(signal if is_inverted else rng.normal(size=4000))
+
+    [labels] = combine_rounds([expit(logits)])
+
+    assert np.isfinite(labels).all()
+    assert np.corrcoef(logit(labels), signal)[0, 1] > 0.75
+
+
+@pytest.mark.xfail(strict=True, reason="vote version 1 caps scores far above a block's range")
+def test_rare_positives_keep_their_value_in_the_votes_of_released_sdks(rng):
+    truth = rng.normal(np.where(np.arange(20_000) % 400, -10, 5.5), 0.5)
+    votes = expit(rng.normal(truth, 0.3, (100, 20_000)))
+    aggregator = Aggregator(100, 20_000, 1, secret=SECRET)
+    aggregator.vote_versions = dict.fromkeys(range(100), 1)
+
+    labels = aggregator.combine_round(dict(enumerate(votes[..., None])))
+
+    assert find_wrong_labels(labels[:, 0], votes).sum() == 0
+
+
+def list_unsampled_images(image_count):
+    pool = select_pool_indices(SECRET, image_count, AggregationSettings())
+    return np.setdiff1d(np.arange(image_count), pool)
+
+
+@pytest.mark.xfail(strict=True, reason="screening reads only the sample, where all are constant")
+def test_rare_finding_is_published_if_the_sample_has_no_positive():
+    votes = np.zeros((100, 8000))
+    votes[:, list_unsampled_images(8000)[:4]] = 0.99
+
+    [labels] = combine_rounds([votes])
+
+    assert np.isfinite(labels).all()
+
+
+@pytest.mark.xfail(strict=True, reason="on the sample, informed sites look like uninformed ones")
+def test_flat_sites_do_not_outvote_informed_ones_if_the_sample_has_no_positive(rng):
+    votes = expit(rng.normal(rng.normal(-8, 0.1, 8000), 0.05, (100, 8000)))
+    votes[:46, list_unsampled_images(8000)[:4]] = 0.99
+
+    [labels] = combine_rounds([votes])
+
+    assert find_wrong_labels(labels, votes[:46]).sum() == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a step covers at most 2.25 radii of a narrow window")
+def test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds(rng):
+    truth = rng.normal(-4, 1.5, 8000)
+    before, after = (
+        expit(rng.normal(np.where(np.arange(8000) % 400, truth, value), 0.1, (100, 8000)))
+        for value in (-4, 2)
+    )
+
+    *_, labels = combine_rounds([before] * 4 + [after] * 13, rosters=np.arange(100)[:, None] < 40)
+
+    assert np.nanmedian(logit(labels[::400])) > -4 + 0.9 * 6

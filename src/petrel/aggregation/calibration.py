@@ -29,7 +29,8 @@ MAX_COMMON_SHIFT_LOGITS = 1
 """The most by which the corrections that all sites share move a vote: sharpening, the stretch of
 narrow scores, and the alignment. Unlike one site's correction, they move the label by as much."""
 RADIUS_DEVIATIONS = 4
-"""A site's gain applies to the scores within this many of its deviations from its level."""
+"""A site's gain applies to the scores within this many deviations of its level. Only the part of
+the deviation that the sites share counts: a consensus further out has not shrunk by averaging."""
 LEVEL_IMPORTANCE_QUANTILE = 0.975
 """Caps the importances in a site's level, so that its errors on a few positives do not set it."""
 
@@ -104,7 +105,7 @@ def fit_calibration(
     scatter = max(compute_quantile(scatters, weights), 1) / CODES_PER_LOGIT
     ratios = shared.compare_scales(scatter)
     site_gains = ratios.clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO) / ratios
-    radii = RADIUS_DEVIATIONS * deviations / CODES_PER_LOGIT
+    radii = RADIUS_DEVIATIONS * correlation * deviations / CODES_PER_LOGIT
     gains, offsets = np.ones(len(weights)), np.zeros(len(weights))
     if is_enabled:
         gains = sharpening * site_gains

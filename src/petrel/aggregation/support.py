@@ -24,6 +24,8 @@ from petrel.protocol.noise_schedule import SIGMA
 
 RADIUS_WIDTHS = 3
 """With 2, too many positives fail, because honest votes on them disagree the most."""
+MAX_FIRST_TEST_RADIUS = 35
+"""In codes. Three of the widest windows cover nearly all codes, so every center would pass."""
 FIRST_TEST_THRESHOLD = SIGMA * 19 // 8
 """The noisy support must exceed the fault budget by this much; noise alone does in under 0.9%."""
 RETEST_THRESHOLD = SIGMA * 19 // 4
@@ -47,7 +49,7 @@ def select_unverified_cells(
 def get_support_radius(finding: FindingParameters, is_retest: bool) -> int:
     """Return the radius in codes."""
     radius = RADIUS_WIDTHS * (finding.support_width or finding.window.width)
-    return min(radius, MAX_RETEST_RADIUS) if is_retest else radius
+    return min(radius, MAX_RETEST_RADIUS if is_retest else MAX_FIRST_TEST_RADIUS)
 
 
 def count_support(
