@@ -10,11 +10,15 @@ nevertheless that either disk suffices. Teachers and archives had the same singl
 
 **Fix.** `Membership.copy_count` is 2 on two nodes, and `Layout.is_durable` derives from it. That one
 number governs uploads, teachers, archives and the completion of a change of the nodes. The stored
-layout is unchanged. No other attempt was made.
+layout is unchanged.
+
+That caused a regression, which a model that tested the fix found. After a growth to three nodes, an
+unfinished round still needed both of its two, so one dead node stopped publication and its own removal.
+Such a round now gains the third node as soon as that is active. Two full copies are a valid layout on
+three nodes, so no upload moves.
 
 **Cost.** On two nodes, one full disk refuses every upload, and a hung worker delays uploads until it
-is replaced. A round of two nodes needs both until it is published, also after a third has joined. An
-upload that 0.3.0 saved with one copy keeps one copy.
+is replaced. An upload that 0.3.0 saved with one copy keeps one copy.
 
 **Tests.** `faults/test_two_nodes.py` fails on 900b096, and `storage/test_layout.py` covers every set of
 holders. The finder's script passes.

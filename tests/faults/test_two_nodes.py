@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from petrel import Client
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.disk_copies import declare_lost
+from tests.admin.operator_support import run_command, wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network, create_predictions
 
 
@@ -34,3 +35,19 @@ def test_uploads_beside_a_hung_worker_survive_the_loss_of_the_other_disk(tmp_pat
         declare_lost(cluster, 1, [0])
         cluster.wait_until_ready()
         assert network.publish_round().version == 2
+
+
+@pytest.mark.parametrize("dead_index", [0, 1])
+def test_round_of_two_nodes_survives_one_failure_once_a_third_has_joined(tmp_path, dead_index):
+    shape = IMAGE_COUNT, FINDING_COUNT
+    settings = SETTINGS | {"aggregation.shard_cell_count": 1500}
+    with LocalCluster(tmp_path / "cluster", 2, *shape, settings, spare_node_count=1) as cluster:
+        network = Network(cluster, tmp_path)
+        with Client(network.add_site(), state_directory=tmp_path / "sites") as client:
+            client.upload_predictions(create_predictions(100))
+        run_command(cluster.admin_credentials_path, "node", "add", cluster.directory)
+        cluster.start_node(2)
+        wait_until(lambda: "[0, 1, 2] until" in str(cluster.operator.get_membership()))
+        cluster.kill_node(dead_index)
+        assert network.publish_round().round == 1
+        run_command(cluster.admin_credentials_path, "node", "remove", dead_index, "--yes")

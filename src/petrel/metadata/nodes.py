@@ -131,7 +131,9 @@ def advance_membership(transaction: Transaction, now: datetime) -> None:
     if node_list is None or _update_membership(transaction, node_list):
         return
     membership = get_membership(transaction.snapshot)
-    if list_outdated_rounds(transaction.snapshot):
+    if outdated_rounds := list_outdated_rounds(transaction.snapshot):
+        for round_ in outdated_rounds:
+            _add_third_node(transaction, round_, membership)
         _update_empty_round(transaction, membership)
         return
     if transaction.get(records.MEMBERSHIP_CHANGE):
@@ -174,6 +176,16 @@ def _update_membership(transaction: Transaction, node_list: NodeList) -> bool:
     transaction.put(records.MEMBERSHIP, "", membership)
     transaction.put(records.MEMBERSHIP_CHANGE, "", MembershipChange(fault_tolerance))
     return True
+
+
+def _add_third_node(transaction: Transaction, round_: Round, membership: Membership) -> None:
+    """A round of two nodes needs both. Its uploads are full copies, which suit three nodes too."""
+    node_ids = round_.membership.node_ids
+    added_ids = set(membership.node_ids).difference(node_ids)
+    if len(node_ids) == 2 and added_ids and not round_.is_finished:
+        transaction.require_unchanged(records.ROUNDS, round_.number)
+        extended = replace(round_.membership, node_ids=tuple(sorted([*node_ids, min(added_ids)])))
+        transaction.put(records.ROUNDS, round_.number, replace(round_, membership=extended))
 
 
 def _update_empty_round(transaction: Transaction, membership: Membership) -> None:
