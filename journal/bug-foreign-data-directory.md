@@ -12,6 +12,9 @@ foreign log highest, that log elected itself, and its barrier let the others dis
 it answers any recovery. A directory of an earlier release has no marker, so the node searches etcd's
 database for the ID once. We rejected comparing etcd's cluster IDs by majority, because two nodes have none.
 
+The first version checked only when the supervisor began to run. A model that tested it saw the foreign
+node list reach the healthy nodes before that, so the check now precedes the peer port.
+
 **Cost.** One empty file, and one read of the database at the first start after the upgrade.
 
 **Test.** `faults/test_foreign_data_directory.py`.

@@ -13,7 +13,9 @@ after the hole, so the log is damaged. We rejected a comparison with the databas
 can apply an entry before it syncs it, so a power cut would make a single node refuse its log.
 
 **What remains.** A hole in the last write or two looks exactly like an interrupted write. A hole of over
-1 MiB is not recognized either.
+1 MiB is not recognized either. A model that tested the fix confirmed the first: the node serves with every
+receipt, and a later growth stops the cluster. `test_zeroed_last_write_is_damage` is expected to fail.
+Refusing such a node would lose more. The untried fix is to make etcd send its database to new members.
 
 **Cost.** One more MiB is read for each segment at a start.
 

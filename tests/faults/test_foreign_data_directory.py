@@ -32,7 +32,9 @@ def test_directory_of_a_pilot_replaces_no_data(tmp_path, has_marker):
             cluster.start_node(index)
         wait_until(lambda: not cluster.is_running(0), 60)
         expected_text = f"has the data of cluster {pilot_id}"
-        assert expected_text in cluster.get_log_path(0).read_text()
+        log_text = cluster.get_log_path(0).read_text()
+        assert expected_text in log_text
+        assert log_text.count("node started") == 1, "the node opened its peer port"
 
         shutil.rmtree(data_path)
         cluster.start_node(0)

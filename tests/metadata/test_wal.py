@@ -5,6 +5,7 @@ import pytest
 
 from petrel.etcd.supervisor import wal
 from petrel.etcd.supervisor.cluster_ids import draw_cluster_id, write_cluster_id
+from petrel.etcd.supervisor.member_directory import MemberDirectory
 from tests.metadata.member_cluster import MemberCluster
 
 
@@ -73,3 +74,17 @@ def test_drawn_cluster_id_keeps_the_length_and_the_crc(bit_count):
     encodings = [wal.encode_varint(each) for each in (cluster_id, *new_ids)]
     assert len({(len(each), google_crc32c.value(each)) for each in encodings}) == 1
     assert bit_count < 49 or len({cluster_id, *new_ids}) == 21
+
+
+@pytest.mark.xfail(strict=True, reason="a hole in the last write looks like an interrupted write")
+async def test_zeroed_last_write_is_damage(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        await cluster.write_receipts(0, 5, size=3000)
+        await cluster.kill(0)
+        directory = MemberDirectory(cluster.get_etcd_path(0), cluster.get_token_path(0))
+        tail = directory.read_log_tail()
+        with tail.path.open("r+b") as file:
+            file.seek(tail.end_offset - 2048)
+            file.write(bytes(2048))
+        with pytest.raises(wal.CorruptLogError):
+            directory.read_log_tail()

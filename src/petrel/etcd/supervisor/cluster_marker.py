@@ -11,8 +11,8 @@ from petrel.files.directories import sync_directory
 STORED_ID_PATTERN = re.compile(rb'"cluster_id":"([0-9a-f]+)"')
 
 
-def claim_directory(path: Path, cluster_id: str, node_index: int) -> None:
-    """Mark the member directory at `path`. Raises MemberDirectoryError if it is not this node's.
+def check_owner(path: Path, cluster_id: str, node_index: int) -> None:
+    """Raise MemberDirectoryError if the member directory at `path` is not this node's.
 
     A recovery would rank another cluster's log with the others, and could replace them all with it.
     Another node's log has the member ID of that node, so no leader would be elected.
@@ -28,9 +28,12 @@ def claim_directory(path: Path, cluster_id: str, node_index: int) -> None:
                 f"{path.parent} has the data of {kind} {min(found_ids)}; expected {kind} "
                 f"{expected_id}. Use this node's data directory, or an empty one"
             )
-    with suppress(OSError):  # On a full disk, a later start writes them.
-        for kind, expected_id, _ in owners:
-            if not (marker_path := path / f"{kind}-{expected_id}").exists():
+
+
+def mark_owner(path: Path, cluster_id: str, node_index: int) -> None:
+    with suppress(OSError):  # On a full disk, a later start writes the markers.
+        for marker_path in (path / f"cluster-{cluster_id}", path / f"node-{node_index}"):
+            if not marker_path.exists():
                 marker_path.touch()
                 sync_directory(path)
 

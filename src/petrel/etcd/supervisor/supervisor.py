@@ -12,7 +12,7 @@ import structlog
 
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
-from petrel.etcd.supervisor.cluster_marker import claim_directory
+from petrel.etcd.supervisor.cluster_marker import check_owner, mark_owner
 from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
@@ -81,6 +81,8 @@ class MemberSupervisor:
         self.handlers[messages.CALL_ETCD] = self._call_etcd
         self._options = EtcdOptions(cluster_id, node_index, registry, bind_host, certificates)
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
+        # This precedes the peer port, which would pass on another cluster's node list.
+        check_owner(self._directory.path, cluster_id, node_index)
         self._witness_path = bootstrap_token_path.with_name(WITNESS_FILE)
         self._etcd_binary = etcd_binary
         self._peers = messages.SupervisorPeers(node_index, registry, call_node)
@@ -207,7 +209,7 @@ class MemberSupervisor:
         self._status = MemberStatus(MemberState.WAITING_FOR_LOCK)
         async with self._directory.acquire_lock() as lock_descriptor:
             await asyncio.to_thread(
-                claim_directory,
+                mark_owner,
                 self._directory.path,
                 self._options.cluster_id,
                 self._peers.node_index,
