@@ -6,12 +6,13 @@
 privacy loss of 195 to `recoveries.json` while the cluster recorded 20,097.
 
 **Cause.** Without earlier recoveries, the client requested the report with `GET /v1/admin/fork`,
-which takes neither the privacy events nor the nodes' start. The acknowledgement sent both.
+which took neither the privacy events nor the nodes' start. The acknowledgement sent both.
 
-**Fix.** The client always uses `POST /v1/admin/fork/assess`. That route changes nothing, so
-read-only tokens may call it, and it computes outside the event loop.
+**Fix.** That route takes the start, and with any event the client uses `POST
+/v1/admin/fork/assess`. A first attempt always used the POST and opened it to read-only tokens,
+which broke the tested rule that they may call only the GET routes under `/v1/admin/`.
 
-**Cost.** None.
+**Cost.** A dry run with a cluster directory that has privacy events needs the role `operator`.
 
 **Test.** `test_first_fork_is_reported_and_recorded_as_it_is_acknowledged` in
 `tests/admin/test_fork_reports.py`.

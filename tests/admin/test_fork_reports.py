@@ -35,13 +35,13 @@ def test_first_fork_is_reported_and_recorded_as_it_is_acknowledged(network, tmp_
     addition = ["operator", "add", "monitor", "--read-only", "--output-directory", tmp_path]
     run_operator_command(network, *addition)
 
-    report = run_json_command(
-        tmp_path / "monitor.toml", *ACKNOWLEDGE, "--dry-run", "--cluster-directory", directory
-    )
+    observed = run_json_command(tmp_path / "monitor.toml", *ACKNOWLEDGE, "--dry-run")
+    report = run_json_command(admin_path, *ACKNOWLEDGE, "--dry-run")
     acknowledged = run_json_command(admin_path, *ACKNOWLEDGE)
 
     for name in ("diverged_after", "rho"):
         assert report["lost_history"][name] == acknowledged[name]
+    assert observed["lost_history"]["diverged_after"] == acknowledged["diverged_after"]
     [marks] = read_recoveries(directory)
     assert lost_rho < marks.cumulative_rho == pytest.approx(get_cumulative_rho(network))
 

@@ -366,8 +366,15 @@ class OperatorClient:
         return None if response.body == b"null" else response.decode(messages.ForkReport)
 
     def assess_fork(self, assumptions: messages.ForkAssumptions) -> messages.ForkReport | None:
-        """Like `get_fork_report`, with the witnesses of a cluster directory."""
-        response = self.transport.send_request("POST", "/v1/admin/fork/assess", json=assumptions)
+        """Like `get_fork_report`. With a cluster directory's lists, it needs an operator."""
+        if assumptions.recoveries or assumptions.privacy_events:
+            response = self.transport.send_request(
+                "POST", "/v1/admin/fork/assess", json=assumptions
+            )
+        else:
+            values = msgspec.to_builtins(assumptions).items()
+            query = {name: value for name, value in values if value not in (None, [])}
+            response = self.transport.send_request("GET", "/v1/admin/fork", query=query)
         return None if response.body == b"null" else response.decode(messages.ForkReport)
 
     def declare_fork(self) -> None:

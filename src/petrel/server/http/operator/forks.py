@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 from datetime import datetime
+from typing import Annotated
+
+from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import forks, records
@@ -20,9 +23,8 @@ from petrel.protocol.errors import ConflictError
 from petrel.server.blobs.archive import Archive
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu
-from petrel.server.http.access import OBSERVERS, Caller
+from petrel.server.http.access import Caller
 from petrel.server.http.operator.actions import OperatorActions, operator_route
-from petrel.server.http.routes import route
 
 
 @dataclass(frozen=True)
@@ -38,11 +40,14 @@ class ForkHandlers:
         self,
         last_lost_version: Ordinal | None = None,
         last_common_version: VersionOrZero | None = None,
+        started_at: Annotated[datetime, Meta(tz=True)] | None = None,
     ) -> ForkReport | None:
         """The fork, and what its acknowledgement would record; or null."""
-        return await self.assess_fork(ForkAssumptions(last_lost_version, last_common_version))
+        return await self.assess_fork(
+            ForkAssumptions(last_lost_version, last_common_version, started_at=started_at)
+        )
 
-    @route("POST", "/v1/admin/fork/assess", OBSERVERS)
+    @operator_route("POST", "fork/assess")
     async def assess_fork(self, body: ForkAssumptions) -> ForkReport | None:
         """The same report, with the cluster directory's witnesses. It changes nothing."""
         return await self._create_report(body, self.actions.get_time())
