@@ -73,8 +73,7 @@ def retract_teachers(client: OperatorClient, version: int, reason: str) -> Outpu
     if needs_confirmation():
         click.confirm(f"Retract version {version} and all later ones?", abort=True)
     latest = client.retract_teachers(version, reason)
-    retraction = latest.find_retraction(version)
-    assert retraction is not None
+    *_, retraction = (r for r in latest.retractions if r.first_version <= version <= r.last_version)
     restored = retraction.restored_version
     labels = f"the labels of version {restored}" if restored else "no labels"
     return latest, (

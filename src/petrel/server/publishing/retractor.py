@@ -12,10 +12,11 @@ from petrel.aggregation.state import State, has_later_first_release
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import high_water_marks, publication
 from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.membership import get_membership
 from petrel.metadata.records import ProxySet, Version
 from petrel.placement.geometry import Geometry
 from petrel.protocol.accounting import describe_retraction_privacy
-from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, UnavailableError
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -58,7 +59,7 @@ class Retractor:
         restored = await self._find_restored_version(snapshot, latest, first_version)
         proxy_set = self._parents.get_next_proxy_set()
         if restored is not None:
-            self._check_memory(restored.manifest, proxy_set)
+            self._check_memory(snapshot, restored.manifest, proxy_set)
         parent = await self._parents.load_state(latest.version, proxy_set.number)
         if restored is None:
             state = np.broadcast_to(np.uint16(0), parent.cells.shape)
@@ -70,6 +71,7 @@ class Retractor:
         privacy = describe_retraction_privacy(latest.privacy, repeats_first_releases)
         restored_number = restored.manifest.version if restored else None
         retraction = Retraction(first_version, latest.version, restored_number, reason)
+        source = restored.manifest if restored else latest
         manifest = replace(
             latest,
             version=high_water_marks.get_next_version(snapshot),
@@ -77,20 +79,24 @@ class Retractor:
             parent_signature=latest.signature,
             privacy=high_water_marks.add_lost_privacy(snapshot, privacy, latest),
             published_at=now,
+            privacy_settings=source.privacy_settings,
+            algorithm_version=source.algorithm_version,
             retractions=[*latest.retractions, retraction][-MAX_LISTED_RETRACTION_COUNT:],
             **describe_files(digests, proxy_set),
         )
         document = msgspec.Raw(msgspec.json.encode(self._keys.sign_replacement(manifest)))
         return Version(document, digests.files["residuals"], restored_number), acknowledgements
 
-    def _check_memory(self, restored: Manifest, proxy_set: ProxySet) -> None:
+    def _check_memory(self, snapshot: Snapshot, restored: Manifest, proxy_set: ProxySet) -> None:
         is_converted = restored.proxy_set != proxy_set.id
         cell_bytes = math.prod(proxy_set.shape) * (
             BYTES_PER_CELL + is_converted * CONVERSION_BYTES_PER_CELL
         )
         min_mib = (RUNTIME_BYTES + cell_bytes) // MEBIBYTE + 1
         if min_mib > (mib := (self._budget.memory_bytes - self._budget.cache_bytes) // MEBIBYTE):
-            raise ConflictError(
+            # Clients fail over to the other nodes, which may have more.
+            has_peers = get_membership(snapshot).node_count > 1
+            raise (UnavailableError if has_peers else ConflictError)(
                 f"restoring version {restored.version} needs {min_mib} MiB of memory besides "
                 f"cache_mib, and this node has {mib} MiB; restart it with more, or retract "
                 "version 1 to withhold every label"

@@ -56,13 +56,13 @@ class IncidentHandlers:
     async def retract_teachers(self, caller: Caller, body: RetractionRequest) -> Manifest:
         """Retract a version and all later ones, and publish the one before under a new number.
 
-        Returns the latest manifest. No effect if the version is already retracted.
+        Returns the latest manifest. No effect if that already replaces the version.
         """
         while True:
             snapshot = await self.store.read_snapshot()
             if (latest := get_latest_teacher(snapshot)) is None:
                 raise ApiError(ErrorCode.NO_TEACHER, "no teacher version is published yet")
-            if latest.manifest.find_retraction(body.version):
+            if _replaces_version(latest.manifest, body.version):
                 return latest.manifest
             replacement, acknowledgements = await self.retractor.build_replacement(
                 snapshot, latest.manifest, body.version, body.reason, self.actions.get_time()
@@ -75,3 +75,14 @@ class IncidentHandlers:
                 # A version that was published meanwhile must be retracted too.
                 if get_latest_teacher(self.store.snapshot) == latest:
                     raise
+            else:
+                # A request that has committed before changes nothing, so this must not repeat.
+                return (get_latest_teacher(await self.store.read_snapshot()) or latest).manifest
+
+
+def _replaces_version(manifest: Manifest, version: int) -> bool:
+    """Whether `manifest` follows a retraction, with labels from before the retracted `version`."""
+    retraction = manifest.find_retraction(manifest.parent_version or 0)
+    if retraction is None or manifest.find_retraction(version) is None:
+        return False
+    return (retraction.restored_version or 0) < version
