@@ -1,12 +1,15 @@
-"""A restore omits a node whose `node remove` was interrupted."""
+"""Removed nodes, before and after a restore."""
 
 import shutil
+from contextlib import suppress
 
 import click
 import pytest
 
+from petrel import PetrelError
+from petrel.client.endpoint import Endpoint
 from tests.admin.operator_support import wait_until
-from tests.admin.recovery_support import create_backup, run_operator_command
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 
 
@@ -37,3 +40,33 @@ def test_restored_cluster_starts_without_the_removed_node(tmp_path, monkeypatch,
         assert not cluster.get_data_directory(1).exists()
         cluster.start_node(0)
         cluster.wait_until_ready([0])
+
+
+@pytest.mark.slow
+def test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation(tmp_path):
+    with start_small_network(tmp_path, 2) as network:
+        cluster = network.cluster
+        run_operator_command(network, "cluster", "rotate-keys", cluster.directory)
+        create_backup(network)
+        restore_backup(network, should_resume=False)
+        run_operator_command(network, "node", "remove", 1)
+
+        def fetch_list(node_index):
+            url, context = (
+                cluster.addresses[node_index].endpoint,
+                network.operator.transport.tls_context,
+            )
+            with suppress(PetrelError):
+                return (
+                    Endpoint(url, "none", context)
+                    .fetch_response(
+                        "GET", "/v1/endpoints", connect_timeout_seconds=30, read_timeout_seconds=30
+                    )
+                    .body
+                )
+
+        expected = wait_until(lambda: fetch_list(0))
+        cluster.kill_node(1)
+        cluster.start_node(1)
+
+        assert wait_until(lambda: fetch_list(1), 60) == expected

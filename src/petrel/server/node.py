@@ -52,7 +52,7 @@ from petrel.server.branch_data import has_marked_branch, move_branch_data
 from petrel.server.byte_workers.worker import NodeServices, NodeView
 from petrel.server.concurrency import run_on_cpu
 from petrel.server.config import ConfigError, NodeDirectory
-from petrel.server.http.application import create_application
+from petrel.server.http.application import create_application, create_endpoint_handlers
 from petrel.server.http.frontend.server import Frontend
 from petrel.server.http.request_server import RequestServer
 from petrel.server.listener.acceptor import Acceptor, create_public_socket
@@ -332,6 +332,7 @@ def list_steps(services: Services) -> list[Loop]:
             is_optional=True,
         ),
         Loop(changes.store_node_list, [NODE_LIST]),
+        Loop(create_endpoint_handlers(services).store_list, [NODE_LIST, KEYS], is_optional=True),
         Loop(
             changes.advance_change,
             changing,

@@ -43,13 +43,7 @@ def create_application(services: Services) -> web.Application:
     application[SCHEDULER] = CpuScheduler(lambda: services.load.has_upload_backlog)
     authority_path = services.directory.peer_certificates.authority_path
     authority = x509.load_pem_x509_certificate(authority_path.read_bytes())
-    endpoints = EndpointHandlers(
-        services.directory.config.cluster_id,
-        services.peers.registry,
-        services.store,
-        services.keys,
-        services.schedule_monitor.get_time,
-    )
+    endpoints = create_endpoint_handlers(services)
     application.middlewares.append(endpoints.refuse_if_stale)
     application.on_response_prepare.append(endpoints.announce_version)
     router = Router(Authorizer(services.store), authority)
@@ -110,3 +104,15 @@ def _create_handlers(services: Services) -> list[object]:
         ),
         DashboardHandlers(services.health, services.peers),
     ]
+
+
+def create_endpoint_handlers(services: Services) -> EndpointHandlers:
+    return EndpointHandlers(
+        services.directory.config.cluster_id,
+        services.peers.node_index,
+        services.peers.registry,
+        services.store,
+        services.keys,
+        services.schedule_monitor.get_time,
+        services.data.path,
+    )

@@ -1,7 +1,9 @@
 """The signed list of endpoints, through which clients follow a change of the nodes."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import datetime
+from pathlib import Path
 
 import msgspec
 from aiohttp import web
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 
 from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.store import MetadataStore
+from petrel.files.atomic_writes import replace_private_file
 from petrel.metadata import records
 from petrel.metadata.forks import record_lost_endpoints
 from petrel.metadata.high_water_marks import get_last_lost_round
@@ -26,6 +29,7 @@ from petrel.protocol.node_messages import ENDPOINTS_HEADER, EndpointList
 from petrel.protocol.signatures import decode_signed
 from petrel.rpc.node_list import NodeList, NodeRegistry
 from petrel.server.cluster_keys import ClusterKeys
+from petrel.server.concurrency import run_with_fsync
 from petrel.server.http.access import ALL_ROLES, PUBLIC, Caller
 from petrel.server.http.admission import TOKEN_SHA256
 from petrel.server.http.routes import route
@@ -66,17 +70,35 @@ class EndpointHandlers:
     def __init__(
         self,
         cluster_id: str,
+        node_index: int,
         registry: NodeRegistry,
         store: MetadataStore,
         keys: ClusterKeys,
         get_time: Callable[[], datetime],
+        data_path: Path,
     ) -> None:
         self._cluster_id = cluster_id
+        self._node_index = node_index
         self._registry = registry
         self._store = store
         self._keys = keys
         self._get_time = get_time
         self._cached: tuple[NodeList, int, EndpointList] | None = None
+        self._stored_path = data_path / "etcd" / "endpoints.json"
+        self._stored_list: EndpointList | None = None
+        with suppress(OSError, ValueError):
+            self._stored_list = msgspec.json.decode(
+                self._stored_path.read_bytes(), type=EndpointList
+            )
+
+    async def store_list(self) -> None:
+        """A removed node starts no etcd, so it cannot sign a list after a restart."""
+        if self._registry.node_list.version > 1:
+            document = await self.get_endpoints()
+            if document != self._stored_list:
+                content = msgspec.json.encode(document)
+                await run_with_fsync(replace_private_file, self._stored_path, content)
+                self._stored_list = document
 
     @route("GET", "/v1/endpoints", PUBLIC)
     async def get_endpoints(self) -> EndpointList:
@@ -84,10 +106,12 @@ class EndpointHandlers:
         # Its uncommitted list is ahead of the cluster's, so it would pass as proof of a fork.
         if not self._registry.node_list.version:
             raise UnavailableError("this added node has not received the node list yet")
-        snapshot = self._store.snapshot
+        snapshot, own_list = self._store.snapshot, self._get_list()
+        if own_list is self._stored_list:
+            return own_list
         keys = [generation.signing_key for generation in snapshot.get(records.KEYS) or []][1:]
         round_number = max([1, *(key.first_round for key in keys)])
-        document = replace(self._get_list(), round=round_number, signing_keys=keys)
+        document = replace(own_list, round=round_number, signing_keys=keys)
         return self._keys.sign_document(document)
 
     @route("POST", "/v1/endpoints/seen", ALL_ROLES)
@@ -155,4 +179,7 @@ class EndpointHandlers:
         node_list, base = self._registry.node_list, get_last_lost_round(self._store.snapshot)
         if self._cached is None or self._cached[0] is not node_list or self._cached[1] != base:
             self._cached = node_list, base, create_endpoint_list(self._cluster_id, node_list, base)
+        stored, is_removed = self._stored_list, self._node_index not in node_list.present_nodes
+        if stored and is_removed and stored.version >= self._cached[2].version:
+            return stored
         return self._cached[2]
