@@ -18,4 +18,4 @@ and a refund at the dismissal would make the ledger go backwards.
 
 **Cost.** A forger can make one empty round be abandoned for each dismissal.
 
-**Test.** The last two tests of `tests/admin/test_fork_reports.py`. The second is expected to fail.
+**Test.** `test_manifest_of_*` in `tests/admin/test_fork_reports.py`. The second is expected to fail.

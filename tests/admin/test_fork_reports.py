@@ -1,15 +1,18 @@
 """What `teacher acknowledge-fork` prints and stores, and the steps that precede it."""
 
 import pytest
+from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ForkAcknowledgement
+from petrel.protocol.signatures import sign_document
 from petrel.provisioning.recoveries import read_recoveries
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import run_json_command
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
+from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_lost_privacy import NOISE, get_cumulative_rho, lower_noise_for_one_round
 
 pytestmark = pytest.mark.slow
@@ -123,3 +126,24 @@ def test_manifest_of_a_retired_key_ends_the_reuse_of_round_numbers(unconfirmed):
 def test_manifest_of_a_retired_key_raises_the_privacy_loss(unconfirmed):
     lost, latest = unconfirmed
     assert latest.privacy.cumulative_rho > lost.privacy.cumulative_rho
+
+
+def test_dismissal_whose_reply_is_lost_discards_only_one_fork(network, monkeypatch):
+    operator, send_request = network.operator, network.operator.transport.send_request
+    rotate_keys(network)
+    operator.abandon_round(2)
+    forged = replace(operator.list_teachers(1)[0], version=9)
+    forged = sign_document(forged, list_key_pairs(network)[0].private_key)
+    operator.declare_fork()
+    with pytest.raises(ProblemError, match="no current key"):
+        send_request("POST", "/v1/teachers/seen", json=forged)
+
+    def send_twice(*arguments, **options):
+        send_request(*arguments, **options)
+        return send_request(*arguments, **options)
+
+    monkeypatch.setattr(operator.transport, "send_request", send_twice)
+    operator.dismiss_fork()
+
+    status = operator.get_status()
+    assert status.fork is None and status.unconfirmed_fork is not None
