@@ -122,3 +122,17 @@ def test_snapshots_of_whole_machines_reuse_no_version(tmp_path):
         roll_back_disks(cluster)
         shutil.rmtree(tmp_path / "voters")
         assert network.publish_round().version > lost_version
+
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+def test_declared_loss_of_a_quorum_reuses_no_version(network):
+    cluster = network.cluster
+    cluster.kill_node(2)
+    assert network.publish_round().version == 3
+    shutil.rmtree(network.directory / "voters")
+    restart_nodes(cluster, lambda path: path.name == "node-2" or shutil.rmtree(path / "data"))
+    declare_lost(cluster, 2, [0, 1])
+    cluster.wait_until_ready()
+    assert cluster.operator.get_status().fork is not None
+    run_command(cluster.admin_credentials_path, "teacher", "acknowledge-fork", "--yes")
+    assert network.publish_round().version > 3

@@ -1,4 +1,4 @@
-"""The transaction that turns a recovery from copies of the data directories into a fork."""
+"""The transaction that turns a recovery that may have lost commits into a fork."""
 
 from datetime import datetime
 

@@ -178,7 +178,7 @@ class RecoveryCoordinator:
             )
             return
         outdated_nodes = {index for index, report in reports.items() if report.is_outdated}
-        is_rollback = may_be_rollback(node_list, reports)
+        is_rollback = may_be_rollback(node_list, reports, lost_nodes)
         if is_rollback and (undeclared_nodes := outdated_nodes - lost_nodes):
             self._member.refusal = _describe_outdated_nodes(undeclared_nodes)
             return

@@ -1,6 +1,6 @@
-"""The pure rule for a recovery in which some data directories are known to be copies."""
+"""The pure rule for a recovery in which some data directories are copies, or are lost."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
 from petrel.etcd.supervisor.branches import BLANK_LOG
 from petrel.etcd.supervisor.messages import RecoveryReport
@@ -8,11 +8,13 @@ from petrel.etcd.supervisor.start_rules import get_quorum_size
 from petrel.rpc.node_list import NodeList
 
 
-def may_be_rollback(node_list: NodeList, reports: Mapping[int, RecoveryReport]) -> bool:
-    """Return whether the copies may have replaced every holder of some commit.
+def may_be_rollback(
+    node_list: NodeList, reports: Mapping[int, RecoveryReport], lost_nodes: Set[int]
+) -> bool:
+    """Return whether every holder of some commit may be a copy or one of `lost_nodes`.
 
-    Each commit is on a quorum. So that needs a quorum without a current log, and that no current
-    log reaches the positions that the copies' witnesses recorded.
+    Each commit is on a quorum. So that needs a quorum without a current log. Copies alone need
+    no declaration if a current log reaches the positions that their witnesses recorded.
     """
     positions = [report.witnessed_position for report in reports.values() if report.is_outdated]
     log_ends = {
@@ -21,7 +23,8 @@ def may_be_rollback(node_list: NodeList, reports: Mapping[int, RecoveryReport]) 
         if report.log and report.log != BLANK_LOG and not report.is_outdated
     }
     highest_end = max(log_ends.values(), default=None)
-    if all(position and highest_end and position <= highest_end for position in positions):
+    is_covered = all(each and highest_end and each <= highest_end for each in positions)
+    if is_covered and lost_nodes <= log_ends.keys():
         return False
     voter_sets = node_list.voters, node_list.voters - {node_list.pending_node}
     return any(len(each - log_ends.keys()) >= get_quorum_size(len(each)) for each in voter_sets)

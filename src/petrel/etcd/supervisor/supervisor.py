@@ -126,7 +126,7 @@ class MemberSupervisor:
         return self._peers.registry.node_list.states[self._peers.node_index] == "removed"
 
     def find_last_rollback(self) -> str | None:
-        """Return the ID of the last recovery that continued from copies of the data directories."""
+        """Return the ID of the last recovery that may have lost commits."""
         history = self._member.history if self._member else {}
         numbers = [number for number, timeline in history.items() if timeline.is_rollback]
         return history[max(numbers)].recovery_id if numbers else None

@@ -15,7 +15,7 @@ TERMS_PER_TIMELINE = 10**13
 class Timeline(NamedTuple):
     """It continues the log that ends at (`base_term`, `base_index`), without `lost_nodes`.
 
-    With `is_rollback`, an operator let it continue from copies of the data directories.
+    With `is_rollback`, an operator let it continue without a quorum's current disks.
     """
 
     recovery_id: str
