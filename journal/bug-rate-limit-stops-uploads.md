@@ -16,3 +16,6 @@ request that would raise it.
 **Cost.** Those values are refused.
 
 **Tests.** `tests/admin/test_extreme_settings.py`.
+
+The finder's script treats the new refusal as a failed set-up, and exits with 2. A copy that then
+sets the nearest accepted values passes.

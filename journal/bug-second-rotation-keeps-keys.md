@@ -21,3 +21,7 @@ left unfinished gets new keys, which must be copied to the nodes again.
 
 **Tests.** The last three tests of `tests/admin/test_directory_lock.py`. The finder's script treats
 the new refusal as a failed set-up, and exits with 2.
+
+A copy that repeats the command in the next round passes. A file that leaks between an unfinished
+rotation and its repetition on the same day still has the new keys. The command cannot know of that
+leak, so it prints their time and the remedy.
