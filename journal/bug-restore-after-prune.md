@@ -19,6 +19,7 @@ Two readers took a lost archive page for an empty one. `teacher retract 1` answe
 was never published, and now works. A site that presented a version of such a page was told that it
 belonged to a lost history, which makes an agent delete its checkpoints. The restore's warning now
 says that the labels of such a page are lost too.
+They answer as pruned ones.
 
 **Cost.** `teacher prune` and retention wait for one publication after a restore that lost the
 latest labels.

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from petrel.client.errors import ProblemError
 from petrel.protocol.messages import SeenVersion
 from tests.admin.operator_support import wait_until
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
@@ -64,6 +65,8 @@ def test_version_of_a_lost_archive_page_is_no_lost_history_and_can_be_retracted(
     with network.create_client() as client:
         response = client.transport.send_request("POST", "/v1/teachers/seen", json=first)
         assert not response.decode(SeenVersion).is_lost
+        with pytest.raises(ProblemError, match="teacher_pruned"):
+            client.transport.send_request("GET", "/v1/teachers/1/codes")
         retraction = ["teacher", "retract", "--reason=test"]
         assert "has lost the record" in run_operator_command(network, *retraction, 3, exit_code=1)
         run_operator_command(network, *retraction, 1)

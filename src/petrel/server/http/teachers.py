@@ -13,6 +13,7 @@ from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
+from petrel.metadata.high_water_marks import is_in_lost_page
 from petrel.metadata.publication import (
     get_first_kept_version,
     get_latest_teacher,
@@ -192,6 +193,8 @@ class TeacherHandlers:
         return version
 
     async def _find_kept_manifest(self, number: int) -> Manifest:
+        if is_in_lost_page(self._store.snapshot, number):
+            raise ApiError(ErrorCode.TEACHER_PRUNED, f"a restore has lost version {number}")
         version = await self._find_version(number)
         if number < get_first_kept_version(self._store.snapshot):
             raise ApiError(ErrorCode.TEACHER_PRUNED, f"version {number} was pruned")
