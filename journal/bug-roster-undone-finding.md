@@ -21,3 +21,5 @@ None. Such a roster must be approved again.
 ## Test
 
 `test_roster_never_takes_an_undone_finding` in `tests/client/test_array_order.py`.
+
+The finder's script accepts without an ID after three updates, which is now refused. A copy with the ID passes.

@@ -1,6 +1,7 @@
 """State and agent directories, and the sites' array orders, as release 0.3.0 left them."""
 
 import json
+import shutil
 import sys
 from contextlib import ExitStack
 
@@ -40,9 +41,13 @@ def test_directories_and_orders_of_release_0_3_open_whole(tmp_path):
         assert network.publish_round(range(1, 8)) == 2
         assert wait_for_process(process).returncode < 0
         assert run_release("download", "--output=old.npy") == 0
+        backup = tmp_path / "backup"
+        options = ["--credentials", cluster.admin_credentials_path]
+        assert run_release("backup", "create", backup, *options) == 0
         assert run_release("proxy-set", "accept") == 0
         assert run_release("download", "--output=old.npy") == 0
         late_site = ordered.add_site()
+        shutil.copytree(directory / "state", ordered.get_state_directory(site, "idle"))
 
         cluster.kill_node(0)
         assert shell.run_petrel("download", "--cached", "--output=new.npy").returncode == 0
@@ -61,3 +66,8 @@ def test_directories_and_orders_of_release_0_3_open_whole(tmp_path):
         assert "version 2 is retracted" in shell.run_petrel("download", "--output=new.npy").stderr
         version = train_for_one_round(network, agent)
         assert agent.list_saved_models() == [[], [1], [1, version], [1, version]]
+
+        # The only record of the acceptance is now under the site's earlier token.
+        ordered.restore_backup(backup)
+        site = ordered.operator.rotate_site_token(site.name)
+        assert ordered.call_client(site, "idle", "get_proxy_set").id == second_id

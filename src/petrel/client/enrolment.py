@@ -146,6 +146,15 @@ class EnrolmentReader:
             return None
         return SiteInfo(credentials.name, authority.cluster_id, [])
 
+    def _find_earlier_token_record(self, site: SiteInfo) -> Enrolment | None:
+        """Releases before 0.4.0 stored a site's order only under its token."""
+        for path in self._state.list_token_paths():
+            stored = self._state.read_record(path, Enrolment)
+            other = stored.site if stored else None
+            if other and (other.cluster_id, other.site) == (site.cluster_id, site.site):
+                return stored
+        return None
+
     def _get_site_path(self, site: SiteInfo, file_name: str = ENROLMENT_FILE) -> Path:
         return self._state.get_site_directory(site.cluster_id, site.site) / file_name
 
@@ -170,6 +179,8 @@ class EnrolmentReader:
             return reported
         with self._state.lock_directory(paths[0].parent):
             stored = self.read_stored(site)
+            if stored is None and site and reported.has_lost_history:
+                stored = self._find_earlier_token_record(site)
             enrolment = reported if stored == superseded else merge_enrolments(stored, reported)
             # A cached teacher or a pending upload may still have the previous set.
             for each in filter(None, [stored, enrolment]):

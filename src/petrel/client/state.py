@@ -77,6 +77,11 @@ class StateDirectory:
     def get_token_path(self, token: str) -> Path:
         return self.root / "tokens" / f"{_hash_name(token)}.json"
 
+    def list_token_paths(self) -> list[Path]:
+        """Return the tokens' records, the most recently written first."""
+        with self._translate_errors():
+            return sorted(self.root.glob("tokens/*.json"), key=lambda path: -path.stat().st_mtime)
+
     def get_endpoint_list_path(self, ca_certificate: str) -> Path:
         return self.root / "endpoints" / f"{_hash_name(ca_certificate)}.json"
 
