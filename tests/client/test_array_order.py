@@ -46,11 +46,13 @@ def test_running_client_downloads_in_the_order_that_another_machine_accepted(ord
         assert client.get_latest_teacher().image_ids == accepted.image_ids
 
 
-def test_array_of_a_running_job_is_refused_after_an_acceptance_elsewhere(ordered):
+@pytest.mark.parametrize("call", ["get_proxy_set", "get_latest_teacher"])
+def test_array_of_a_running_job_is_refused_after_an_acceptance_elsewhere(ordered, call):
     site, _ = enrol_site(ordered)
     with ordered.create_client(site) as client:
-        scores = ordered.create_scores(client.get_proxy_set(), 0)
+        scores = ordered.create_scores(getattr(client, call)(), 0)
         ordered.call_client(site, 1, "accept_proxy_set", ordered.update_proxy_set())
+        client.get_newest_proxy_set()
         with pytest.raises(PredictionError, match="has since accepted"):
             client.upload_predictions(scores)
         client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))

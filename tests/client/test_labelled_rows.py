@@ -87,10 +87,22 @@ def test_sorted_row_numbers_are_not_taken_for_integer_ids(form, tmp_path):
     assert load_values(source, image_ids, id_column=name) == VALUES.tolist()
 
 
-def test_row_counter_that_equals_the_image_ids_is_refused(tmp_path):
-    create_frame(range(8)).to_csv(tmp_path / "scores.csv")
-    with pytest.raises(PredictionError, match="row numbers"):
+@pytest.mark.parametrize("name", [None, "id", "idx", "rowid", "Unnamed: 0.1"])
+def test_row_counter_that_equals_the_image_ids_is_refused(tmp_path, name):
+    create_frame(range(8)).to_csv(tmp_path / "scores.csv", index_label=name)
+    with pytest.raises(PredictionError, match="never matched by position"):
         load_values(tmp_path / "scores.csv", range(8))
+
+
+def test_labels_of_rows_and_variants_of_ids_are_not_dropped():
+    frame = create_frame(TEXT_IDS).rename_axis("image_id")[::-1]
+    for source in [
+        [row for _, row in frame.iterrows()],
+        list(frame.itertuples(index=False)),
+        {"image_id": TEXT_IDS, **frame.rename(str.upper)},
+    ]:
+        with pytest.raises(PredictionError, match=r"labels|the index and the column"):
+            load_values(source, TEXT_IDS)
 
 
 @pytest.mark.parametrize(

@@ -97,6 +97,22 @@ def test_retry_after_an_acceptance_returns_the_original_receipt(ordered, client)
     assert client.upload_predictions(scores).signature == saved.signature
 
 
+@pytest.mark.parametrize("is_unknown", [False, True])
+def test_array_that_was_not_saved_gets_the_order_accepted_since(ordered, client, is_unknown):
+    scores, _ = upload_without_answer(ordered, client)
+    if not is_unknown:
+        with pytest.raises(NotSavedError, match="already_uploaded"):
+            client.upload_predictions(scores := scores / 2)
+    client.accept_proxy_set(ordered.update_proxy_set())
+    ordered.abandon_round()
+    if is_unknown:
+        with pytest.raises(NotSavedError, match="only if it has the new order"):
+            client.upload_predictions(scores)
+    receipt = client.upload_predictions(scores)
+    ordered.abandon_round()
+    assert client.upload_predictions(scores).sha256 == receipt.sha256
+
+
 def test_retry_with_a_new_token_in_an_outage_is_unknown(ordered, site, client):
     scores, saved = upload_without_answer(ordered, client)
     with ordered.create_client(ordered.operator.rotate_site_token(site.name)) as rotated:

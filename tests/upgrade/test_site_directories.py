@@ -71,3 +71,19 @@ def test_directories_and_orders_of_release_0_3_open_whole(tmp_path):
         ordered.restore_backup(backup)
         site = ordered.operator.rotate_site_token(site.name)
         assert ordered.call_client(site, "idle", "get_proxy_set").id == second_id
+
+
+@pytest.mark.slow
+def test_cache_follows_a_job_of_release_0_3_in_the_same_state_directory(tmp_path):
+    python = install_release(tmp_path, commit=RELEASE_0_3)
+    with start_ordered_network(tmp_path) as ordered:
+        shell = SiteShell(tmp_path, ordered.add_site())
+        ordered.network.publish_round()
+        assert shell.run_petrel("download", "--output=new.npy").returncode == 0
+        ordered.update_proxy_set()
+        ordered.network.publish_round()
+        for command in ["proxy-set accept", "download --output=old.npy"]:
+            process = shell.start(python, "-m", "petrel", *command.split())
+            assert wait_for_process(process).returncode == 0
+    assert shell.run_petrel("download", "--cached", "--output=new.npy").returncode == 0
+    assert (tmp_path / "new.npy").read_bytes() == (tmp_path / "old.npy").read_bytes()

@@ -46,11 +46,14 @@ class EnrolmentReader:
         self._proxy_set: ProxySet | None = None
         self._mappings: dict[tuple[str, str], CellMapping] = {}
 
-    def read_stored(self, site: SiteInfo | None = None) -> Enrolment | None:
-        """Prefer the site's record, which survives a rotation of the token, to the token's."""
+    def read_stored(self) -> Enrolment | None:
+        """Return the record for offline use. The site's survives a rotation of the token."""
         by_token = self._state.read_record(self._path, Enrolment)
-        site = site or (by_token.site if by_token else self._identify_site())
-        by_site = site and self._state.read_record(self._get_site_path(site), Enrolment)
+        site = by_token.site if by_token else self._identify_site()
+        by_site = self._state.read_record(self._get_site_path(site), Enrolment) if site else None
+        if by_site and by_token and by_token.order is None:
+            # A job with an earlier SDK records an acceptance only under the token.
+            return max(by_site, by_token, key=lambda each: each.proxy_set.number)
         return by_site or by_token
 
     def refresh_enrolment(self) -> Enrolment:
@@ -178,7 +181,8 @@ class EnrolmentReader:
         if all(self._state.read_record(path, Enrolment) == reported for path in paths):
             return reported
         with self._state.lock_directory(paths[0].parent):
-            stored = self.read_stored(site)
+            stored = self._state.read_record(paths[0], Enrolment)
+            stored = stored or self._state.read_record(self._path, Enrolment)
             if stored is None and site and reported.has_lost_history:
                 stored = self._find_earlier_token_record(site)
             enrolment = reported if stored == superseded else merge_enrolments(stored, reported)

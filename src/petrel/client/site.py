@@ -111,18 +111,17 @@ class Client:
         needs the cluster, because another of the site's machines may have accepted a set.
         """
         if proxy_set_id is not None:
-            proxy_set = self._enrolments.load_set(proxy_set_id)
-            return self._submitter.record_returned_set(proxy_set, is_accepted=False)
+            return self._enrolments.load_set(proxy_set_id)
         enrolment = self._enrolments.confirm_enrolment()
         for warning in enrolment.list_warnings():
             logger.warning("%s", warning)
         proxy_set = self._enrolments.load_accepted_set(enrolment)
-        return self._submitter.record_returned_set(proxy_set, is_accepted=True)
+        self._submitter.returned_set_id = proxy_set.id
+        return proxy_set
 
     def get_newest_proxy_set(self) -> ProxySet:
         """Return the set of the next round, which the site may not have accepted yet."""
-        proxy_set = self._enrolments.export_newest_set()
-        return self._submitter.record_returned_set(proxy_set, is_accepted=False)
+        return self._enrolments.export_newest_set()
 
     def get_proxy_set_description(self) -> ProxySetDescription:
         """Return the operator's text on the images and findings. Its fields may be empty."""
@@ -138,7 +137,8 @@ class Client:
         """
         enrolment = self._enrolments.accept_proxy_set(proxy_set_id)
         proxy_set = self._enrolments.load_accepted_set(enrolment)
-        return self._submitter.record_returned_set(proxy_set, is_accepted=True)
+        self._submitter.returned_set_id = proxy_set.id
+        return proxy_set
 
     def get_current_round(self) -> RoundInfo:
         """Return the round that accepts uploads, with a verified signature."""
@@ -253,7 +253,8 @@ class Client:
         Raises ProblemError if it was never published, or is pruned.
         """
         teacher = self._teachers.get_teacher(version, include_provisional, on_progress)
-        return self._deliver_teacher(teacher)
+        self._history.record_delivery(teacher.manifest)
+        return teacher
 
     def wait_for_teacher(
         self,
@@ -278,5 +279,7 @@ class Client:
         return self._deliver_teacher(teacher)
 
     def _deliver_teacher(self, teacher: Teacher) -> Teacher:
+        """`teacher` has the accepted set. A job may keep the order of its first teacher."""
+        self._submitter.returned_set_id = self._submitter.returned_set_id or teacher.proxy_set.id
         self._history.record_delivery(teacher.manifest)
         return teacher

@@ -218,7 +218,10 @@ class StateDirectory:
         """Return the manifest of the newest complete download, or else the newest one seen."""
         content = self.read_cache(self._get_cluster_directory(cluster_id) / DOWNLOADED_FILE)
         with suppress(msgspec.DecodeError):
-            return msgspec.json.decode(content or b"", type=Manifest)
+            manifest = msgspec.json.decode(content or b"", type=Manifest)
+            # A job with an earlier SDK replaces the codes, and not this record.
+            if manifest.version in self._list_teachers(cluster_id):
+                return manifest
         return self.read_newest_manifest(cluster_id)
 
     def read_cached_version(self, cluster_id: str) -> int:

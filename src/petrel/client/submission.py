@@ -4,7 +4,7 @@ import hashlib
 import logging
 import math
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
@@ -56,10 +56,26 @@ class PreparedUpload:
     predictions: Predictions
     proxy_set_id: str
     body: bytes
+    only_round: int | None = None
+    """Set for an array that was read in an earlier order: the round of its unresolved upload."""
 
     @property
     def sha256(self) -> str:
         return hashlib.sha256(self.body).hexdigest()
+
+
+@contextmanager
+def _explain_earlier_order(upload: PreparedUpload) -> Iterator[None]:
+    try:
+        yield
+    except NotSavedError as error:
+        if upload.only_round is None:
+            raise
+        raise NotSavedError(
+            f"{error}. This array was first sent in the order of proxy set "
+            f"{upload.predictions.proxy_set.id}, and the site has since accepted another; upload "
+            "it again only if it has the new order"
+        ) from error
 
 
 class Submitter:
@@ -76,16 +92,8 @@ class Submitter:
         self._enrolments = enrolments
         self._history = history
         self._teachers = teachers
-        self._returned_set_ids: list[str] = []
-        """The accepted set that the caller last received, and the sets that it received since."""
-
-    def record_returned_set(self, proxy_set: ProxySet, *, is_accepted: bool) -> ProxySet:
-        """Return `proxy_set`, whose order the caller may give its next arrays."""
-        if is_accepted:
-            self._returned_set_ids = [proxy_set.id]
-        elif self._returned_set_ids and proxy_set.id not in self._returned_set_ids:
-            self._returned_set_ids.append(proxy_set.id)
-        return proxy_set
+        self.returned_set_id: str | None = None
+        """The accepted set whose order the caller was given, and may use for its arrays."""
 
     def upload_predictions(
         self,
@@ -111,7 +119,7 @@ class Submitter:
                 raise OutcomeUnknownError(f"{error}. {EARLIER_RUN_ADVICE}") from error
             raise NotSavedError(str(error)) from error
         self._log_warnings(upload.predictions, upload.site, should_validate)
-        with self._transport.override_retry_seconds(retry_seconds):
+        with self._transport.override_retry_seconds(retry_seconds), _explain_earlier_order(upload):
             return upload_body(
                 self._transport,
                 self._state,
@@ -119,7 +127,7 @@ class Submitter:
                 upload.proxy_set_id,
                 upload.body,
                 scored_set_id=upload.predictions.proxy_set.id,
-                round_number=round_number,
+                round_number=upload.only_round or round_number,
                 wait_seconds=wait_seconds,
                 on_progress=on_progress,
                 on_receipt=on_receipt,
@@ -146,15 +154,17 @@ class Submitter:
 
         if isinstance(source, Predictions):
             return encode_predictions(source)
-        # A retry keeps the order of its first attempt, although the site has accepted a set since.
-        pending_bodies = {(record.proxy_set, record.sha256) for record in records}
-        for proxy_set in self._iterate_scored_sets(records, accepted.id):
+        # An upload that may be saved keeps its order, although the site has accepted a set since.
+        unresolved = [record for record in records if record.unresolved_round is not None]
+        rounds = {(each.proxy_set, each.sha256): each.unresolved_round for each in unresolved}
+        for proxy_set in self._iterate_scored_sets(unresolved, accepted.id):
             with suppress(PredictionError):
                 upload = encode_predictions(load_predictions(source, proxy_set, options))
-                if (upload.proxy_set_id, upload.sha256) in pending_bodies:
-                    return upload
+                if number := rounds.get((upload.proxy_set_id, upload.sha256)):
+                    is_positional = upload.predictions.is_positional
+                    return replace(upload, only_round=number if is_positional else None)
         upload = encode_predictions(load_predictions(source, accepted, options))
-        if not pending_bodies or (upload.proxy_set_id, upload.sha256) not in pending_bodies:
+        if not rounds or (upload.proxy_set_id, upload.sha256) not in rounds:
             self._check_array_order(upload.predictions, enrolment)
         return upload
 
@@ -183,11 +193,11 @@ class Submitter:
             raise PredictionError(problem)
 
     def _describe_order_change(self, accepted_id: str) -> str | None:
-        if not self._returned_set_ids or accepted_id in self._returned_set_ids:
+        if self.returned_set_id in (None, accepted_id):
             return None
         return (
             "the order of the array is uncertain: this Client returned proxy set "
-            f"{self._returned_set_ids[0]}, and the site has since accepted {accepted_id}; call "
+            f"{self.returned_set_id}, and the site has since accepted {accepted_id}; call "
             "get_proxy_set() again, and use its order"
         )
 

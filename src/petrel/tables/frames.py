@@ -5,7 +5,6 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from petrel.tables.options import TableError
 
@@ -82,8 +81,12 @@ def _convert_mapping(source: Mapping[Any, Any]) -> Any:
     return _convert_columns(names, columns, index)
 
 
+def _list_cells(column: Any) -> list[str]:
+    return list(map(str, column.to_pylist()))
+
+
 def _is_reordering(column: Any, labels: list[Any]) -> bool:
-    values, expected = list(map(str, _convert_column(column).to_pylist())), list(map(str, labels))
+    values, expected = _list_cells(_convert_column(column)), list(map(str, labels))
     return values != expected and set(values) == set(expected)
 
 
@@ -96,18 +99,12 @@ def _convert_columns(names: list[str], columns: list[Any], index: Any) -> Any:
         labels = _convert_column(index.get_level_values(level))
         if name not in names:
             names, arrays = [*names, "" if name is None else str(name)], [*arrays, labels]
-        elif _has_moved_labels(arrays[names.index(name)], labels):
+        elif _list_cells(arrays[names.index(name)]) != _list_cells(labels):
             raise TableError(
                 f"the index and the column {name!r} have different values, and either could "
                 "identify the rows; drop the one that does not"
             )
     return pa.table(arrays, names)
-
-
-def _has_moved_labels(column: Any, labels: Any) -> bool:
-    """Whether a cell is the label of another row, and not of its own."""
-    cells, labels = column.cast(pa.large_string()), labels.cast(pa.large_string())
-    return bool(pc.any(pc.and_(pc.not_equal(cells, labels), pc.is_in(cells, labels))).as_py())
 
 
 def _convert_column(values: Any) -> Any:

@@ -121,6 +121,12 @@ def _detach_tensors(source: Any) -> Any:
 
 
 def _to_array(source: Any) -> NDArray[Any]:
+    row_types = set(map(type, source)) if isinstance(source, list | tuple) else set()
+    if any(hasattr(each, "reset_index") or hasattr(each, "_fields") for each in row_types):
+        raise PredictionError(
+            "the rows are Series or named tuples, whose labels an array would ignore; pass "
+            "pandas.DataFrame(rows) with the image IDs"
+        )
     try:
         source = _detach_tensors(source)
         has_masks = isinstance(source, list | tuple) and any(map(np.ma.isMaskedArray, source))

@@ -1,5 +1,6 @@
 """Matching a table to the proxy set by image ID and finding name, never by position."""
 
+import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -30,8 +31,8 @@ from petrel.tables.source import SourceTable, convert_table
 MAX_THREAD_COUNT = 4
 MAX_CANDIDATE_COUNT = 8
 ROW_NUMBER = r"^(0|[1-9]\d{0,8})$"
-ROW_NUMBER_NAMES = ("index", "level_0", "row_nr", "x", "...1")
-"""What pandas, polars and R call row numbers that they turn into a column."""
+IMAGE_COLUMN_NAME = re.compile("^id$|image|img|file|path|study")
+"""A column of small integers with any other name may number the rows."""
 REPEAT_TOLERANCE = 2e-3
 """Relative. Scoring one image on two GPUs can differ by a float16 rounding step."""
 
@@ -157,18 +158,17 @@ def _check_id_column(
             raise TableError(describe_two_id_columns(table, id_column, index))
     name = normalize_name(table.names[id_column])
     if (name == "id" or name not in IMAGE_ID_NAMES) and is_row_counter(table, id_column):
-        is_position = np.array_equal(image_index.find_exact_rows(ids), np.arange(len(ids)))
-        if not is_position:
-            raise TableError(
-                f"column {table.get_label(id_column)!r} counts the rows, and rows are never "
-                "matched by position; write each image's ID in a column 'image_id'"
-            )
+        label = table.get_label(id_column)
+        raise TableError(
+            f"column {label!r} counts the rows, and rows are never matched by position; write each "
+            "image's ID in a column 'image_id'"
+        )
 
 
 def _check_row_numbers(table: SourceTable, id_column: int, image_count: int) -> None:
     """Raise TableError if the IDs could be row numbers, in any order, or could ignore a sort."""
     name, cells = table.names[id_column], table.get_text(id_column)
-    is_index = is_unnamed(name) or normalize_name(name) in ROW_NUMBER_NAMES
+    is_index = not IMAGE_COLUMN_NAME.search(normalize_name(name))
     if name in table.metadata_index_names:
         problem = "exists only as pandas metadata, which a sort in Arrow leaves unchanged"
     elif (
