@@ -17,7 +17,7 @@ unfinished round still needed both of its two, so one dead node stopped publicat
 Such a round now gains the third node as soon as that is active. Two full copies are a valid layout on
 three nodes, so no upload moves.
 
-**Cost.** On two nodes, one full disk refuses every upload, and a hung worker delays uploads until it
+**Cost.** On two nodes, one full disk refuses every upload and stops publication, and a hung worker delays uploads until it
 is replaced. An upload that 0.3.0 saved with one copy keeps one copy.
 
 **Tests.** `faults/test_two_nodes.py` fails on 900b096, and `storage/test_layout.py` covers every set of

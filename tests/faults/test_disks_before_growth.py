@@ -22,7 +22,7 @@ from tests.faults.clients.workload import Workload
 from tests.faults.history import Operation
 from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
-from tests.faults.node_changes import register_node, run_command, start_command
+from tests.faults.node_changes import register_node, run_command, start_command, wait_until_complete
 from tests.faults.testbed.network import drop_packets
 from tests.faults.testbed.node import kill_nodes
 from tests.shell_blocks import list_shell_blocks
@@ -112,6 +112,7 @@ def test_current_history_wins_and_the_alert_lasts(tmp_path, node_count, silence,
             await start_branch(run, original_nodes, restart_count)
         await wait_until_rejoined(run, original_nodes)
         await run.require_publication(run.progress.open_round + 1)
+        await wait_until_complete(run)
 
         kill_nodes(run.nodes)
         for node in run.nodes:

@@ -34,6 +34,6 @@ async def test_member_is_discarded_only_if_its_data_is_at_fault(tmp_path, line, 
     damages = []
     member = SimpleNamespace(record_damage=damages.append, get_timeline=lambda: (0, ""))
     peers = SimpleNamespace(node_index=0)
-    MemberMonitor(member, process, None, lambda node_index: None, peers).classify_exit()
+    MemberMonitor(member, process, None, lambda node_index: None, peers, None).classify_exit()
     assert process.get_exit_cause() == cause
     assert bool(damages) == is_damage
