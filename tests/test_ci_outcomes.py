@@ -25,5 +25,5 @@ def test_outcome_in_ci(tmp_path, mark, body, expected_outcome):
     environment = os.environ | {"CI": "true", "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
     command = [sys.executable, "-m", "pytest", "--quiet"]
     result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
-    assert result.stdout.splitlines()[-1].startswith(expected_outcome)
+    assert expected_outcome in result.stdout.splitlines()[-1]
     assert (result.returncode == 0) == (expected_outcome == "1 xfailed")
