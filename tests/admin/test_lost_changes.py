@@ -7,7 +7,7 @@ from petrel.client.operator import OperatorClient
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
-from tests.admin.test_proxy_set_recovery import update_proxy_set
+from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
 
 pytestmark = pytest.mark.slow
@@ -41,6 +41,12 @@ def test_restored_cluster_resumes_only_with_the_key_and_without_outdated_rounds(
         run_operator_command(network, "site", *change, f"site-{index}")
         assert f"token of site-{index}" in run_operator_command(network, *CONFIRM, exit_code=1)
         abandon_open_round(network)
+    network.operator.set_settings({"aggregation.noise_sigma_logits": 0.02})
+    assert "noise_sigma_logits" in run_operator_command(network, *CONFIRM, exit_code=1)
+    abandon_open_round(network)
+    set_labels(network, len(OLD_IDS), 100)
+    assert "reference labels" in run_operator_command(network, *CONFIRM, exit_code=1)
+    network.operator.set_reference_labels(None)
     update_proxy_set(network, OLD_IDS[1:])
     assert "withdrawn" in run_operator_command(network, *CONFIRM, exit_code=1)
     abandon_open_round(network)

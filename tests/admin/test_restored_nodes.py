@@ -8,8 +8,9 @@ import pytest
 
 from petrel import PetrelError
 from petrel.client.endpoint import Endpoint
+from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import wait_until
-from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
+from tests.admin.recovery_support import create_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 
 
@@ -47,8 +48,12 @@ def test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation(t
     with start_small_network(tmp_path, 2) as network:
         cluster = network.cluster
         run_operator_command(network, "cluster", "rotate-keys", cluster.directory)
+        network.publish_round()
         create_backup(network)
-        restore_backup(network, should_resume=False)
+        lose_every_disk(network)
+        run_operator_command(network, "backup", "restore", tmp_path / "backup", cluster.directory)
+        assert all(any(cluster.get_data_directory(index).glob("blobs/*")) for index in range(2))
+        start_restored_nodes(network)
         run_operator_command(network, "node", "remove", 1)
 
         def fetch_list(node_index):

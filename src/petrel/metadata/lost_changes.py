@@ -3,39 +3,42 @@
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.rounds import get_settings
 from petrel.protocol.admin_messages import ForkReport
+from petrel.protocol.privacy_settings import list_weakened_settings
 
 CONFIRMATION_REQUEST = (
     "A restore or a rollback has undone the changes since its backup or copy, so revoked and "
-    "rotated tokens work again. Repeat every later revocation, rotation, suspension, proxy-set "
-    "update and retraction, and then run `petrel round resume --confirm-repeated` with the cluster "
-    "key."
+    "rotated tokens work again. Repeat every later revocation, rotation, suspension, setting, "
+    "proxy-set update and retraction, and then run `petrel round resume --confirm-repeated` with "
+    "the cluster key."
 )
 
 
 def describe_outdated_round(snapshot: Snapshot, rounds: list[records.Round]) -> str | None:
     """Describe the first unpublished round that precedes a repeated change, and would defeat it."""
-    names = {name for name, site in snapshot.get_all(records.SITES).items() if site.is_revoked}
-    rotations = [
-        entry
-        for entry in snapshot.get_all(records.AUDIT_LOG).values()
-        if entry.action == "site.rotate"
-    ]
+    sites = snapshot.get_all(records.SITES)
     proxy_sets = sorted(snapshot.get_all(records.PROXY_SETS).values(), key=lambda each: each.number)
     for round_ in rounds:
         if round_.is_finished:
             continue
-        for name, upload in snapshot.get_all(records.UPLOADS.select_round(round_.number)).items():
-            if name in names or any(
-                name in entry.details["sites"] and entry.time >= upload.saved_at
-                for entry in rotations
-            ):
+        uploads = records.UPLOADS.select_round(round_.number)
+        for name in snapshot.get_all(uploads):
+            token_revision = snapshot.get_revision(records.TOKENS, sites[name].token_sha256)
+            if not 0 < token_revision <= snapshot.get_revision(uploads, name):
                 return f"Round {round_.number} has an upload from an invalidated token of {name}"
         if proxy_sets:
             own, newest = proxy_sets[round_.proxy_set_number], proxy_sets[-1]
             added_count = newest.image_key_count - own.image_key_count
             if own.id != newest.id and newest.image_count < own.image_count + added_count:
                 return f"Round {round_.number} has images that an update has withdrawn since"
+        for name in list_weakened_settings(get_settings(snapshot), round_.settings):
+            if name not in ("round.period_seconds", "round.window_seconds"):
+                return f"Round {round_.number} has an earlier value of {name}"
+        labels = snapshot.get(records.NEXT_REFERENCE_LABELS)
+        has_newest_set = round_.proxy_set_number >= len(proxy_sets) - 1
+        if has_newest_set and round_.reference_labels_id != (labels.id if labels else None):
+            return f"Round {round_.number} has earlier reference labels"
     return None
 
 
@@ -47,7 +50,7 @@ def describe_lost_change(snapshot: Snapshot, report: ForkReport) -> str | None:
     for retraction in seen.retractions:
         number = retraction.first_version
         is_common = number < report.lost_history.first_version
-        if latest and is_common and not latest.manifest.find_retraction(number):
+        if latest and is_common and retraction not in latest.manifest.retractions:
             return f"The lost history retracted version {number}"
     known_ids = {each.id for each in snapshot.get_all(records.PROXY_SETS).values()}
     if known_ids and seen.proxy_set not in known_ids:

@@ -17,7 +17,7 @@ from petrel.metadata.privacy_spending import SpendingBound, bound_spending
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.restoration import ExportedMetadata, RestorePlan
 from petrel.metadata.rounds import get_settings
-from petrel.placement.membership import get_fault_tolerance
+from petrel.placement.membership import create_first_membership
 from petrel.protocol.accounting import get_prepaid_rho
 from petrel.protocol.admin_messages import HighWaterMarks, KeyGeneration
 from petrel.protocol.errors import IncompatibleError
@@ -85,9 +85,9 @@ class Restore:
     def _write_data(
         self, node_paths: list[Path], restore_id: str, plan: bytes, on_progress: FileProgress
     ) -> None:
-        """The first f + 1 nodes get the files, and the others fetch them once they run."""
+        """The first `copy_count` nodes get the files, and the others fetch them once they run."""
         directories = [DataDirectory(path / "data", restore_id) for path in node_paths]
-        holders = directories[: get_fault_tolerance(len(node_paths)) + 1]
+        holders = directories[: create_first_membership(len(node_paths)).copy_count]
         present = [holder.blobs.list_blobs() for holder in holders]
         for count, file_name in enumerate(self.files, 1):
             name = parse_blob_name(file_name)
