@@ -1,6 +1,7 @@
 """The public interface of `Aggregator` reproduces a cluster through every operator's change."""
 
 import copy
+import io
 
 import numpy as np
 import pytest
@@ -15,16 +16,17 @@ from tests.admin.operator_support import (
     run_json_command,
 )
 from tests.admin.small_network import SHAPE, SITE_INDICES, start_small_network
+from tests.admin.test_proxy_set_update import OLD_FINDINGS, OLD_IDS, write_table
 
 FIRST_ROTATED_ROUND = 3
+SETTINGS = {k: v for k, v in SMALL_NETWORK_SETTINGS.items() if k.startswith("aggregation.")}
 
 
 @pytest.mark.slow
 def test_replay_follows_departures_a_suspension_a_key_rotation_and_retractions(tmp_path):
     with start_small_network(tmp_path, 1, {"round.min_uploads": 4}) as network:
         cluster, path = network.cluster, network.cluster.admin_credentials_path
-        settings = {k: v for k, v in SMALL_NETWORK_SETTINGS.items() if k.startswith("aggregation.")}
-        aggregator = Aggregator(len(network.credentials), *SHAPE, settings=settings)
+        aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS)
         predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
 
         def check_labels():
@@ -63,6 +65,26 @@ def test_replay_follows_departures_a_suspension_a_key_rotation_and_retractions(t
             aggregator.retract_versions(restored)
             check_labels()
             replay_round()
+
+
+@pytest.mark.slow
+def test_replay_follows_sites_that_accepted_a_later_proxy_set(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        cluster, order = network.cluster, np.random.default_rng(0).permutation(SHAPE[0])
+        table_path = write_table(tmp_path, np.take(OLD_IDS, order), OLD_FINDINGS)
+        run_command(cluster.admin_credentials_path, "proxy-set", "update", table_path, "--yes")
+        predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
+        for index, values in predictions.items():
+            with network.create_client(index) as client:
+                client.accept_proxy_set()
+                assert client.upload_predictions(values[order]).round == 1
+        network.close_round(1)
+        with network.create_client() as client:
+            body = client.transport.send_request("GET", "/v1/teachers/1/labels.npy").body
+        secret = bytes.fromhex(read_secrets(cluster.get_node_directory(0)).cluster_secret)
+
+    aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
+    np.testing.assert_array_equal(np.load(io.BytesIO(body)), aggregator.combine_round(predictions))
 
 
 @pytest.mark.parametrize("fault_budgets", [[1], [1, -1], [1, 10], [1, 0.5], 1])

@@ -103,8 +103,9 @@ class OrderedNetwork:
             receipt = client.upload_predictions(scores, should_validate=False)
             sent_set = client.get_proxy_set(receipt.proxy_set)
             expected = load_predictions(self.create_scores(sent_set, seed), sent_set)
-            body = build_body(expected, client.get_site(), set())
-        assert receipt.sha256 == hashlib.sha256(body).hexdigest(), "scores are in other cells"
+            bodies = [build_body(expected, client.get_site(), set(), b) for b in (False, True)]
+        digests = [hashlib.sha256(body).hexdigest() for body in bodies]
+        assert receipt.sha256 in digests, "scores are in other cells"
 
     def check_download(self, site, machine, expected_set):
         """Check the cell of every label of the latest teacher."""

@@ -145,11 +145,11 @@ class Submitter:
         def encode_predictions(predictions: Predictions) -> PreparedUpload:
             # The upload may be saved in the next round, where the scores on added cells must count.
             target_id = predictions.proxy_set.id
-            if target_id not in enrolment.later_ids:
+            if not (is_later_set := target_id in enrolment.later_ids):
                 target_id = enrolment.current_id or accepted.id
             convert = partial(self._convert_predictions, predictions)
             return PreparedUpload(
-                site, predictions, *select_body(records, site, target_id, convert)
+                site, predictions, *select_body(records, site, target_id, convert, is_later_set)
             )
 
         if isinstance(source, Predictions):

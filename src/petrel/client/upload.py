@@ -33,7 +33,7 @@ from petrel.client.upload_records import (
 from petrel.client.upload_transfer import UploadRecord, UploadTransfer
 from petrel.protocol.errors import ErrorCode, PetrelError, VerificationError
 from petrel.protocol.messages import Receipt, RoundInfo, SiteInfo
-from petrel.protocol.upload_body import build_codes_body, build_votes_body
+from petrel.protocol.upload_body import build_array_body, build_codes_body, build_votes_body
 
 MIN_ROUND_POLL_SECONDS = 0.2
 MAX_ROUND_POLL_SECONDS = 30
@@ -46,6 +46,7 @@ def select_body(
     site: SiteInfo,
     proxy_set_id: str,
     convert_predictions: Callable[[str], Predictions],
+    is_later_set: bool,
 ) -> tuple[str, bytes]:
     """Return a proxy set's ID and the body on it: 4-bit votes on `proxy_set_id`, as a rule.
 
@@ -59,21 +60,28 @@ def select_body(
         body = build_body(convert_predictions(pending_set_id), site, pending_digests)
         if hashlib.sha256(body).hexdigest() in pending_digests:
             return pending_set_id, body
-    return proxy_set_id, build_body(convert_predictions(proxy_set_id), site, pending_digests)
+    predictions = convert_predictions(proxy_set_id)
+    return proxy_set_id, build_body(predictions, site, pending_digests, is_later_set)
 
 
-def build_body(predictions: Predictions, site: SiteInfo, pending_digests: set[str]) -> bytes:
+def build_body(
+    predictions: Predictions, site: SiteInfo, pending_digests: set[str], is_later_set: bool = False
+) -> bytes:
+    """The cluster converts a body of a later set than the round's, and would round votes twice."""
+    votes = build_votes_body(predictions.probabilities, site.rounding_phase, site.vote_version)
     if pending_digests:
         # Release 0.1.0 sent 8-bit codes, 0.2.0 had no rounding phase, and 0.3.0 had vote version 1.
         codes, probabilities = predictions.codes, predictions.probabilities
         for body in (
+            votes,
+            build_array_body(probabilities),
             build_codes_body(codes),
             build_votes_body(probabilities, rounding_phase=0, vote_version=1),
             build_votes_body(probabilities, site.rounding_phase, vote_version=1),
         ):
             if hashlib.sha256(body).hexdigest() in pending_digests:
                 return body
-    return build_votes_body(predictions.probabilities, site.rounding_phase, site.vote_version)
+    return build_array_body(predictions.probabilities) if is_later_set else votes
 
 
 def upload_body(

@@ -18,6 +18,7 @@ from numpy.lib import format as npy_format
 from petrel.protocol import votes
 from petrel.protocol.codes import NAN_CODE, Codes, convert_to_float16
 from petrel.protocol.errors import ApiError, ErrorCode
+from petrel.protocol.teacher_files import build_labels_header
 from petrel.protocol.votes import Probabilities, Rows
 
 CODES_MEDIA_TYPE = "application/vnd.petrel.codes"
@@ -110,9 +111,16 @@ def build_votes_body(
     return b"".join(parts)
 
 
+def build_array_body(probabilities: Probabilities) -> bytes:
+    """Serialize `probabilities` [finding, image] as `.npy`, in the same bytes with every NumPy."""
+    values = np.where(np.isnan(probabilities), np.nan, np.abs(probabilities)).astype("<f2").T
+    return build_labels_header(*values.shape) + values.tobytes()
+
+
 def get_media_type(body: bytes) -> str:
-    """Return the media type of a result of `build_codes_body` or `build_votes_body`."""
-    return CODES_MEDIA_TYPE if body.startswith(CODES_MAGIC) else VOTES_MEDIA_TYPE
+    """Return the media type of a body that this module has built."""
+    media_types = (name for name, magic in MAGIC_BY_MEDIA_TYPE.items() if body.startswith(magic))
+    return next(media_types, "application/octet-stream")
 
 
 def parse_header(prefix: bytes, media_type: str, shape: tuple[int, int]) -> BodyHeader:
