@@ -110,7 +110,8 @@ def test_array_that_was_not_saved_gets_the_order_accepted_since(ordered, client,
             client.upload_predictions(scores)
     receipt = client.upload_predictions(scores)
     ordered.abandon_round()
-    assert client.upload_predictions(scores).sha256 == receipt.sha256
+    expected = client.upload_predictions(scores)
+    assert (receipt.proxy_set, receipt.sha256) == (expected.proxy_set, expected.sha256)
 
 
 def test_retry_with_a_new_token_in_an_outage_is_unknown(ordered, site, client):

@@ -161,7 +161,7 @@ def _check_id_column(
         label = table.get_label(id_column)
         raise TableError(
             f"column {label!r} counts the rows, and rows are never matched by position; write each "
-            "image's ID in a column 'image_id'"
+            f"image's ID in a column 'image_id', or confirm the IDs with --id-column {label!r}"
         )
 
 
