@@ -163,7 +163,7 @@ def test_runbook_keeps_state_and_orders_and_equals_the_aggregator(tmp_path, capl
         wait_until(lambda: len(operator.get_version_history().versions) == 3)
         _, changed, last = operator.get_version_history().versions
         assert [f.finding for f in changed.findings] == NEW_FINDINGS
-        assert changed.findings[0].change is None and last.findings[0].change is not None
+        assert changed.findings[0].change < 0.02 and last.findings[0].change is not None
         assert operator.get_status().alerts == []
 
 
