@@ -12,6 +12,10 @@ command knew whether any finding had a quorum.
 finding has a quorum, and no longer blames the sites if the screening could not run. The command
 asks a new forecast route first. The API's close is unchanged, because programs rely on it.
 
+**Failed attempt:** The quorum first counted the uploads that pass the pairwise screening. That
+refused to close a round of 170 weak honest sites, to which the rule gives every label. It now calls
+the rule's own screening.
+
 **Cost:** A script that wants such a version must pass `--allow-empty`. The command takes one
 screening longer.
 

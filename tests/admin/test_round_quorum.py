@@ -178,6 +178,20 @@ def test_close_that_would_lose_every_label_is_neither_offered_nor_done_unawares(
 
 
 @pytest.mark.slow
+def test_close_is_allowed_for_weak_models_that_only_the_combining_rule_counts(tmp_path):
+    generator, shape = np.random.default_rng(0), (2000, 1)
+    with LocalCluster(tmp_path, 1, *shape, SMALL_NETWORK_SETTINGS) as cluster:
+        sites = cluster.add_sites([f"site-{index}" for index in range(81)])[1:]
+        logits = generator.normal(-2, 0.25, shape) + generator.normal(0, 1, (len(sites), *shape))
+        uploads = list(zip(sites, (1 / (1 + np.exp(-logits))).astype(np.float32), strict=True))
+        publish_round(cluster.operator, uploads)
+        assert any(cluster.operator.list_teachers(1)[0].coverage)
+        for upload in uploads:
+            upload_predictions(*upload)
+        run_command(cluster.admin_credentials_path, "round", "close")
+
+
+@pytest.mark.slow
 def test_offered_close_publishes_trusted_labels(network):
     number = begin_round(network, {"round.min_uploads": 8})
     network.upload_round(range(7))

@@ -116,6 +116,14 @@ def analyze_finding(
     return SiteStatistics(aligned.sites, [parameters]).to_bytes()
 
 
+def has_quorum(inputs: RoundInputs, finding_index: int, sample: FindingSample) -> bool:
+    """Return whether `analyze_finding` would count a quorum of sites."""
+    inputs = inputs.select_finding(finding_index)
+    scores = StandardScores(sample.votes, sample.get_levels())
+    priors = _screen_without_references(inputs, scores).priors
+    return bool(np.count_nonzero(priors) >= inputs.trusted_vote_counts[0])
+
+
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
     """Merge the results of `analyze_finding`, in finding order."""
     if len(analyses) != len(inputs.fault_budgets):

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from petrel.aggregation.inputs import get_trusted_vote_count
+from petrel.aggregation.analysis import FindingSample, has_quorum
+from petrel.aggregation.inputs import RoundInputs, get_trusted_vote_count
 from petrel.aggregation.levels import Mask
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records, rounds
@@ -33,7 +34,7 @@ class ScreeningResult(NamedTuple):
     has_min_uploads: bool
     """Whether `round.min_uploads` uploads pass."""
     quorum_count: int
-    """The findings on which a quorum passes, as trusted labels need. Counting may stop at half."""
+    """The findings on which the combining rule counts a quorum. Counting may stop at half."""
     possible_quorum_count: int
     """The findings whose roster has a quorum of sites that are not suspended."""
 
@@ -87,28 +88,28 @@ class Screener:
         site_indices, rosters = rounds.get_rosters(snapshot, round_)
         budgets = await run_on_cpu(planner.rule.compute_fault_budgets, rosters, settings)
 
-        def compute_quorums(is_permitted: Mask) -> list[int]:
-            pairs = zip(is_permitted.sum(axis=0).tolist(), budgets, strict=True)
-            return [get_trusted_vote_count(count, budget, settings) for count, budget in pairs]
-
         def count_quorums(is_permitted: Mask) -> int:
-            return int((is_permitted.sum(axis=0) >= compute_quorums(is_permitted)).sum())
+            pairs = zip(is_permitted.sum(axis=0).tolist(), budgets, strict=True)
+            return sum(n >= get_trusted_vote_count(n, budget, settings) for n, budget in pairs)
 
         suspended = {site.index for site in rounds.get_suspended_sites(snapshot).values()}
         rows = {index: row for row, index in enumerate(site_indices) if index not in suspended}
         saved = snapshot.get_all(records.UPLOADS.select_round(round_.number)).values()
         uploads = [upload for upload in saved if upload.site_index in rows]
+        uploads.sort(key=lambda upload: upload.site_index)
         may_vote = rosters[[rows[upload.site_index] for upload in uploads]]
         outcome = len(uploads) >= min_uploads, count_quorums(may_vote)
         if settings.enable_screening and uploads:
             # An upload that agrees with a fault budget of others agrees with an honest one.
             min_peer_counts = [min(budget, min_uploads - 1) for budget in budgets]
+            indices, is_limited = [upload.site_index for upload in uploads], np.zeros_like(may_vote)
+            inputs = RoundInputs(round_.number, settings, indices, may_vote, budgets, is_limited)
             geometry = planner.get_plan(round_).geometry
             outcome = await self._tiles.run_on_tile(
                 UploadSet([planner.describe_upload(round_, upload) for upload in uploads]),
                 geometry.sample_slice_index,
                 _screen_samples,
-                (geometry, may_vote, min_peer_counts, compute_quorums(may_vote), min_uploads),
+                (geometry, inputs, min_peer_counts, min_uploads),
             )
         return ScreeningResult(*outcome, count_quorums(rosters[list(rows.values())]))
 
@@ -116,19 +117,22 @@ class Screener:
 def _screen_samples(
     samples: Rows,
     geometry: Geometry,
-    may_vote: Mask,
+    inputs: RoundInputs,
     min_peer_counts: list[int],
-    quorums: list[int],
     min_uploads: int,
 ) -> tuple[bool, int]:
     """Return the first two fields of a ScreeningResult."""
-    votes, _ = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
+    votes, levels = geometry.vote_format.read_sample(geometry.split_sample(samples)[0])
     has_passed, quorum_count = np.zeros(len(votes), np.bool_), 0
-    for index, quorum in enumerate(quorums):
-        rows = np.flatnonzero(may_vote[:, index])
-        passing_rows = rows[screen_finding(votes[rows, index], min_peer_counts[index])]
-        has_passed[passing_rows] = True
-        quorum_count += len(passing_rows) >= quorum
-        if 2 * quorum_count >= len(quorums) and has_passed.sum() >= min_uploads:
-            break
+    parent_state = np.zeros(votes.shape[-1], np.uint16)
+    for index, min_peer_count in enumerate(min_peer_counts):
+        rows = np.flatnonzero(inputs.may_vote[:, index])
+        if has_passed.sum() < min_uploads:
+            has_passed[rows] |= screen_finding(votes[rows, index], min_peer_count)
+        if 2 * quorum_count < len(min_peer_counts):
+            finding_levels = None if levels is None else levels[:, index]
+            sample = FindingSample(
+                np.ascontiguousarray(votes[:, index]), parent_state, finding_levels
+            )
+            quorum_count += has_quorum(inputs, index, sample)
     return bool(has_passed.sum() >= min_uploads), quorum_count
