@@ -25,3 +25,8 @@ are unprotected until they are upgraded.
 **Tests.** `test_late_request_does_not_undo_a_later_one` and
 `test_late_copy_of_a_request_that_had_no_effect_does_not_end_a_pause` in
 `tests/admin/test_request_authorization.py`.
+
+The first form of the fix refused a request after any other action. A model that reviewed it found
+that a loop of token rotations then postponed a retraction until the loop ended. Now only an action
+that wrote one of the same tables counts; see `test_token_rotations_do_not_postpone_a_retraction`. A
+retraction still builds its replacement twice.

@@ -18,3 +18,7 @@ proof now covers the query.
 not recorded. A program that signs a request with a query must now include the query.
 
 **Tests.** The first two tests of `tests/admin/test_stolen_credentials.py`.
+
+At first the wider revocation was the API's default. A model that reviewed it found that the command
+of 0.3.0 then locked sites out without naming them. The request must now ask for it with
+`revoke_other_tokens`, as the new command does.

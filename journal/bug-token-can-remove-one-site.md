@@ -17,4 +17,4 @@ leaked site token would then wait for the offline cluster directory.
 whether an interrupted upload was saved. A salt in the digest needs a new upload format, and clients
 compare the receipt's SHA-256 with their own.
 
-**Tests.** The last three tests of `tests/admin/test_stolen_credentials.py` are expected to fail.
+**Tests.** The three `test_token_alone` tests of `tests/admin/test_stolen_credentials.py` are expected to fail.

@@ -9,6 +9,6 @@ publication.
 
 **Fix.** The log is written without a buffer, and a line that cannot be written is dropped.
 
-**Cost.** None. A reader that stays open but stops reading still blocks the node.
+**Cost.** None.
 
 **Tests.** `tests/server/test_unwritable_log.py`.

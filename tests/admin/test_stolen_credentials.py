@@ -161,3 +161,27 @@ def test_token_alone_cannot_read_the_digest_of_an_upload(network, thief, tmp_pat
         Client(thief.rotate_site_token("site-0"), state_directory=tmp_path / "thief") as client,
     ):
         assert client.get_receipt(1).sha256
+
+
+def test_recovery_request_of_release_0_3_revokes_only_operators(network, thief):
+    """That command cannot name the sites that would lose their tokens."""
+    [site] = thief.add_sites(["new"])
+
+    network.operator._send_signed(f"/v1/operator-recovery/{'a' * 64}", None, list[str])
+
+    assert is_token_valid(site) and not is_token_valid(thief.credentials)
+
+
+def test_token_rotations_do_not_postpone_a_retraction(network, thief, monkeypatch):
+    for _ in range(6):  # A retraction of a first release would need the key's challenge.
+        version = network.publish_round()
+    send_request, names = thief.transport.send_request, ["site-0", "site-1", "site-2"]
+
+    def send_after_a_rotation(*arguments, **options):
+        assert names, "the retraction repeats its request after every rotation"
+        network.operator.rotate_site_token(names.pop())
+        return send_request(*arguments, **options)
+
+    monkeypatch.setattr(thief.transport, "send_request", send_after_a_rotation)
+
+    assert thief.retract_teachers(version, "poisoned").version == version + 1

@@ -42,6 +42,7 @@ async def test_archival_is_repeated_after_a_defect(monkeypatch):
         raise errors.pop()
 
     monkeypatch.setattr(loops, "DEFECT_RETRY_DELAY_SECONDS", 0)
+    monkeypatch.setattr(node, "create_endpoint_handlers", Mock())
     services = MagicMock(**{"coordinator.archive_finished_rounds": raise_error})
     [loop] = [loop for loop in node.list_steps(services) if loop.step is raise_error]
     loop = dataclasses.replace(loop, needs_cluster=False, idle_seconds=0, pause_seconds=0)

@@ -1,5 +1,6 @@
 """A node serves and stops although its log cannot be written, and writes no core dump."""
 
+import fcntl
 import os
 import resource
 from contextlib import ExitStack
@@ -11,7 +12,7 @@ from petrel.simulation import local_cluster
 from tests.admin.small_network import start_small_network
 
 
-@pytest.mark.parametrize("log_kind", ["closed_pipe", "full_disk"])
+@pytest.mark.parametrize("log_kind", ["closed_pipe", "full_pipe", "full_disk"])
 def test_node_publishes_and_stops_with_an_unwritable_log(tmp_path, monkeypatch, log_kind):
     processes = []
 
@@ -23,6 +24,10 @@ def test_node_publishes_and_stops_with_an_unwritable_log(tmp_path, monkeypatch, 
     with ExitStack() as cleanup:
         if log_kind == "full_disk":
             target = os.open("/dev/full", os.O_WRONLY)
+        elif log_kind == "full_pipe":
+            reader, target = os.pipe()
+            cleanup.callback(os.close, reader)
+            os.write(target, bytes(fcntl.fcntl(target, fcntl.F_GETPIPE_SZ)))
         else:
             reader, target = os.pipe()
             os.close(reader)

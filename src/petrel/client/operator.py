@@ -254,7 +254,7 @@ class OperatorClient:
         It also invalidates read-only tokens, and site tokens that were issued without the key,
         unless `keep_other_tokens`.
         """
-        query = "?keep_other_tokens=true" if keep_other_tokens else ""
+        query = "" if keep_other_tokens else "?revoke_other_tokens=true"
         path = f"/v1/operator-recovery/{hash_token(self.credentials.token)}{query}"
         return self._send_signed(path, None, list[str])
 

@@ -6,33 +6,51 @@ every action also updates one record, and is conditional on it.
 
 from msgspec import Struct
 
-from petrel.etcd.transaction import Snapshot, Table, Transaction
+from petrel.etcd.transaction import Snapshot, Table, Transaction, get_table_path
+from petrel.metadata import records
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 
 MAX_RECENT_ACTION_COUNT = 100
+SHARED_TABLE_PATHS = {records.AUDIT_LOG.path, records.CLUSTER_KEY_STATE.path}
+"""Unrelated actions write these too."""
+
+
+class Action(Struct, frozen=True, array_like=True):
+    request_id: str
+    decision_name: str
+    table_paths: list[str] = []
+    """The tables that it writes. It can undo only an action that wrote one of them."""
 
 
 class RecentActions(Struct, frozen=True):
     total_count: int = 0
-    actions: list[tuple[str, str]] = []
-    """The request ID and the decision's name of the latest ones, oldest first."""
+    actions: list[Action] = []
+    """The latest ones, oldest first."""
 
 
 RECENT_ACTIONS = Table("recent-actions", RecentActions)
+
+
+def describe_action(transaction: Transaction, request_id: str, decision_name: str) -> Action:
+    paths = set(map(get_table_path, [*transaction.writes, *transaction.deleted_prefixes]))
+    return Action(request_id, decision_name, sorted(paths - SHARED_TABLE_PATHS))
 
 
 def get_action_count(snapshot: Snapshot) -> int:
     return (snapshot.get(RECENT_ACTIONS) or RecentActions()).total_count
 
 
-def has_committed(snapshot: Snapshot, request_id: str, decision_name: str) -> bool:
-    return (request_id, decision_name) in (snapshot.get(RECENT_ACTIONS) or RecentActions()).actions
+def has_committed(snapshot: Snapshot, action: Action) -> bool:
+    return any(
+        (other.request_id, other.decision_name) == (action.request_id, action.decision_name)
+        for other in (snapshot.get(RECENT_ACTIONS) or RecentActions()).actions
+    )
 
 
 def check_action_count(
-    snapshot: Snapshot, request_id: str, seen_count: int | None, may_follow_others: bool
+    snapshot: Snapshot, action: Action, seen_count: int | None, may_follow_others: bool
 ) -> None:
-    """Raise STALE_REQUEST if another request has committed since the client saw `seen_count`.
+    """Raise STALE_REQUEST if `action` could undo one that followed the first `seen_count`.
 
     Only a client that still awaits the answer can then repeat the request. Raises CONFLICT if the
     record is too short to show whether the request has committed.
@@ -44,8 +62,13 @@ def check_action_count(
                 f"{later_count} operator actions have committed since this request was first sent; "
                 "check the audit log for its outcome"
             )
-        later_actions = recent.actions[len(recent.actions) - later_count :]
-        if may_follow_others or all(later_id == request_id for later_id, _ in later_actions):
+        later_paths = {
+            path
+            for later in recent.actions[len(recent.actions) - later_count :]
+            if later.request_id != action.request_id
+            for path in later.table_paths
+        }
+        if may_follow_others or later_paths.isdisjoint(action.table_paths):
             return
     raise ApiError(
         ErrorCode.STALE_REQUEST,
@@ -53,7 +76,7 @@ def check_action_count(
     )
 
 
-def record_commit(transaction: Transaction, request_id: str, decision_name: str) -> None:
+def record_commit(transaction: Transaction, action: Action) -> None:
     recent = transaction.get(RECENT_ACTIONS) or RecentActions()
-    actions = [*recent.actions, (request_id, decision_name)][-MAX_RECENT_ACTION_COUNT:]
+    actions = [*recent.actions, action][-MAX_RECENT_ACTION_COUNT:]
     transaction.put(RECENT_ACTIONS, "", RecentActions(recent.total_count + 1, actions))

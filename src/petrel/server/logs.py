@@ -2,6 +2,7 @@
 
 import logging
 import os
+import select
 import sys
 import time
 from collections import Counter
@@ -15,6 +16,8 @@ from aiohttp.web import RequestPayloadError
 from structlog.typing import Processor
 
 MAX_LIBRARY_RECORDS_PER_MINUTE = 10
+WRITE_TIMEOUT_MS = 500
+"""After it, lines are dropped without a wait until the log's reader resumes."""
 
 
 def configure_logging(node_index: int) -> None:
@@ -42,11 +45,19 @@ def configure_logging(node_index: int) -> None:
 class _LossyStream:
     """Standard error, without a buffer. Text that cannot be written is dropped."""
 
+    def __init__(self) -> None:
+        self._is_stalled = False
+
     def write(self, text: str) -> None:
-        remainder = text.encode()
+        remainder, poller = text.encode(), select.poll()
+        poller.register(sys.stderr, select.POLLOUT)
         with suppress(OSError):
             while remainder:
-                remainder = remainder[os.write(sys.stderr.fileno(), remainder) :]
+                self._is_stalled = not poller.poll(0 if self._is_stalled else WRITE_TIMEOUT_MS)
+                if self._is_stalled:
+                    return
+                # A writable pipe takes PIPE_BUF bytes without blocking.
+                remainder = remainder[os.write(sys.stderr.fileno(), remainder[: select.PIPE_BUF]) :]
 
     def flush(self) -> None:
         pass

@@ -57,7 +57,8 @@ class OperatorActions:
         def decide_and_authorize(transaction: Transaction) -> Result:
             with _announce_action_count(snapshot := transaction.snapshot):
                 result = decide(transaction, *arguments, caller.name, now)
-                if operator_requests.has_committed(snapshot, request_id, decide.__name__):
+                action = operator_requests.describe_action(transaction, request_id, decide.__name__)
+                if operator_requests.has_committed(snapshot, action):
                     transaction.discard_writes()
                 if not transaction.has_writes:
                     return result
@@ -65,9 +66,9 @@ class OperatorActions:
                 authorize_writes(transaction, caller.signed_challenge, findings, now, key_reason)
                 if caller.request_id:
                     operator_requests.check_action_count(
-                        snapshot, request_id, caller.seen_action_count, is_revocation
+                        snapshot, action, caller.seen_action_count, is_revocation
                     )
-            operator_requests.record_commit(transaction, request_id, decide.__name__)
+            operator_requests.record_commit(transaction, action)
             return result
 
         return await self.store.run_transaction(decide_and_authorize)

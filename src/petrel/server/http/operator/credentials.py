@@ -60,11 +60,11 @@ class CredentialHandlers:
         checks_proof=True,
     )
     async def recover_operator(
-        self, caller: Caller, token_sha256: Sha256, keep_other_tokens: bool = False
+        self, caller: Caller, token_sha256: Sha256, revoke_other_tokens: bool = False
     ) -> list[str]:
         """Replace every token of the role `operator` by one. Takes the cluster key and no token.
 
-        Unless `keep_other_tokens`, it also invalidates read-only tokens, and site tokens that were
+        With `revoke_other_tokens`, it also invalidates read-only tokens, and site tokens that were
         issued without the key. Returns the names of the revoked operator and read-only tokens.
         """
         if not migrations.is_current(await self.store.read_snapshot()):
@@ -74,7 +74,7 @@ class CredentialHandlers:
             operator_recovery.recover_operator,
             token_sha256,
             caller.signed_challenge,
-            keep_other_tokens,
+            not revoke_other_tokens,
             is_revocation=True,
         )
         while await self.store.run_transaction(operator_recovery.invalidate_site_tokens):
