@@ -21,9 +21,8 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.cli.tier_forecast import describe_tiers
-from petrel.client.operator import OperatorClient
+from petrel.client.operator import OperatorClient, get_enrolment_batch_size
 from petrel.protocol.admin_messages import (
-    MAX_SITES_PER_REQUEST,
     Rosters,
     SiteDetails,
     check_new_name,
@@ -101,8 +100,9 @@ def add_sites(
         batch_rosters = [rosters[name] for name in batch]
         return client.add_sites(batch, batch_rosters, tokens=tokens, first_round=first_round)
 
-    for start in range(0, len(rosters), MAX_SITES_PER_REQUEST):
-        batch = list(rosters)[start : start + MAX_SITES_PER_REQUEST]
+    batch_size = get_enrolment_batch_size(rosters.values())
+    for start in range(0, len(rosters), batch_size):
+        batch = list(rosters)[start : start + batch_size]
         issue_credentials(client, output_directory, batch, partial(enrol_batch, batch))
     documents = _describe_files(client, output_directory, list(rosters))
     new_count = len(new_names)

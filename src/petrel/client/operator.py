@@ -2,7 +2,7 @@
 
 import hashlib
 import secrets
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -40,6 +40,8 @@ from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsRep
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 
 T = TypeVar("T")
+MAX_ROSTER_BYTES_PER_REQUEST = 1_000_000
+"""The rest of a body's 1 MiB is for the names and tokens."""
 PROBE_CHALLENGE = "none"
 """No cluster has this challenge, so a request that needs the key is refused with the real one."""
 
@@ -169,7 +171,8 @@ class OperatorClient:
     ) -> list[Credentials]:
         """Enrol sites. A roster lists the approved findings by name; None approves all.
 
-        A repeated call succeeds if it passes the same `tokens`.
+        A repeated call succeeds if it passes the same `tokens`. Rosters of over 20 KB make the
+        atomic batches smaller.
         """
         tokens = tokens or [generate_token() for _ in names]
         new_sites = [
@@ -178,9 +181,8 @@ class OperatorClient:
                 names, tokens, rosters or [None] * len(names), strict=True
             )
         ]
-        requests = [
-            messages.SiteEnrolment(batch, first_round) for batch in _split_batches(new_sites)
-        ]
+        batches = _split_batches(new_sites, get_enrolment_batch_size(s.findings for s in new_sites))
+        requests = [messages.SiteEnrolment(batch, first_round) for batch in batches]
         return [
             replace(self.create_credentials(site.name, token), preferred_endpoint_index=site.index)
             for site, token in zip(self._change_sites("sites", requests), tokens, strict=True)
@@ -449,6 +451,11 @@ class OperatorClient:
                 headers[ACTION_COUNT_HEADER] = new_count
 
 
-def _split_batches(items: Sequence[T]) -> list[list[T]]:
-    starts = range(0, len(items), MAX_SITES_PER_REQUEST)
-    return [list(items[start : start + MAX_SITES_PER_REQUEST]) for start in starts]
+def get_enrolment_batch_size(rosters: Iterable[Sequence[str] | None]) -> int:
+    """Return how many sites with any of these rosters fit in one request."""
+    roster_bytes = max((len(msgspec.json.encode(roster)) for roster in rosters), default=1)
+    return min(MAX_SITES_PER_REQUEST, max(1, MAX_ROSTER_BYTES_PER_REQUEST // roster_bytes))
+
+
+def _split_batches(items: Sequence[T], size: int = MAX_SITES_PER_REQUEST) -> list[list[T]]:
+    return [list(items[start : start + size]) for start in range(0, len(items), size)]
