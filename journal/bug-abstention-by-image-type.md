@@ -16,6 +16,8 @@ Calibration took a site's own mean for its bias and its own deviation for its sc
 
 The first version subtracted one median bias over all sites. With 0/1 answers, a mean lies below the median on positives and above it on negatives, so the sites of one type were shifted by 4 logits. The property test found that.
 
+The second version measured a rare finding's bias on its negatives, and applied it to all scores. A model that reviewed it showed a new attack: honest sites scored negatives at -10 or -5 and agreed on 0.88 for positives, and 15 colluders took those labels to 0.3. A site's correction now decays to 8 codes beyond the scores that measured it. `test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree` fails without that.
+
 ## Cost
 
 The analysis makes a few more passes over the sample; [version 5 of the rule](combining-version-5.md) has the time. Two groups without shared images keep a real difference in their biases, which no rule can see.

@@ -8,14 +8,12 @@ A model that tested the teacher on a real cluster found it. On a finding whose 1
 
 Identical votes moved the consensus more than the weak shared signal did. The screening then refitted only on the sites that had passed, which were the colluders.
 
-## Fix
+## Failed attempt
 
-If the sites that pass lack the quorum, the rejected ones are screened alone, and count if they agree in a quorum. Any quorum has an honest majority.
+If the sites that passed lacked the quorum, the rejected ones were screened alone, and counted if they agreed in a quorum. That restored the coverage. A model that reviewed the change then showed that it replaced 40 informed sites by 60 that never saw the finding and weakly share an unrelated feature. All positives were trusted at 0.001.
 
-## Cost
-
-Such a finding needs a second screening, and the few honest sites that followed the colluders by chance are dropped with them.
+With at most b informed sites, the uploads of that case cannot be told from those of the attack. A wrong trusted label is worse than a withheld one, so the change was undone, and the bug is open.
 
 ## Test
 
-`test_colluders_do_not_screen_out_the_honest_sites_of_a_weak_finding` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0.
+`test_colluders_do_not_screen_out_the_honest_sites_of_a_weak_finding` in `tests/aggregation/test_raw_predictions.py` is an expected failure. `test_sites_that_follow_an_unrelated_feature_do_not_replace_informed_ones` fails with the attempt.

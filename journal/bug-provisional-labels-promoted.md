@@ -10,7 +10,7 @@ A cell between its quorum and 2b + 24 votes gets no new first release; a support
 
 ## Fix
 
-The statistics store `support_width`, which follows only the votes' deviation. A retest's radius is also at most 18 codes (1.3 logits), because a center that approaches the votes is promoted as soon as it enters the radius, and three widths of scattered votes are still many logits. The property test showed the same for a first test, which passed a label of 0.3 for honest votes above 0.96, so its radius is at most 35 codes.
+The statistics store `support_width`, which follows only the votes' deviation. A retest's radius is also at most 18 codes (1.3 logits), because a center that approaches the votes is promoted as soon as it enters the radius, and three widths of scattered votes are still many logits. The property test showed the same for a first test, which passed a label of 0.3 for honest votes above 0.96, so its radius is at most 49 codes. With 35, a model that reviewed the change found 13% of scattered honest positives withheld.
 
 ## Failed and rejected attempts
 
@@ -18,7 +18,7 @@ A new first release when a cell first reaches its quorum would be faster. It nee
 
 ## Cost
 
-Such cells stay provisional until they have reached the votes. A cell near its quorum whose honest votes scatter by several logits stays provisional for longer. The statistics have format 3, and the rule has version 5. The radius comes from the sample alone, and one vote still changes the support by at most 1, so the privacy loss is the same.
+Such cells stay provisional until they have reached the votes. A cell near its quorum whose honest votes scatter by several logits can stay provisional for as long as they do. The statistics have format 3, and the rule has version 5. The radius comes from the sample alone, and one vote still changes the support by at most 1, so the privacy loss is the same.
 
 ## Test
 

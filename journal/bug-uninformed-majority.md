@@ -12,6 +12,10 @@ The flat sites were dropped only if neither kind had the quorum. As a majority, 
 
 The informed sites are screened alone, and only they count if they have the quorum. With 40 informed sites the labels were as wrong, so flat sites also never outvote more than b informed ones, of which at least one is honest. The finding is then provisional.
 
+## Failed attempts
+
+A model that reviewed the first fix found two gaps. It compared the informed sites only with the flat ones, so 35 flat sites and 15 colluders still outvoted 40. And it took sites with flat negatives for uninformed even if they shared a confident positive, so 16 varied sites removed every label of 84 such sites.
+
 ## Cost
 
 A finding can lose its trusted tier if over b sites, but fewer than a quorum, have scores that are not flat. Up to b informed sites cannot be told from colluders, and are still outvoted. So are sites whose few positives the sample lacks.

@@ -12,7 +12,6 @@ from petrel.aggregation import (
     Aggregator,
     FindingSample,
     SiteStatistics,
-    analysis,
     analyze_finding,
     choose_network_settings,
     merge_analyses,
@@ -206,9 +205,8 @@ def test_colluders_who_know_the_truth_cannot_recalibrate_a_trusted_finding_with_
     assert with_labels.weights[:30].sum() < 0.3 * with_labels.weights.sum()
 
 
-def test_reference_labels_never_give_a_finding_its_quorum(monkeypatch):
-    """The 110 honest sites would pass one screening only if the labels discredited the others."""
-    monkeypatch.setattr(analysis, "_screen_for_quorum", analysis._screen_sites)
+def test_reference_labels_never_give_a_finding_its_quorum():
+    """The 110 honest sites would pass screening only if the labels discredited the others."""
     signal, logits = generate_logits(180, 4000)
     rng = np.random.default_rng(1)
     logits[:70] = np.where(rng.random((70, 4000)) < 0.1, np.nan, -4 - signal)

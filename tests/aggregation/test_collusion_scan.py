@@ -79,7 +79,16 @@ def test_colluders_whose_deviations_share_their_size_hardly_shift_labels(push):
     attacked[:BAD_COUNT] = signal + sizes * rng.choice([-1, 1], IMAGE_COUNT)
     attacked[:BAD_COUNT, targets] = signal[targets] + push
 
-    first, second = (combine_logits(create_aggregator(), logits) for logits in (attacked, clean))
+    def combine_with_secret(logits, secret):
+        aggregator = create_aggregator()
+        aggregator.secret = secret
+        return combine_logits(aggregator, logits)
+
+    # With one secret, the noise of the ratio is a fifth of its limit.
+    first, second = (
+        np.mean([combine_with_secret(logits, SECRET[i:]) for i in range(3)], axis=0)
+        for logits in (attacked, clean)
+    )
 
     median_shifts = np.median(attacked, axis=0) - np.median(clean, axis=0)
     shift, median_shift = (x[targets].mean() - x.mean() for x in (first - second, median_shifts))

@@ -182,38 +182,21 @@ def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _
         categories[scores.vote_shares < MIN_VOTE_SHARE] = Category.ABSTAINED
     categories[~inputs.may_vote[:, 0] & (categories != Category.ABSTAINED)] = Category.NOT_PERMITTED
     is_candidate = categories == Category.ELIGIBLE
-    screening = _screen_for_quorum(inputs, scores, categories, MAX_WEIGHT * is_candidate)
+    screening = _screen_sites(inputs, scores, categories, MAX_WEIGHT * is_candidate)
     is_uninformed = is_candidate & find_uninformed_sites(scores)
     if not (inputs.settings.enable_screening and is_uninformed.any()):
         return screening
     categories[is_uninformed] = Category.CONSTANT
     weights = MAX_WEIGHT * (is_candidate & ~is_uninformed)
-    informed = _screen_for_quorum(inputs, scores, categories, weights)
+    informed = _screen_sites(inputs, scores, categories, weights)
     counts = np.bincount(is_uninformed[screening.priors > 0], minlength=2)
     has_small_budget = inputs.fault_budgets[0] < inputs.settings.min_contributors
     voter_count = counts.sum() if has_small_budget else counts.max()
     informed_count = np.count_nonzero(informed.priors)
     is_needed = informed_count < inputs.trusted_vote_counts[0] <= voter_count
-    outvotes_honest_sites = inputs.fault_budgets[0] < informed_count <= counts[1]
+    is_minority = 2 * np.count_nonzero(informed.priors * screening.priors) <= counts.sum()
+    outvotes_honest_sites = is_minority and informed_count > inputs.fault_budgets[0]
     return screening if is_needed and not outvotes_honest_sites else informed
-
-
-def _screen_for_quorum(
-    inputs: RoundInputs, scores: StandardScores, categories: Codes, weights: NDArray[np.int64]
-) -> _Screening:
-    """Like `_screen_sites`, but prefer the rejected sites if only they agree in a quorum.
-
-    Colluders with identical votes can make the consensus of a weak finding. Any quorum has an
-    honest majority.
-    """
-    screening = _screen_sites(inputs, scores, categories, weights)
-    quorum = inputs.trusted_vote_counts[0]
-    if np.count_nonzero(screening.priors) < quorum <= np.count_nonzero(screening.rejected_weights):
-        categories = np.where(screening.priors > 0, np.uint8(Category.UNCORRELATED), categories)
-        alternative = _screen_sites(inputs, scores, categories, screening.rejected_weights)
-        if np.count_nonzero(alternative.priors) >= quorum:
-            return alternative
-    return screening
 
 
 def _screen_sites(

@@ -9,7 +9,13 @@ from numpy.typing import NDArray
 from petrel.aggregation.consensus import ConsensusFit
 from petrel.aggregation.levels import Doubles, compute_probabilities
 from petrel.aggregation.shared_images import SharedImages
-from petrel.aggregation.state import CENTER_BITS, State, get_centers, round_centers
+from petrel.aggregation.state import (
+    CENTER_BITS,
+    CENTERS_PER_LOGIT,
+    State,
+    get_centers,
+    round_centers,
+)
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, get_decoding_table
 
@@ -31,19 +37,23 @@ narrow scores, and the alignment. Unlike one site's correction, they move the la
 RADIUS_DEVIATIONS = 4
 """A site's gain applies to the scores within this many deviations of its level. Only the part of
 the deviation that the sites share counts: a consensus further out has not shrunk by averaging."""
+BIAS_RADIUS_RANGES, BIAS_RADIUS_SCATTERS = 3, 2
+"""A site's bias is known within this many interquartile ranges of the votes that measured it, plus
+this many scatters. Sites that differ on their negatives may agree on their positives."""
 LEVEL_IMPORTANCE_QUANTILE = 0.975
 """Caps the importances in a site's level, so that its errors on a few positives do not set it."""
 
 
 @dataclass(frozen=True)
 class Calibration:
-    """The first five fields are [site], and are those of `statistics.build_site_tables`."""
+    """The first six fields are [site], and are those of `build_site_tables`."""
 
     gains: Doubles
     offsets: Doubles
     pivots: Doubles
     radii: Doubles
     max_shifts: Doubles
+    bias_radii: Doubles
     deviation: float
     """The median site's distance from its regression line on the consensus, in calibrated codes."""
     score_deviation: float
@@ -101,7 +111,11 @@ def fit_calibration(
         sharpening = MIN_DEVIATION_CODES / score_deviation / correlation
 
     cap = np.quantile(importances[shared.is_covered], LEVEL_IMPORTANCE_QUANTILE, method="lower")
-    levels, typical_levels, typical_votes = shared.compare_levels(np.minimum(importances, cap))
+    level_weights = np.minimum(importances, cap)
+    levels, typical_levels, typical_votes = shared.compare_levels(level_weights)
+    image_weights = (level_weights * shared.is_covered).astype(np.int64)
+    lower, upper = (compute_quantile(typical_votes, image_weights, q) for q in (0.25, 0.75))
+    bias_radius = BIAS_RADIUS_RANGES * (upper - lower) / CENTERS_PER_LOGIT
     scatter = max(compute_quantile(scatters, weights), 1) / CODES_PER_LOGIT
     ratios = shared.compare_scales(scatter)
     site_gains = ratios.clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO) / ratios
@@ -116,6 +130,7 @@ def fit_calibration(
         levels,
         radii,
         (MAX_COMMON_SHIFT_LOGITS + np.abs(site_gains - 1) * radii) * CODES_PER_LOGIT,
+        (bias_radius + BIAS_RADIUS_SCATTERS * scatter) * ratios.clip(min=1),
         compute_quantile(gains * scatters, weights),
         score_deviation,
         fit.consensus,

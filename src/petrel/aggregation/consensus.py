@@ -71,6 +71,7 @@ class StandardScores:
         self._votes, self._scores = votes, apply_tables(self.tables, votes)
         probabilities = compute_probabilities(logits.astype(np.float64))
         self.mean_probabilities = (counts * probabilities).sum(axis=1) / self._divisors
+        self.max_probabilities = np.where(counts > 0, probabilities, 0).max(axis=1)
 
     def locate_consensus(self, votes: Codes, weights: NDArray[np.integer]) -> Integers:
         """Return a robust mean of the standard scores of `votes` [site, image], as centers."""

@@ -22,6 +22,8 @@ MIN_MEAN_PROBABILITY = 2e-4
 """A site that failed screening with a lower mean never saw the finding, and disputes nothing."""
 MAX_FLAT_DEVIATION_LOGITS, MAX_FLAT_MEAN_PROBABILITY = 0.25, 2e-3
 """Nor did a site whose scores are this flat, if it failed screening or has at most this mean."""
+MIN_POSITIVE_PROBABILITY = 0.3
+"""One sampled score this high shows that a site with flat negatives knows the finding."""
 UPPER_LEVELS = (np.array([-2, -0.75]) - MIN_LOGIT) * CODES_PER_LOGIT
 MAX_RANGE_LOGITS, LEVEL_POSITIONS = (4.5, 2.7), (0.15, 0.3)
 """By the upper bound of the range of levels: its largest width, and the teacher's position in it.
@@ -42,6 +44,7 @@ FULL_CORRELATION = 0.8
 def find_uninformed_sites(scores: StandardScores) -> Mask:
     """Return the sites whose scores are all near zero, as after training on negatives only."""
     is_flat = scores.deviations < MAX_FLAT_DEVIATION_LOGITS
+    is_flat &= scores.max_probabilities < MIN_POSITIVE_PROBABILITY
     return np.asarray(is_flat & (scores.mean_probabilities <= MAX_FLAT_MEAN_PROBABILITY))
 
 
@@ -100,6 +103,7 @@ def shrink_calibration(
         max_shifts=np.where(
             factor * calibration.gains < CODES_PER_LOGIT, np.inf, calibration.max_shifts
         ),
+        bias_radii=np.full(len(priors), np.inf),
         deviation=factor * calibration.deviation,
         needs_alignment=False,
     )

@@ -11,10 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.clipped_sums import Voters
-from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, round_to_codes
+from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask
+from petrel.aggregation.site_tables import build_site_tables
 from petrel.aggregation.state import MAX_STRIDE
 from petrel.aggregation.windows import SIGN_WINDOW, Window
-from petrel.protocol.codes import CODES_PER_LOGIT, Codes
+from petrel.protocol.codes import Codes
 
 FORMAT_VERSION = 3
 MAX_WEIGHT = 32
@@ -30,31 +31,12 @@ SITE_DTYPE = np.dtype(
         ("pivot_code", "<f4"),
         ("radius", "<f4"),
         ("max_shift", "<f4"),
+        ("bias_radius", "<f4"),
     ]
 )
 """`build_site_tables` defines the floats. `prior` is equal for the counted sites, unless
 reference labels weight a provisional finding. Both weights are 0 exactly if no vote counts."""
 _FORMAT_2_SITE_DTYPE = np.dtype(SITE_DTYPE.descr[:6])
-SHIFT_DECAY_CODES_PER_LOGIT = CODES_PER_LOGIT / 2
-"""Below CODES_PER_LOGIT, so that a table keeps the order of the votes."""
-UNLIMITED_SHIFT_CODES = 3
-"""The alignment of converged sites needs less, and must reach rare scores too."""
-
-
-def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
-    """Return the calibrated code of each of `levels` [..., level], for `sites` of SITE_DTYPE.
-
-    It is gain * logit + offset, but at most `max_shift` codes from the line of slope 1 that maps
-    the logit `pivot` to `pivot_code`, which removes only the site's bias. Beyond `radius` logits
-    from the pivot, that limit decays: the gain was fitted to ordinary scores, and not to rare ones.
-    """
-    fields = sites[..., None]
-    distances = levels - fields["pivot"]
-    unscaled = fields["pivot_code"] + CODES_PER_LOGIT * distances
-    decays = SHIFT_DECAY_CODES_PER_LOGIT * np.maximum(np.abs(distances) - fields["radius"], 0)
-    limits = np.maximum(fields["max_shift"] - decays, UNLIMITED_SHIFT_CODES)
-    codes = levels * fields["gain"] + fields["offset"]
-    return round_to_codes(codes.clip(unscaled - limits, unscaled + limits, out=codes))
 
 
 class Category(IntEnum):

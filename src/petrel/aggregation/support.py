@@ -24,7 +24,7 @@ from petrel.protocol.noise_schedule import SIGMA
 
 RADIUS_WIDTHS = 3
 """With 2, too many positives fail, because honest votes on them disagree the most."""
-MAX_FIRST_TEST_RADIUS = 35
+MAX_FIRST_TEST_RADIUS = 49
 """In codes. Three of the widest windows cover nearly all codes, so every center would pass."""
 FIRST_TEST_THRESHOLD = SIGMA * 19 // 8
 """The noisy support must exceed the fault budget by this much; noise alone does in under 0.9%."""

@@ -26,13 +26,13 @@ from petrel.aggregation.inputs import RoundInputs, select_covered_images
 from petrel.aggregation.levels import Floats, Mask
 from petrel.aggregation.noise import get_sensitivities
 from petrel.aggregation.release import MAX_STEP, Tile
+from petrel.aggregation.site_tables import build_site_tables
 from petrel.aggregation.state import CENTER_BITS, CENTERS_PER_LOGIT, MAX_STRIDE, State, get_centers
 from petrel.aggregation.statistics import (
     MAX_WEIGHT,
     SITE_DTYPE,
     FindingParameters,
     SiteStatistics,
-    build_site_tables,
 )
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, Codes
@@ -116,6 +116,7 @@ class CalibratedSample:
         sites["pivot"][:, 0], sites["radius"][:, 0] = calibration.pivots, calibration.radii
         sites["pivot_code"][:, 0] = calibration.gains * calibration.pivots + calibration.offsets
         sites["max_shift"][:, 0] = calibration.max_shifts
+        sites["bias_radius"][:, 0] = calibration.bias_radii
         tables = build_site_tables(levels, sites[:, 0])
         sampled = SampledVotes(votes, tables, Voters.from_weights(priors))
         deviation = estimate_deviation(sampled, calibration.deviation)
