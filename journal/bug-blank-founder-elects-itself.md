@@ -29,3 +29,4 @@ highest term, so it outranked the intact log in every later recovery.
 
 **Test.** `faults/test_blank_founder.py`, with a slow link, a killed leader and a paused one. All three
 fail on 900b096.
+The finder's script passes.

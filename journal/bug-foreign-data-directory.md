@@ -18,3 +18,4 @@ node list reach the healthy nodes before that, so the check now precedes the pee
 **Cost.** One empty file, and one read of the database at the first start after the upgrade.
 
 **Test.** `faults/test_foreign_data_directory.py`.
+The finder's script passes.

@@ -22,3 +22,4 @@ start, where it never had an effect.
 
 **Tests.** `test_restart_of_all_nodes_recovers_without_the_full_one` in `faults/test_full_disks.py`, and
 `metadata/test_recovery_plans.py`.
+The finder's script passes.

@@ -20,3 +20,4 @@ Refusing such a node would lose more. The untried fix is to make etcd send its d
 **Cost.** One more MiB is read for each segment at a start.
 
 **Test.** `test_log_tail_matches_etcd_and_tells_torn_writes_from_damage` in `metadata/test_wal.py`.
+The finder's script passes.

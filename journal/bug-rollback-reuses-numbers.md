@@ -23,3 +23,6 @@ was open in the copy keeps its number if it gets a receipt before the acknowledg
 
 **Test.** `faults/test_copied_data_directories.py`, on one and three nodes, for copied files and for a
 volume snapshot.
+The finder's scenario now stops, because no node serves. In a copy that declares the nodes lost and
+acknowledges the fork, none of 15 version numbers had two manifests. Its checker could not run, since
+its final read visits every skipped round.

@@ -82,7 +82,7 @@ def _write_stamp(path: Path, counter: int, position: tuple[int, int]) -> None:
     try:
         is_new = os.fstat(descriptor).st_size == 0
         os.write(descriptor, _encode_stamp(counter, position, _read_inode_generation(descriptor)))
-        os.fdatasync(descriptor)
+        os.fsync(descriptor)
     finally:
         os.close(descriptor)
     if is_new:
