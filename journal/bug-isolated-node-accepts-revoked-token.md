@@ -15,3 +15,6 @@ requests. `/metrics` still uses the mirror, because it must report an outage.
 That was not measured under load.
 
 **Tests.** `tests/server/test_isolated_upload_token.py`.
+
+**Open.** `test_metrics_need_a_confirmed_token` is expected to fail. A fix would stop all metrics
+during the loss of a quorum.

@@ -30,3 +30,6 @@ The first form of the fix refused a request after any other action. A model that
 that a loop of token rotations then postponed a retraction until the loop ended. Now only an action
 that wrote one of the same tables counts; see `test_token_rotations_do_not_postpone_a_retraction`. A
 retraction still builds its replacement twice.
+
+**Open.** Without an ID, a late copy has the same bytes as a new request, so no node can tell them
+apart. `test_late_request_without_an_id_does_not_end_a_later_pause` is expected to fail.

@@ -18,3 +18,8 @@ when a renewal is late.
 relay the real one.
 
 **Tests.** `tests/client/test_leaked_signing_key.py` is expected to fail.
+
+With any valid token, a manifest that the retired key has signed also makes version numbers skip,
+and raises an alert. The cluster cannot tell it from a version that a rollback has lost, whose
+number it must not reuse. `test_retired_key_cannot_change_the_next_version_number` is expected to
+fail.

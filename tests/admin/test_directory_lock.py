@@ -140,7 +140,18 @@ def test_repetition_finishes_an_interrupted_rotation_and_says_so(cluster, is_com
 def test_keys_of_an_old_unfinished_rotation_are_not_used(cluster):
     public_key = interrupt_rotation(cluster, is_committed=False)
     record = {"public_key": public_key, "generated_at": "2020-01-01T00:00:00Z"}
+    record["round_number"] = cluster.operator.get_current_round().round
     (cluster.directory / "unfinished-rotation.json").write_text(json.dumps(record))
 
     assert run_json_command(*get_rotation_command(cluster))["public_key"] != public_key
     assert public_key in read_public_keys(cluster)
+
+
+@pytest.mark.parametrize("options", [[], ["--continue"]])
+def test_later_round_uses_staged_keys_only_on_request(cluster, options):
+    staged_key = interrupt_rotation(cluster, is_committed=False)
+    cluster.operator.abandon_round(cluster.operator.get_current_round().round)
+
+    public_key = run_json_command(*get_rotation_command(cluster), *options)["public_key"]
+
+    assert (public_key == staged_key) == bool(options)

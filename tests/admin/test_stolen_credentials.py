@@ -4,7 +4,10 @@ import asyncio
 import shutil
 import ssl
 
+import msgspec
+import psutil
 import pytest
+from msgspec.structs import replace
 
 from petrel import Client
 from petrel.client.errors import ProblemError
@@ -12,9 +15,10 @@ from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.protocol.errors import UnavailableError
+from petrel.protocol.signatures import sign_document
 from petrel.rpc.client import call_once
 from petrel.server import methods
-from petrel.server.config import NodeDirectory
+from petrel.server.config import NodeDirectory, read_secrets
 from tests.admin.operator_support import run_command, run_json_command
 from tests.admin.small_network import start_small_network
 from tests.server.raw_http import RawConnection
@@ -185,3 +189,39 @@ def test_token_rotations_do_not_postpone_a_retraction(network, thief, monkeypatc
     monkeypatch.setattr(thief.transport, "send_request", send_after_a_rotation)
 
     assert thief.retract_teachers(version, "poisoned").version == version + 1
+
+
+@pytest.mark.xfail(strict=True, reason="a late copy without a request ID looks like a new request")
+def test_late_request_without_an_id_does_not_end_a_later_pause(network):
+    with RawConnection(network.operator.credentials) as connection:
+        for _ in range(2):
+            network.operator.pause_rounds()
+            connection.send_request("POST /v1/admin/resume")
+
+    assert network.list_actions()[-1] == "round.pause"
+
+
+@pytest.mark.xfail(strict=True, reason="a retired key's forged manifest makes version numbers skip")
+def test_retired_key_cannot_change_the_next_version_number(network):
+    cluster = network.cluster
+    run_command(cluster.admin_credentials_path, "cluster", "rotate-keys", cluster.directory)
+    network.publish_round()
+    forged = replace(network.operator.list_teachers()[0], version=5)
+    forged = sign_document(forged, read_secrets(cluster.get_node_directory(0)).private_key)
+    with RawConnection(network.credentials[-1]) as connection:
+        connection.send_request("POST /v1/teachers/seen", body=msgspec.json.encode(forged))
+
+    assert network.publish_round() == 2
+
+
+@pytest.mark.xfail(strict=True, reason="/metrics trusts the tokens of a node without a quorum")
+def test_metrics_need_a_confirmed_token(network):
+    """The node cannot know whether the token has been revoked since its etcd stopped."""
+    children = psutil.Process(network.cluster.get_process_id(0)).children(recursive=True)
+    [etcd] = [child for child in children if child.name() == "etcd"]
+    etcd.suspend()
+    try:
+        with RawConnection(network.operator.credentials) as connection:
+            assert connection.send_request("GET /metrics")[0] != 200
+    finally:
+        etcd.resume()

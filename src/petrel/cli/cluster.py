@@ -230,8 +230,16 @@ def run_cluster(directory: Path) -> None:
     show_envvar=True,
     help="An operator's credentials.  [default: DIRECTORY/admin.toml]",
 )
+@click.option(
+    "--continue",
+    "should_continue",
+    is_flag=True,
+    help="Use the keys of the unfinished rotation. No secrets.toml may have leaked since then.",
+)
 @json_option
-def rotate_keys(directory: Path, credentials_path: Path | None, as_json: bool) -> None:
+def rotate_keys(
+    directory: Path, credentials_path: Path | None, should_continue: bool, as_json: bool
+) -> None:
     """Replace the cluster secret and the signing key from the next round.
 
     Nodes on other machines need their new secrets.toml first; the command says when.
@@ -241,7 +249,7 @@ def rotate_keys(directory: Path, credentials_path: Path | None, as_json: bool) -
         lock_cluster_directory(directory),
         OperatorClient.from_credentials(credentials_path, cluster_directory=directory) as client,
     ):
-        generation, generated_at = key_files.rotate_keys(directory, client)
+        generation, generated_at = key_files.rotate_keys(directory, client, should_continue)
     key = generation.signing_key
     if generated_at:
         click.echo(

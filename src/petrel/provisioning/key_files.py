@@ -14,15 +14,16 @@ from petrel.provisioning.cluster_directory import list_node_paths, read_authorit
 from petrel.server.config import SECRETS_FILE, ConfigError, KeyPair, NodeSecrets, read_secrets
 
 UNFINISHED_ROTATION_FILE = "unfinished-rotation.json"
-MAX_UNFINISHED_AGE = timedelta(days=1)
-"""Allows for copying the files to the nodes. A later run is a new rotation, with new keys."""
+MAX_UNFINISHED_AGE = timedelta(minutes=15)
+"""A later run, or one in a later round, may be the response to a leak of the staged keys."""
 
 
 class _UnfinishedRotation(msgspec.Struct, frozen=True):
-    """The keys of a run that has not reported success, which its repetition must use."""
+    """The keys of a run that has not reported success, and the round that was open then."""
 
     public_key: str
     generated_at: datetime
+    round_number: int = 0
 
 
 def read_newest_secrets(cluster_path: Path) -> NodeSecrets:
@@ -47,17 +48,25 @@ def write_secrets(cluster_path: Path, secrets: NodeSecrets) -> None:
 
 
 def rotate_keys(
-    cluster_path: Path, client: OperatorClient
+    cluster_path: Path, client: OperatorClient, should_continue: bool = False
 ) -> tuple[KeyGeneration, datetime | None]:
     """Return the generation of the next round, and its time if an unfinished run generated it.
 
-    The caller holds the directory's lock. Raises ConfigError if a finished rotation is pending,
-    whose keys cannot be replaced because they already encrypt records.
+    Such a run is continued only at once, or with `should_continue`. The caller holds the
+    directory's lock. Raises ConfigError if a finished rotation is pending, whose keys cannot be
+    replaced because they already encrypt records.
     """
     present_newest_key(cluster_path, client)
     unfinished = _read_unfinished_rotation(cluster_path)
+    if should_continue and unfinished is None:
+        raise ConfigError(f"{cluster_path} has no unfinished rotation to continue")
+    if unfinished and not should_continue:
+        is_recent = datetime.now(UTC) - unfinished.generated_at < MAX_UNFINISHED_AGE
+        if not is_recent or unfinished.round_number != client.get_current_round().round:
+            unfinished = None
     try:
-        generation = _commit_generation(cluster_path, client)
+        unfinished_key = unfinished.public_key if unfinished else None
+        generation = _commit_generation(cluster_path, client, unfinished_key)
         (cluster_path / UNFINISHED_ROTATION_FILE).unlink()
         sync_directory(cluster_path)
     except OSError as error:
@@ -67,10 +76,10 @@ def rotate_keys(
     return generation, None
 
 
-def _commit_generation(cluster_path: Path, client: OperatorClient) -> KeyGeneration:
+def _commit_generation(
+    cluster_path: Path, client: OperatorClient, unfinished_key: str | None
+) -> KeyGeneration:
     while True:
-        unfinished = _read_unfinished_rotation(cluster_path)
-        unfinished_key = unfinished.public_key if unfinished else None
         next_round = client.get_current_round().round + 1
         generations = client.list_key_generations()
         if generations and (pending := generations[-1].signing_key).first_round >= next_round:
@@ -85,7 +94,10 @@ def _commit_generation(cluster_path: Path, client: OperatorClient) -> KeyGenerat
         may_reuse = read_newest_secrets(cluster_path).pairs[-1].public_key == unfinished_key
         pair = prepare_next_pair(cluster_path, client, may_reuse=may_reuse)
         if pair.public_key != unfinished_key:
-            content = msgspec.json.encode(_UnfinishedRotation(pair.public_key, datetime.now(UTC)))
+            unfinished_key = pair.public_key
+            content = msgspec.json.encode(
+                _UnfinishedRotation(unfinished_key, datetime.now(UTC), next_round - 1)
+            )
             replace_private_file(cluster_path / UNFINISHED_ROTATION_FILE, content)
         generation = endorse_generation(cluster_path, pair, next_round)
         try:
@@ -100,12 +112,11 @@ def _commit_generation(cluster_path: Path, client: OperatorClient) -> KeyGenerat
 def _read_unfinished_rotation(cluster_path: Path) -> _UnfinishedRotation | None:
     path = cluster_path / UNFINISHED_ROTATION_FILE
     try:
-        rotation = msgspec.json.decode(path.read_bytes(), type=_UnfinishedRotation)
+        return msgspec.json.decode(path.read_bytes(), type=_UnfinishedRotation)
     except FileNotFoundError:
         return None
     except (OSError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot read {path}: {error}") from error
-    return rotation if datetime.now(UTC) - rotation.generated_at < MAX_UNFINISHED_AGE else None
 
 
 def present_newest_key(cluster_path: Path, client: OperatorClient) -> None:

@@ -135,7 +135,8 @@ class ClusterKeys:
         if lacking := sorted(node for node, has_keys in answers.items() if not has_keys):
             raise ConflictError(
                 f"nodes {lacking} lack the new keys. Copy node-I/{SECRETS_FILE} from the cluster "
-                "directory to each node's machine, and repeat the command; no restart is needed"
+                "directory to each node's machine, and repeat the command, with --continue if it "
+                "is `rotate-keys`; no restart is needed"
             )
         self._require_majority(answers)
 
