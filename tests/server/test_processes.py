@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import chain
 from pathlib import Path
 
@@ -19,7 +19,7 @@ from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, PetrelErr
 from petrel.server.processes import supervisor
 from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
 from petrel.server.processes.compute_pool import ComputePool
-from petrel.server.processes.launcher import ForkingLauncher
+from petrel.server.processes.launcher import ForkingLauncher, serve_channel
 from petrel.server.processes.shared_memory import SharedMemory, SharedValue
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
@@ -202,6 +202,44 @@ async def test_failed_task_leaves_no_shared_memory_in_its_worker(
 async def test_task_that_is_slower_than_the_first_timeout_finishes(pool):
     pool._timeout_seconds = 0.5
     assert await pool.run_task(time.sleep, 0.6) is None
+
+
+def hold_interpreter_lock(seconds):
+    """Like one long call of a native function, it lets no other thread of the worker run."""
+    sys.setswitchinterval(10 * seconds)
+    time.sleep(0.01)  # A thread that already waits for the lock has the previous interval.
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        pass
+    return seconds
+
+
+async def test_task_that_holds_the_interpreter_lock_past_the_ping_timeout_finishes(pool):
+    assert await pool.run_task(hold_interpreter_lock, 3) == 3
+
+
+async def test_task_that_never_releases_the_interpreter_lock_times_out(pool):
+    pool._timeout_seconds = 0.3
+    with pytest.raises(WorkerLostError):
+        await pool.run_task(hold_interpreter_lock, 3600)
+
+
+async def test_worker_that_stops_before_its_first_answer_is_killed(tmp_path, monkeypatch):
+    def stop_first_worker(connection):
+        fail_once(marker_path, signal.SIGSTOP)
+        return serve_channel(connection)
+
+    marker_path = tmp_path / "marker"
+    monkeypatch.setattr("petrel.server.processes.launcher.serve_channel", stop_first_worker)
+    with closing(ForkingLauncher()) as launcher:
+        pool = ComputePool(launcher, 1)
+        task = asyncio.create_task(pool.run())
+        try:
+            assert await pool.run_task(abs, -2) == 2
+            wait_for_exit(int(marker_path.read_text()))
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
 
 
 async def test_task_that_kills_every_worker_fails_and_the_pool_recovers(pool):

@@ -30,7 +30,8 @@ class ComputePool:
 
     def __init__(self, launcher: Launcher, worker_count: int) -> None:
         self._workers = [
-            WorkerProcess(launcher, "compute", TaskRunner) for _ in range(worker_count)
+            WorkerProcess(launcher, "compute", TaskRunner, has_call_timeouts=True)
+            for _ in range(worker_count)
         ]
         self._timeout_seconds = FIRST_TIMEOUT_SECONDS
         self._idle_workers = list(self._workers)

@@ -26,6 +26,7 @@ from petrel.server.processes.channel import Channel
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
 MAX_NAME_SIZE = 8
+PROCESS_ID_SIZE = 4
 NAME_PREFIX = "petrel-"
 """`ps` and `top` show a process of the node under this prefix and its name."""
 
@@ -33,8 +34,8 @@ logger = structlog.get_logger()
 
 
 class Launcher(Protocol):
-    def start_worker(self, name: str, connection: socket.socket) -> None:
-        """Have a new process run `serve_channel` on a duplicate of `connection`. Raises OSError."""
+    async def start_worker(self, name: str) -> tuple[int, socket.socket]:
+        """Return a new process's ID, and a connection to its `serve_channel`. Raises OSError."""
 
     def kill_worker(self, process_id: int) -> None: ...
 
@@ -65,8 +66,19 @@ class ForkingLauncher:
             await asyncio.get_running_loop().sock_recv(self._requests, 1)
         raise PetrelError("the launcher of the node's worker processes has ended")
 
-    def start_worker(self, name: str, connection: socket.socket) -> None:
-        socket.send_fds(self._requests, [name.encode()], [connection.fileno()])
+    async def start_worker(self, name: str) -> tuple[int, socket.socket]:
+        connection, worker_connection = socket.socketpair()
+        try:
+            with worker_connection:
+                socket.send_fds(self._requests, [name.encode()], [worker_connection.fileno()])
+            connection.setblocking(False)
+            reply = await asyncio.get_running_loop().sock_recv(connection, PROCESS_ID_SIZE)
+            if not reply:
+                raise OSError("the launcher could not fork")
+        except BaseException:
+            connection.close()
+            raise
+        return int.from_bytes(reply), connection
 
     def kill_worker(self, process_id: int) -> None:
         with suppress(psutil.NoSuchProcess):
@@ -103,7 +115,9 @@ def _serve_requests(requests: socket.socket) -> None:
         for descriptor in descriptors:
             # If the fork fails, the node sees a closed channel and asks again.
             with socket.socket(fileno=descriptor) as connection, suppress(OSError):
-                _fork_process(name.decode(), run_worker)
+                process_id = _fork_process(name.decode(), run_worker)
+                # The worker writes nothing until the node, which waits for this ID, has called it.
+                connection.sendall(process_id.to_bytes(PROCESS_ID_SIZE))
 
 
 def _reap_workers(*_: object) -> None:

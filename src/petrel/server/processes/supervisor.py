@@ -1,11 +1,10 @@
 """Keeping one worker process alive: starting it, finding that it hangs, and replacing it."""
 
 import asyncio
-import os
-import socket
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+import psutil
 import structlog
 
 from petrel.protocol.errors import ApiError
@@ -28,7 +27,8 @@ class WorkerProcess:
     """`create_service` is pickled, and called in each new process with its channel to the node.
 
     `node_service` answers the worker's calls. `on_start` runs before any caller gets the channel of
-    a new process. `name` has at most 8 bytes.
+    a new process. `name` has at most 8 bytes. With `has_call_timeouts`, the callers kill a process
+    that computes for too long, so its use of the CPU counts as an answer to a ping.
     """
 
     def __init__(
@@ -38,6 +38,7 @@ class WorkerProcess:
         create_service: Callable[[Channel], object],
         node_service: object = None,
         on_start: Callable[[Channel], Awaitable[None]] | None = None,
+        has_call_timeouts: bool = False,
     ) -> None:
         self.channel: Channel | None = None
         """That of the running process, if there is one."""
@@ -46,6 +47,7 @@ class WorkerProcess:
         self._create_service = create_service
         self._node_service = node_service
         self._on_start = on_start
+        self._has_call_timeouts = has_call_timeouts
         self._process_id: int | None = None
         self._has_started = asyncio.Event()
 
@@ -77,18 +79,25 @@ class WorkerProcess:
 
     async def _run_process(self) -> str:
         """Return why the process has ended. Raises OSError."""
-        connection, worker_connection = socket.socketpair()
+        self._process_id, connection = await self._launcher.start_worker(self._name)
         channel = Channel(connection, self._node_service)
+
+        def measure_progress() -> tuple[int, float]:
+            cpu_seconds = 0.0
+            if self._has_call_timeouts and self.is_running:
+                with suppress(psutil.Error, OSError):
+                    times = psutil.Process(self._process_id).cpu_times()
+                    cpu_seconds = times.user + times.system
+            return channel.received_byte_count, cpu_seconds
+
         try:
-            with worker_connection:
-                self._launcher.start_worker(self._name, worker_connection)
-            is_answered = await _wait_for_answer(channel, self._start_service(channel))
+            is_answered = await _wait_for_answer(measure_progress, self._start_service(channel))
             while is_answered:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(MAX_UNUSED_SECONDS):
                         await channel.wait_until_used()
                 await _wait_for_close(channel, PING_INTERVAL_SECONDS)
-                is_answered = await _wait_for_answer(channel, channel.call(_answer_ping))
+                is_answered = await _wait_for_answer(measure_progress, channel.call(_answer_ping))
             self.kill_process()
             await _wait_for_close(channel, EXIT_TIMEOUT_SECONDS)
             return "it stopped answering"
@@ -100,27 +109,27 @@ class WorkerProcess:
             self._process_id = None
 
     async def _start_service(self, channel: Channel) -> None:
-        self._process_id = await channel.call(_create_service, self._create_service)
+        await channel.call(_create_service, self._create_service)
         if self._on_start:
             await self._on_start(channel)
         self.channel = channel
         self._has_started.set()
 
 
-async def _wait_for_answer(channel: Channel, call: Awaitable[None]) -> bool:
+async def _wait_for_answer(measure_progress: Callable[[], object], call: Awaitable[None]) -> bool:
     """Return True once `call` has finished, or raise its error. Return False if the worker hangs.
 
-    A worker that still sends other messages is only overloaded, and a kill would lose its uploads.
+    While `measure_progress()` changes, the worker is only busy, and a kill would lose its work.
     """
     task, silent_interval_count = asyncio.ensure_future(call), 0
     try:
         while silent_interval_count < MAX_UNANSWERED_INTERVAL_COUNT:
-            byte_count = channel.received_byte_count
+            progress = measure_progress()
             await asyncio.wait([task], timeout=ANSWER_INTERVAL_SECONDS)
             if task.done():
                 task.result()
                 return True
-            is_silent = channel.received_byte_count == byte_count
+            is_silent = measure_progress() == progress
             silent_interval_count = silent_interval_count + 1 if is_silent else 0
         return False
     finally:
@@ -134,9 +143,8 @@ async def _wait_for_close(channel: Channel, timeout_seconds: float) -> None:
             await channel.wait_until_closed()
 
 
-async def _create_service(channel: Channel, create_service: Callable[[Channel], object]) -> int:
+async def _create_service(channel: Channel, create_service: Callable[[Channel], object]) -> None:
     channel.service = create_service(channel)
-    return os.getpid()
 
 
 async def _answer_ping(service: object) -> None:
