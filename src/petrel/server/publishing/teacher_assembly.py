@@ -93,7 +93,8 @@ class TeacherAssembly:
         """Return once all slices are here, or none has arrived for LATE_SLICE_TIMEOUT_SECONDS."""
         with suppress(TimeoutError):
             while not self._is_complete:
-                await asyncio.wait_for(self._slice_added.wait(), LATE_SLICE_TIMEOUT_SECONDS)
+                async with asyncio.timeout(LATE_SLICE_TIMEOUT_SECONDS):
+                    await self._slice_added.wait()
 
     async def wait_until_synced(self) -> SyncOutcome:
         """Raises ApiError. The next call then writes the files again, as after a new epoch."""
