@@ -13,3 +13,4 @@ no current log. We did not use the lost nodes' witnesses to avoid the fork, sinc
 **Cost.** Such a recovery needs `teacher acknowledge-fork`, also if the remaining log had everything.
 
 **Test.** `test_declared_loss_of_a_quorum_reuses_no_version` in `faults/test_copied_data_directories.py`.
+The finder's script passes.

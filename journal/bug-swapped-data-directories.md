@@ -15,3 +15,5 @@ not noticed. Delete `data/etcd/node-*` after swapping those back.
 **Cost.** One empty file.
 
 **Test.** `test_swapped_directories_are_refused` in `faults/test_foreign_data_directory.py`.
+The finder's script still exits with 1, because it expects a quorum without any action. The node with the
+cloned directory now exits, and the others wait for it and say so, as for any node that is down.
