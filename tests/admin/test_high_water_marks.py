@@ -206,7 +206,7 @@ def test_restart_during_an_unfinished_rotation_is_no_fork(network, tmp_path):
     copy_disks(network.cluster)
 
     assert network.publish_round() == 2
-    assert run_json_command(*command)["first_round"] == 4
+    assert run_json_command(*command, "--continue")["first_round"] == 4
 
 
 def test_unannounced_key_of_an_earlier_release_can_be_dismissed(network):
