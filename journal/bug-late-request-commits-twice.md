@@ -33,3 +33,8 @@ retraction still builds its replacement twice.
 
 **Open.** Without an ID, a late copy has the same bytes as a new request, so no node can tell them
 apart. `test_late_request_without_an_id_does_not_end_a_later_pause` is expected to fail.
+
+Another reviewing model found that a late resume still ended a pause that had been repeated since,
+because the repetition wrote nothing. A request with an ID is now recorded even then, with the
+tables that it read, which costs it one write. See
+`test_late_resume_does_not_end_a_pause_that_was_repeated_since`.

@@ -239,3 +239,14 @@ def test_new_token_does_not_resume_an_upload_that_cannot_commit(network):
 def test_operator_cannot_have_a_name_that_the_audit_log_reserves(token_only, name):
     with pytest.raises(ProblemError, match="for the cluster itself"):
         token_only.add_operator(name)
+
+
+def test_late_resume_does_not_end_a_pause_that_was_repeated_since(network, token_only):
+    token_only.pause_rounds()
+    deliver_requests = record_requests(token_only, token_only.resume_rounds, is_delivered=False)
+    token_only.pause_rounds()
+    actions = network.list_actions()
+
+    deliver_requests()
+
+    assert network.list_actions() == actions

@@ -54,6 +54,7 @@ def revoke_operator(transaction: Transaction, name: str, actor: str, now: dateti
     operators = get_operators(transaction.snapshot)
     revoked = next((digest for digest, holder in operators.items() if holder.name == name), None)
     if revoked is None:
+        transaction.require_no_puts(records.TOKENS)
         return
     remaining = [
         digest

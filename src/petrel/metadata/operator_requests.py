@@ -32,7 +32,10 @@ RECENT_ACTIONS = Table("recent-actions", RecentActions)
 
 
 def describe_action(transaction: Transaction, request_id: str, decision_name: str) -> Action:
-    paths = set(map(get_table_path, [*transaction.writes, *transaction.deleted_prefixes]))
+    """An action without writes has confirmed the state of the tables that it read."""
+    written_keys = [*transaction.writes, *transaction.deleted_prefixes]
+    read_keys = [*transaction.key_conditions, *transaction.prefix_conditions]
+    paths = set(map(get_table_path, written_keys or read_keys))
     return Action(request_id, decision_name, sorted(paths - SHARED_TABLE_PATHS))
 
 

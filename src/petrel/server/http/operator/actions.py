@@ -60,7 +60,10 @@ class OperatorActions:
                 action = operator_requests.describe_action(transaction, request_id, decide.__name__)
                 if operator_requests.has_committed(snapshot, action):
                     transaction.discard_writes()
+                    return result
                 if not transaction.has_writes:
+                    if caller.request_id:  # An earlier request must not undo what this confirms.
+                        operator_requests.record_commit(transaction, action)
                     return result
                 findings = self.proxy_sets.list_findings_by_key()
                 authorize_writes(transaction, caller.signed_challenge, findings, now, key_reason)
