@@ -37,6 +37,18 @@ def compute_divergence(truth, labels):
     return np.mean(rel_entr(truth, labels) + rel_entr(1 - truth, 1 - labels))
 
 
+@pytest.mark.parametrize("mean_logit", [0, 1, 2])
+def test_provisional_labels_of_honest_sites_keep_a_prevalence_of_half_or_more(mean_logit):
+    rng = np.random.default_rng(0)
+    signal, logits = rng.normal(mean_logit, 1.5, 2000), np.full((200, 2000), np.nan)
+    logits[:50] = rng.normal(signal, 0.5, (50, 2000)) + rng.normal(0, 0.3, (50, 1))
+    aggregator = Aggregator(200, 2000, 1, secret=SECRET)
+
+    labels = expit(combine_logits(aggregator, logits, include_provisional=True))
+
+    assert labels.mean() == pytest.approx(expit(signal).mean(), rel=MAX_LEVEL_ERROR)
+
+
 @expect_failure("colluders control a finding that has no quorum")
 def test_provisional_labels_under_attack_are_no_worse_than_the_prevalence():
     rng = np.random.default_rng(0)
@@ -125,6 +137,14 @@ def test_calibrated_sites_with_different_features_give_labels_at_the_prevalence(
     *_, labels = (combine_logits(aggregator, logits) for _ in range(12))
 
     level = np.nanmean(expit(labels)) / prevalence
+    assert level >= 1 - MAX_LEVEL_ERROR
+
+
+@pytest.mark.slow
+@expect_failure("the rule cannot tell partial knowledge from noise")
+def test_distilling_sites_with_different_features_keep_the_labels_at_the_prevalence():
+    level = measure_closed_loop("honest/partial-0.05", "level", site_count=100, round_count=50)
+
     assert level >= 1 - MAX_LEVEL_ERROR
 
 

@@ -5,6 +5,7 @@ import socketserver
 import threading
 import time
 from contextlib import suppress
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -17,7 +18,7 @@ from petrel.protocol.upload_body import build_votes_body
 from tests.client.network import create_predictions
 
 PREDICTIONS = create_predictions(2000)
-MAX_RECOVERY_SECONDS = 30
+MAX_RECOVERY_SECONDS = 25
 BODY_SIZE = len(build_votes_body(PREDICTIONS.astype(np.float16).T))
 
 
@@ -81,7 +82,7 @@ def client(credentials, relay, monkeypatch):
 
 
 def record_chunk_offsets(monkeypatch, on_request=lambda request: None):
-    """Return the list that gets the offset of every PATCH. A slow POST is rightly sent twice."""
+    """Return the list that gets the offset of every PATCH."""
     offsets, fetch_response = [], Endpoint.fetch_response
 
     def record_request(endpoint, method, path, **options):
@@ -94,6 +95,30 @@ def record_chunk_offsets(monkeypatch, on_request=lambda request: None):
     return offsets
 
 
+def record_creations(monkeypatch):
+    """Return the list that gets the time of each POST that creates an upload.
+
+    It omits a duplicate of a POST that has been unanswered for MIN_STALL_SECONDS.
+    """
+    times, fetch_response = [], Endpoint.fetch_response
+    create_upload, state = upload_transfer.UploadTransfer._create_upload, SimpleNamespace()
+
+    def start_creation(transfer, endpoint):
+        state.stalled_at, state.is_sent = time.monotonic() + transport.MIN_STALL_SECONDS, False
+        return create_upload(transfer, endpoint)
+
+    def record_request(endpoint, method, path, **options):
+        if method == "POST" and path.endswith("/uploads"):
+            if not state.is_sent or time.monotonic() < state.stalled_at:
+                times.append(time.monotonic())
+            state.is_sent = True
+        return fetch_response(endpoint, method, path, **options)
+
+    monkeypatch.setattr(upload_transfer.UploadTransfer, "_create_upload", start_creation)
+    monkeypatch.setattr(Endpoint, "fetch_response", record_request)
+    return times
+
+
 def test_upload_resumes_from_its_offset(client, relay, monkeypatch):
     monkeypatch.setattr(upload_transfer, "INITIAL_CHUNK_BYTES", 2000)
 
@@ -102,10 +127,11 @@ def test_upload_resumes_from_its_offset(client, relay, monkeypatch):
             relay.silence_connections(after_byte_count=500)
 
     offsets = record_chunk_offsets(monkeypatch, silence_second_chunk)
+    creations = record_creations(monkeypatch)
     started_at = time.monotonic()
     client.upload_predictions(PREDICTIONS)
     assert time.monotonic() - started_at < MAX_RECOVERY_SECONDS
-    assert offsets == [0, 2000, 2000]
+    assert offsets == [0, 2000, 2000] and len(creations) == 1
 
 
 @pytest.mark.parametrize(
@@ -142,6 +168,6 @@ def test_chunk_on_a_slow_link_is_sent_once(client, relay, monkeypatch):
     """The chunk takes longer than a silent one is given, in TLS records that the node can read."""
     monkeypatch.setattr("petrel.client.chunk_sender.BLOCK_BYTES", 400)
     relay.on_client_bytes = lambda byte_count: time.sleep(byte_count / 2000)
-    offsets = record_chunk_offsets(monkeypatch)
+    offsets, creations = record_chunk_offsets(monkeypatch), record_creations(monkeypatch)
     client.upload_predictions(PREDICTIONS)
-    assert offsets == [0]
+    assert offsets == [0] and len(creations) == 1

@@ -1,7 +1,9 @@
 """Every data directory is restored from a copy, after sites have seen later versions."""
 
 import json
+import math
 import shutil
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import numpy as np
@@ -54,6 +56,11 @@ def run_operator_command(rollback, *arguments):
     return rollback.shells[1].run_petrel(*arguments, "--credentials", credentials_path)
 
 
+def read_clock_number():
+    """Return the last number that a recovery skips now, without the product's code."""
+    return int((datetime.now(UTC) - datetime(2025, 1, 1, tzinfo=UTC)).total_seconds())
+
+
 def assert_round_stays_unpublished(rollback, round_number):
     with pytest.raises(TimeoutError):
         create_client(rollback.shells[1]).wait_for_teacher(round_number, timeout=5)
@@ -61,7 +68,7 @@ def assert_round_stays_unpublished(rollback, round_number):
 
 def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monkeypatch):
     network, shells, operator = rollback.network, rollback.shells, rollback.cluster.operator
-    shell = shells[LAST_LOST_VERSION]
+    shell, initial_number = shells[LAST_LOST_VERSION], read_clock_number()
     result = shell.run_petrel("download", "--output=t.npy", "--wait-for-round=2", "--timeout=10")
     assert result.returncode == 1 and "version 5, which the cluster has lost" in result.stderr
     assert not (shell.directory / "t.npy").exists()
@@ -79,17 +86,20 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
     with pytest.raises(ProblemError, match="needs the cluster key"):
         OperatorClient(rollback.cluster.admin_credentials).acknowledge_fork(ForkAcknowledgement(5))
     acknowledge = ("teacher", "acknowledge-fork", f"--last-lost-version={LAST_LOST_VERSION}")
+    min_skipped = read_clock_number()
     assert run_operator_command(rollback, *acknowledge).returncode == 0
+    max_skipped = read_clock_number()
     resumed = create_client(shell).wait_for_teacher(held_round, timeout=120)
     first = resumed.version
-    assert first > LAST_LOST_VERSION + 1000 and resumed.manifest.parent_version == COMMON_VERSION
+    assert min_skipped <= first - 1 <= max_skipped
+    assert resumed.manifest.parent_version == COMMON_VERSION
     lost_privacy, privacy = rollback.lost[5].manifest.privacy, resumed.manifest.privacy
     expected_rho = lost_privacy.cumulative_rho + get_prepaid_rho(lost_privacy) + privacy.rho
     assert privacy.cumulative_rho == pytest.approx(expected_rho)
 
     teachers = [network.publish_round() for _ in range(4)]
     assert [teacher.version for teacher in teachers] == list(range(first + 1, first + 5))
-    assert teachers[0].round > rollback.lost[5].round + 1
+    assert initial_number < teachers[0].round <= max_skipped + 1
     expected_rho = privacy.cumulative_rho + 4 * privacy.rho
     assert teachers[-1].manifest.privacy.cumulative_rho == pytest.approx(expected_rho)
     for shell in shells.values():
@@ -107,7 +117,7 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
 
 
 def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
-    network, shells = rollback.network, rollback.shells
+    network, shells, initial_number = rollback.network, rollback.shells, read_clock_number()
     assert [network.publish_round().version for _ in range(2)] == [3, 4]
     for version in (3, 4):
         with pytest.raises(PetrelError, match=f"version {version}, which the cluster has lost"):
@@ -116,11 +126,14 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
     acknowledge = ("teacher", "acknowledge-fork")
     refused = run_operator_command(rollback, *acknowledge, "--last-lost-version=3")
     assert refused.returncode == 1 and "a site holds version 4" in refused.stderr
+    min_skipped = read_clock_number()
     assert run_operator_command(rollback, *acknowledge, "--last-lost-version=7").returncode == 0
+    max_skipped = read_clock_number()
     with pytest.raises(PetrelError, match="has not published a later one yet"):
         create_client(shells[5]).get_latest_teacher()
     expected = network.publish_round()
-    assert expected.version > 1007 and expected.round > 1008
+    assert min_skipped <= expected.version - 1 <= max_skipped
+    assert initial_number < expected.round <= max_skipped + 1
     assert create_client(shells[5]).get_latest_teacher().version == expected.version
     # Versions 1 to 7 of the lost history, and three of this one.
     first_privacy, privacy = rollback.lost[1].manifest.privacy, expected.manifest.privacy
@@ -145,6 +158,14 @@ def test_upload_presents_the_lost_version_and_still_counts(rollback):
     # The estimate covers version 5, which no site has presented. The operator's figure does not.
     estimate = operator.assess_fork(ForkAssumptions()).lost_history
     assert estimate.common_rho + estimate.rho >= rollback.lost[5].manifest.privacy.cumulative_rho
+    # At a period of 0, it charges one unseen version for each 0.1 s until the detection.
+    witness = rollback.lost[4].manifest
+    elapsed_seconds = (
+        operator.get_status().fork.detected_at - witness.published_at
+    ).total_seconds()
+    unseen_rho = math.ceil(elapsed_seconds / 0.1) * witness.privacy.rho
+    expected_rho = witness.privacy.cumulative_rho + unseen_rho
+    assert estimate.common_rho + estimate.rho == pytest.approx(expected_rho)
     acknowledgement = ForkAcknowledgement(4, last_lost_version=4)
     lost = operator.acknowledge_fork(acknowledgement)
     assert operator.acknowledge_fork(acknowledgement) == lost

@@ -3,11 +3,13 @@
 import asyncio
 import json
 import time
+from datetime import UTC, datetime
 
 import pytest
 
 from tests.faults.checker.counting import compute_quorum
 from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
 from tests.faults.local_run import run_scenario
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round, upload_from_sites
@@ -47,8 +49,15 @@ def test_full_backlog_refuses_uploads_and_is_published_in_order(tmp_path):
     assert report.counts["receipts"] == 60
 
 
+def assert_first_round_was_open_at(run, monotonic_time):
+    for operation in run.history.get_operations("read_round"):
+        if operation.is_successful and json.loads(operation.response)["round"] > 1:
+            assert operation.finished_at > monotonic_time
+    assert time.monotonic() > monotonic_time
+
+
 def test_first_sites_after_an_outage_do_not_own_the_round(tmp_path):
-    """A round that reaches `min_uploads` after its deadline stays open for another window."""
+    """A restart of all nodes after the deadline gives the round another window."""
 
     async def upload_after_deadline(run):
         Workload(run.sender).start_readers()
@@ -68,10 +77,31 @@ def test_first_sites_after_an_outage_do_not_own_the_round(tmp_path):
             for operation in run.history.get_operations("read_round", "upload")
             if operation.is_successful and operation.started_at > restarted_at
         )
-        for operation in run.history.get_operations("read_round"):
-            if operation.is_successful and json.loads(operation.response)["round"] > 1:
-                assert operation.finished_at > started_at + WINDOW_SECONDS
-        assert time.monotonic() > started_at + WINDOW_SECONDS
+        assert_first_round_was_open_at(run, started_at + WINDOW_SECONDS)
+
+    settings = {"round.window_seconds": WINDOW_SECONDS}
+    report = run_scenario(upload_after_deadline, tmp_path, 3, settings)
+    assert not report.violations, str(report)
+
+
+def test_round_that_reaches_min_uploads_after_its_deadline_gets_another_window(tmp_path):
+    async def upload_after_deadline(run):
+        async def describe_future_deadline():
+            operation = await run.recorder.read_round("site-0", 0)
+            if operation.is_successful:
+                deadline = datetime.fromisoformat(json.loads(operation.response)["deadline"])
+                if (datetime.now(UTC) - deadline).total_seconds() > 1:
+                    return None
+            return str(operation)
+
+        Workload(run.sender).start_readers()
+        site_names, quorum = run.deployment.site_names, compute_quorum(run.deployment)
+        await upload_from_sites(run, 1, site_names[: quorum - 1])
+        await wait_until_resolved(describe_future_deadline)
+        started_at = time.monotonic()
+        await upload_from_sites(run, 1, [site_names[quorum - 1]])
+        await run.require_publication(1)
+        assert_first_round_was_open_at(run, started_at + WINDOW_SECONDS)
 
     settings = {"round.window_seconds": WINDOW_SECONDS}
     report = run_scenario(upload_after_deadline, tmp_path, 3, settings)

@@ -3,7 +3,7 @@
 import hashlib
 import itertools
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import psutil
@@ -37,17 +37,27 @@ def start_node_without_scrubbing(node_path, log, python):
     return subprocess.Popen(command, stdout=log, stderr=log)
 
 
+@contextmanager
+def start_cluster(directory):
+    """The idle site keeps round 1 open."""
+    settings = {"round.window_seconds": 3600}
+    cluster = LocalCluster(directory / "cluster", 2, IMAGE_COUNT, FINDING_COUNT, settings)
+    set_core_count(cluster, WORKER_COUNT)
+    with cluster:
+        cluster.add_sites(["idle"])
+        yield cluster
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """The idle site keeps round 1 open."""
-    path, settings = tmp_path_factory.mktemp("bytes") / "cluster", {"round.window_seconds": 3600}
-    cluster = LocalCluster(path, 2, IMAGE_COUNT, FINDING_COUNT, settings)
-    set_core_count(cluster, WORKER_COUNT)
-    with ExitStack() as stack:
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(local_cluster, "start_node_process", start_node_without_scrubbing)
-            stack.enter_context(cluster)
-        cluster.add_sites(["idle"])
+    with start_cluster(tmp_path_factory.mktemp("bytes")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def unscrubbed_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(local_cluster, "start_node_process", start_node_without_scrubbing)
+    with start_cluster(tmp_path) as cluster:
         yield cluster
 
 
@@ -118,7 +128,9 @@ def test_lost_writer_costs_one_new_attempt(cluster, site, fault):
     writer.wait(30)
 
 
-def test_node_passes_on_no_byte_of_an_upload_and_each_block_of_a_file_once(cluster, site):
+def test_node_passes_on_no_byte_of_an_upload_and_each_block_of_a_file_once(unscrubbed_cluster):
+    cluster, [site] = unscrubbed_cluster, unscrubbed_cluster.add_sites(["site"])
+
     def count_transferred_bytes():
         nodes = [psutil.Process(cluster.get_process_id(index)) for index in range(2)]
         return sum(node.io_counters().read_chars + node.io_counters().write_chars for node in nodes)
