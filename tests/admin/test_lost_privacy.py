@@ -97,7 +97,7 @@ def test_restore_covers_an_open_round_with_less_noise_than_the_stored_settings(n
 
     restore_backup(network)
 
-    assert get_cumulative_rho(network) >= lost_rho
+    assert lost_rho <= get_cumulative_rho(network) < 2 * lost_rho
 
 
 def test_restore_covers_the_settings_of_an_earlier_restore_from_another_backup(network):
@@ -114,7 +114,7 @@ def test_restore_covers_the_settings_of_an_earlier_restore_from_another_backup(n
 
     restore_backup(network, name="late")
 
-    assert get_cumulative_rho(network) >= lost_rho
+    assert lost_rho <= get_cumulative_rho(network) < 2 * lost_rho
 
 
 def test_operator_states_the_settings_that_an_older_cluster_directory_lacks(network):
@@ -125,7 +125,7 @@ def test_operator_states_the_settings_that_an_older_cluster_directory_lacks(netw
 
     restore_backup(network, "--lost-setting", NOISE, "0.1")
 
-    assert get_cumulative_rho(network) >= lost_rho
+    assert lost_rho <= get_cumulative_rho(network) < 2 * lost_rho
 
 
 def test_changes_before_the_backup_cost_nothing_again(network):
@@ -160,7 +160,7 @@ def test_acknowledged_fork_covers_lower_noise_that_no_site_has_seen(network, has
 
     run_operator_command(network, "teacher", "acknowledge-fork", "--declare")
 
-    assert get_cumulative_rho(network) >= lost_rho
+    assert lost_rho <= get_cumulative_rho(network) < 2 * lost_rho
 
 
 def test_close_before_the_window_needs_the_key_and_a_writable_directory(network):
