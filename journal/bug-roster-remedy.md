@@ -7,9 +7,9 @@ took every other finding from the named sites.
 
 **Cause:** The command replaces a site's findings, and no command edited one finding's roster.
 
-**Fix:** `site approve` has `--add` and `--withdraw`, and the problem gives the command with the
-sites that did not score the finding or failed on it.
+**Fix:** `site approve` has `--add` and `--withdraw`, and the problem names the command. A first
+version also filled in the sites, which was [unsafe](bug-roster-from-uploads.md).
 
-**Cost:** Two options, and the field `gap_command`.
+**Cost:** Two options.
 
 **Test:** `tests/dashboard/test_remedies.py`, on a real node in Chromium.

@@ -138,3 +138,15 @@ def test_damaged_backup_is_extended_after_its_own_restore_and_keeps_the_damaged_
     create_backup(network, copy)
 
     assert len(list(copy.glob("files/patch-[34]-*"))) == 2
+
+
+def test_older_history_is_kept_if_the_cluster_has_lost_its_successor(network, tmp_path):
+    older = shutil.copytree(network.directory / "early", tmp_path / "older")
+    expected = read_backup(older)
+    copy = restore_incomplete_copy(network, tmp_path, "*/history-*")
+
+    assert "that the cluster has lost" in create_backup(network, older, exit_code=1)
+
+    assert read_backup(older) == expected
+    for path in (copy, tmp_path / "new") * 2:
+        create_backup(network, path)

@@ -1,14 +1,18 @@
 """After a restore or a rollback, nothing is published until the lost changes are repeated."""
 
+from contextlib import suppress
+
 import pytest
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
+from petrel.server.http.operator.problems.rounds import _describe_pause
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
+from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 CONFIRM = ("round", "resume", "--confirm-repeated")
@@ -79,3 +83,31 @@ def test_acknowledgement_pauses_if_a_lost_change_has_not_taken_effect_again(netw
     assert network.operator.get_status().pause is not None
     assert cause in output and "--confirm-repeated" in output
     run_operator_command(network, "round", "resume", exit_code=1)
+
+
+@expect_failure("only the lost history records the revocation")
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_revoked_token_reads_no_teacher_after_a_recovery(network, is_rollback):
+    create_backup(network)
+    copy_disks(network.cluster)
+    run_operator_command(network, "site", "revoke", "site-7")
+    if is_rollback:
+        roll_back_disks(network.cluster)
+    else:
+        restore_backup(network, should_resume=False)
+
+    teacher = None
+    with network.create_client(7) as client, suppress(ProblemError):
+        teacher = client.get_latest_teacher()
+    assert teacher is None
+
+
+def test_pause_with_suspended_votes_still_says_what_its_command_confirms(network):
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+    pause = network.operator.get_status().pause
+
+    problem = _describe_pause(pause, {3: ["site-7"]}, pause.paused_at)
+
+    assert problem.commands[-1].endswith("--confirm-repeated")
+    assert "Repeat every later revocation" in problem.remedy and "abandon" in problem.remedy

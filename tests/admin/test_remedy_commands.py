@@ -3,11 +3,20 @@
 import re
 import shlex
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from petrel.client.errors import ProblemError
 from petrel.protocol.credentials import read_credentials
+from petrel.protocol.signatures import sign_document
 from tests.admin import operator_support as support
+from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import SHAPE, start_small_network
+from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
+from tests.admin.test_proxy_set_recovery import update_proxy_set
+from tests.admin.test_proxy_set_update import OLD_IDS
 
 pytestmark = pytest.mark.slow
 
@@ -75,3 +84,102 @@ def test_enrolment_lets_a_round_close_with_its_saved_uploads(network, tmp_path):
     support.upload_predictions(read_credentials(tmp_path / "late.toml"), predictions)
     support.wait_until(lambda: operator.get_round(number).teacher_version)
     assert operator.get_round(number).upload_count == 10
+
+
+@pytest.fixture
+def new_network(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        network.publish_round()
+        yield network
+
+
+def follow_site_remedy(network, site_index, *arguments):
+    path = network.directory / f"{network.credentials[site_index].name}.toml"
+    option = f"--state-directory={network.directory / f'state-{site_index}'}"
+    return follow_remedy(network, *arguments, option, credentials_path=path)
+
+
+def present_manifest(network, manifest, expected_error):
+    with pytest.raises(ProblemError, match=expected_error):
+        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=manifest)
+
+
+def test_dry_run_keeps_a_fork_and_the_acknowledgement_ends_it(new_network):
+    network = new_network
+    copy_disks(network.cluster)
+    network.publish_round()
+    [lost] = network.operator.list_teachers(1)
+    roll_back_disks(network.cluster)
+    present_manifest(network, lost, "history_forked")
+    follow_remedy(network, "fork", "teacher acknowledge-fork")
+    assert find_problem(network, "fork")
+    run_operator_command(network, "teacher", "acknowledge-fork")
+    assert not find_problem(network, "fork")
+    assert network.publish_round() > lost.version
+
+
+def test_dismissal_ends_an_unconfirmed_fork_without_privacy_loss(new_network):
+    network = new_network
+    rotate_keys(network)
+    network.publish_round()
+    forged = replace(network.operator.list_teachers(1)[0], version=9)
+    forged = sign_document(forged, list_key_pairs(network)[0].private_key)
+    network.publish_round()
+    present_manifest(network, forged, "no current key")
+    follow_remedy(network, "unconfirmed_fork", "teacher dismiss-fork")
+    assert not find_problem(network, "unconfirmed_fork")
+    network.publish_round()
+    assert not network.operator.list_teachers(1)[0].privacy.lost_history_rho
+
+
+def test_confirmation_ends_the_pause_of_a_restore_and_keeps_its_uploads(new_network):
+    network = new_network
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+    number = network.upload_round()[0].round
+    follow_remedy(network, "pause", "round resume")
+    assert not find_problem(network, "pause")
+    assert network.close_round(number)
+
+
+def test_acceptance_of_the_proxy_set_ends_the_notice_of_outdated_sites(new_network):
+    network = new_network
+    update_proxy_set(network, [*OLD_IDS[:-1], "image-0009999"])
+    network.publish_round()
+    for index in range(len(network.credentials)):
+        follow_site_remedy(network, index, "outdated_sites", "proxy-set accept")
+    assert not find_problem(network, "outdated_sites")
+    network.publish_round()
+    assert network.operator.list_teachers(1)[0].coverage == [1, 1]
+
+
+def test_site_commands_explain_ignored_votes(new_network, tmp_path):
+    network, predictions = new_network, support.create_predictions(SHAPE, 99)
+    predictions[:, 1] = 0.3
+    np.save(path := tmp_path / "predictions.npy", predictions)
+    for _ in range(3):
+        network.publish_round(change=lambda index, values: values if index else predictions)
+        support.wait_for_histories(network.cluster)
+    output = follow_site_remedy(network, 0, "ignored_sites", "report")
+    assert "on finding-01. The scores do not vary" in output
+    output = follow_site_remedy(network, 0, "ignored_sites", "validate", path)
+    assert "'finding-01' is constant" in output
+    network.publish_round()
+    assert not find_problem(network, "ignored_sites")
+
+
+def test_waiting_ends_the_notice_of_repairs(tmp_path):
+    with start_small_network(tmp_path, 3) as network:
+        cluster = network.cluster
+        network.publish_round()
+        run_operator_command(network, "status", "--wait=120")
+        cluster.kill_node(2)
+        [path] = cluster.get_data_directory(2).glob("blobs/residuals-*")
+        expected = path.read_bytes()
+        path.unlink()
+        path.mkdir()  # The repair fails until this is removed.
+        cluster.start_node(2)
+        [command] = support.wait_until(lambda: find_problem(network, "repairs")).commands
+        path.rmdir()
+        run_operator_command(network, *shlex.split(command)[1:])
+        assert path.read_bytes() == expected

@@ -10,6 +10,7 @@ from petrel.server.config import NodeDirectory
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_lost_privacy import NOISE, set_noise
+from tests.expected_failures import expect_failure
 
 
 @pytest.fixture(scope="module")
@@ -41,15 +42,33 @@ def test_replacement_has_the_settings_of_its_labels(network):
     assert replacement.privacy_settings == restored.privacy_settings
 
 
-@pytest.mark.slow
-def test_retraction_fails_over_from_a_node_with_too_little_memory(network):
-    cluster, version = network.cluster, network.publish_round()
+def reserve_memory_for_cache(cluster):
+    """Restart node 0 without any memory besides its cache."""
     node = NodeDirectory(cluster.get_node_directory(0))
     config = replace(node.config, cache_mib=2**30)
     (node.path / "node.toml").write_bytes(msgspec.toml.encode(config))
     cluster.kill_node(0)
     cluster.start_node(0)
     cluster.wait_until_ready()
+
+
+@pytest.mark.slow
+@expect_failure("a retraction needs one node with memory for the whole restored state")
+def test_retraction_succeeds_if_every_node_has_little_memory(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        for _ in range(2):
+            network.publish_round()
+        reserve_memory_for_cache(network.cluster)
+
+        run_operator_command(network, "teacher", "retract", 2, "--reason=test")
+
+        assert network.operator.list_teachers(1)[0].find_retraction(2).restored_version == 1
+
+
+@pytest.mark.slow
+def test_retraction_fails_over_from_a_node_with_too_little_memory(network):
+    cluster, version = network.cluster, network.publish_round()
+    reserve_memory_for_cache(cluster)
 
     with OperatorClient.from_credentials(cluster.admin_credentials_path) as operator:
         operator.transport.endpoints.sort(key=lambda e: e.url != cluster.addresses[0].endpoint)

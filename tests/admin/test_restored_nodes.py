@@ -8,10 +8,16 @@ import pytest
 
 from petrel import PetrelError
 from petrel.client.endpoint import Endpoint
-from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
+from petrel.client.state import StateDirectory
+from petrel.client.transport import Transport
+from petrel.protocol.admin_messages import ClusterStatus
+from tests.admin.disk_copies import delete_stamps, lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import wait_until
 from tests.admin.recovery_support import create_backup, run_operator_command
 from tests.admin.small_network import start_small_network
+from tests.admin.test_node_commands import add_node
+from tests.expected_failures import expect_failure
+from tests.metadata.member_cluster import copy_sparse_file
 
 
 def interrupt_command(*_):
@@ -75,3 +81,31 @@ def test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation(t
         cluster.start_node(1)
 
         assert wait_until(lambda: fetch_list(1), 60) == expected
+
+
+@pytest.mark.slow
+@expect_failure("a client sends no token to a retired endpoint, so it presents no evidence there")
+def test_site_reveals_a_rollback_past_a_move_of_all_nodes(tmp_path):
+    with start_small_network(tmp_path, 1, spare_node_count=1) as network:
+        cluster, node_path = network.cluster, network.cluster.get_node_directory(0)
+        cluster.kill_node(0)
+        shutil.copytree(node_path, tmp_path / "snapshot", copy_function=copy_sparse_file)
+        cluster.start_node(0)
+        cluster.wait_until_ready([0])
+        add_node(cluster)
+        run_operator_command(network, "node", "remove", 0)
+        network.publish_round()
+        for index in range(2):
+            cluster.kill_node(index)
+        shutil.rmtree(node_path)
+        (tmp_path / "snapshot").rename(node_path)
+        delete_stamps(node_path, cluster.get_data_directory(0))
+        cluster.start_node(0)
+        cluster.wait_until_ready([0])
+
+        with network.create_client() as client, suppress(PetrelError):
+            client.transport.send_request("GET", "/v1/rounds/current", retry_seconds=3)
+
+        state = StateDirectory(tmp_path / "empty")
+        with Transport(cluster.admin_credentials, state=state, retry_seconds=60) as transport:
+            assert transport.send_request("GET", "/v1/admin/status").decode(ClusterStatus).fork

@@ -2,6 +2,7 @@
 
 import re
 import shlex
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
@@ -21,6 +22,7 @@ from tests.admin.operator_support import (
     wait_until,
 )
 from tests.admin.small_network import NAMES, start_small_network
+from tests.expected_failures import expect_failure
 
 QUORUM = 6
 """Of the nine sites of a SmallNetwork."""
@@ -228,3 +230,17 @@ def test_remedy_for_too_few_sites_changes_only_the_setting_that_blocks(network, 
     run_petrel(network, *abandon)
     network.upload_round(range(QUORUM))
     assert all(wait_for_coverage(network, number + 1))
+
+
+@pytest.mark.slow
+@expect_failure("an upload counts toward round.min_uploads if it passes on any one finding")
+@pytest.mark.parametrize("min_uploads", [None, QUORUM])
+def test_uploads_with_one_plausible_finding_close_no_round(network, min_uploads):
+    number = begin_round(network, {"round.min_uploads": min_uploads})
+    network.upload_round(range(2), lambda _, values: values * np.float32([1, np.nan]))
+    network.upload_round(range(2, QUORUM))
+    with suppress(AssertionError):
+        wait_until(lambda: network.operator.get_round(number).closed_at)
+    if network.operator.get_round(number).state == "open":
+        network.upload_round([QUORUM, QUORUM + 1])
+    assert all(wait_for_coverage(network, number))

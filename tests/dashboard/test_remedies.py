@@ -85,7 +85,12 @@ def test_suspension_is_the_cause_only_if_the_suspended_sites_scored_the_finding(
 
 def test_offered_roster_publishes_the_finding_and_keeps_the_others(scenario):
     assert scenario.publish_round(range(23), abstain_from(8)).coverage == [1, 0]
-    scenario.follow_remedy("withheld:abstentions")
+    problem = scenario.read_problem("withheld:abstentions")
+    # Faulty sites select what they score, so the uploads must not select the roster.
+    assert NAMES[8] not in problem.text_content()
+    [template] = problem.get_by_text("petrel site approve").all_text_contents()
+    names = shlex.join(NAMES[8:])
+    scenario.run_command(template.replace("FINDING", FINDINGS[1]).replace("NAME...", names))
     assert [report.roster_size for report in scenario.operator.list_findings()] == [23, 8]
     assert scenario.publish_round(range(23), abstain_from(8)).coverage == [1, 1]
     assert scenario.list_problem_keys() == []

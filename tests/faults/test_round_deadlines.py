@@ -17,6 +17,7 @@ from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
 from petrel.protocol.messages import ProxySetInfo
 from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, create_predictions
 
 WINDOW_SECONDS = 8
@@ -212,6 +213,14 @@ def test_coordinator_clock_moves_no_deadline(cluster, offset_seconds, is_node_do
     current = cluster.operator.get_current_round()
     assert abs(current.opens_at - datetime.now(UTC)) < timedelta(seconds=2)
     assert abs(current.server_time - datetime.now(UTC)) < timedelta(seconds=2)
+
+
+@pytest.mark.parametrize("offset_seconds", [3600, -3600])
+def test_coordinator_clock_dates_no_manifest(cluster, offset_seconds):
+    cluster.set_clock_offset(0, offset_seconds)
+    wait_until(lambda: cluster.operator.get_round(cluster.number).teacher_version)
+    [manifest] = cluster.operator.list_teachers(1)
+    assert abs(manifest.published_at - datetime.now(UTC)) < timedelta(minutes=10)
 
 
 def test_clock_jump_of_a_single_node_closes_no_round(tmp_path):

@@ -10,6 +10,7 @@ from petrel import Client
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.disk_copies import declare_lost
 from tests.admin.operator_support import run_command, wait_until
+from tests.admin.small_network import start_small_network
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network, create_predictions
 
 
@@ -51,3 +52,20 @@ def test_round_of_two_nodes_survives_one_failure_once_a_third_has_joined(tmp_pat
         cluster.kill_node(dead_index)
         assert network.publish_round().round == 1
         run_command(cluster.admin_credentials_path, "node", "remove", dead_index, "--yes")
+
+
+def test_closed_round_that_one_of_two_disks_blocks_is_published_with_a_third_node(tmp_path):
+    with start_small_network(tmp_path, 2, spare_node_count=1) as network:
+        cluster, operator = network.cluster, network.operator
+        network.upload_round()
+        blobs_path = cluster.get_data_directory(1) / "blobs"
+        shutil.rmtree(blobs_path)
+        blobs_path.touch()  # Every write of a blob now fails with ENOTDIR.
+        operator.close_round(1)
+        wait_until(lambda: "finding analyzed" in cluster.get_log_path(0).read_text())
+
+        run_command(cluster.admin_credentials_path, "node", "add", cluster.directory)
+        assert operator.get_round(1).state == "closed"
+        cluster.start_node(2)
+
+        assert wait_until(lambda: operator.get_round(1).teacher_version) == 1

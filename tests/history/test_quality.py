@@ -9,14 +9,17 @@ from scipy.special import expit
 from petrel.aggregation import Aggregator
 from petrel.aggregation.network_size import choose_network_settings
 from petrel.protocol.codes import NAN_CODE, encode_by_finding
+from petrel.protocol.ranking import compute_ranking_scores
 from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.server.history.quality import (
+    MAX_SCORE_FALL,
     Reference,
     assess_version,
     compute_distance,
     create_baseline,
 )
 from petrel.simulation.populations import Population
+from tests.expected_failures import expect_failure
 
 LOGITS = np.random.default_rng(0).normal(-3, 2, (10_000, 2))
 OTHER_LOGITS = np.random.default_rng(1).normal(-3, 2, LOGITS.shape)
@@ -170,3 +173,32 @@ def test_gradual_fall_of_the_positives_is_a_drift(changed_count):
     falls = [0, 0, 0, *np.linspace(0, 3.6, 8)]
     alerts = list_alerts(encode_logits(logits - fall * is_changed) for fall in falls)
     assert {kind for _, kind, _ in alerts} == {"drift"}
+
+
+@expect_failure("alerts only compare a version with earlier ones")
+def test_first_version_that_contradicts_the_reference_labels_raises_an_alert():
+    truth = np.full(LOGITS.shape, np.nan)
+    truth[:2000] = np.random.default_rng(2).random((2000, 2)) < expit(LOGITS[:2000])
+    assert list_alerts([encode_logits(-6 - LOGITS)] * 4, ReferenceLabels.from_array(truth))
+
+
+@expect_failure("the AUROC on 12 positives varies by more than the limit of falling_score")
+def test_small_loss_on_findings_with_few_positives_is_no_falling_score():
+    generator, shape = np.random.default_rng(0), (8000, 100)
+    truth = 1.0 * (np.arange(shape[0]) < 4000)
+    logits = truth[:, None] + generator.normal(-4, 1, shape)
+    teachers = [encode_logits(logits)] * 4
+    teachers.append(encode_logits(logits + generator.normal(0, 0.6, shape)))
+    labels = np.full(shape, np.nan)
+    labels[:12], labels[-2000:] = 1, 0
+
+    def compute_true_fall(index):
+        before, after = (
+            compute_ranking_scores(codes[:, index].astype(np.int16), truth)[0]
+            for codes in teachers[-2:]
+        )
+        return before - after
+
+    alerts = list_alerts(teachers, ReferenceLabels.from_array(labels))
+    falls = [compute_true_fall(index) for _, kind, index in alerts if kind == "falling_score"]
+    assert [fall for fall in falls if fall < MAX_SCORE_FALL] == []

@@ -198,7 +198,8 @@ class BackupDirectory:
         """Return the intact files that the cluster has lost.
 
         It cannot name the files of a lost archive page. Their receipts reveal them, because a
-        cluster never deletes the receipts of a round.
+        cluster never deletes the receipts of a round. A history file is superseded by one that
+        includes its content, so it becomes irreplaceable if the cluster loses a later one.
         """
         stems = {name.rpartition("-")[0] for name in index.files}
         names = {
@@ -206,6 +207,11 @@ class BackupDirectory:
             for name in (previous.files if previous else [])
             if name.startswith("receipts-") and name.rpartition("-")[0] not in stems
         }
+        if previous:
+            unknown_names = set(index.lost_files).difference(previous.files, previous.lost_files)
+            if any(name.startswith("history-") for name in unknown_names):
+                superseded_names = set(previous.files).difference(index.files)
+                names.update(name for name in superseded_names if name.startswith("history-"))
         names.update(index.lost_files)
         return sorted(name for name in names if any(map(_is_intact, self._list_paths(name))))
 

@@ -291,7 +291,6 @@ class FindingReport(Struct, frozen=True):
     gap_detail: str | None
     gap_remedy: str | None = None
     limited_groups: list[LimitedGroupReport] = []
-    gap_command: str | None = None
 
 
 class NodeReport(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import ssl
 from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 
 from petrel.etcd.client import EtcdClient
@@ -170,10 +171,16 @@ class Services:
         )
         self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring, load)
         self.upload_checker = checker = UploadChecker(store, archive, codes, files, workspaces)
+
+        def get_time() -> datetime:
+            return self.schedule_monitor.get_time()
+
         scanner = ScanCoordinator(
-            peers, store, self.scan_worker, keyring, checker.check_round, load
+            peers, store, self.scan_worker, keyring, checker.check_round, load, get_time
         )
-        publisher = Publisher(config, peers, store, workspaces, blobs, keyring, keys, scanner)
+        publisher = Publisher(
+            config, peers, store, workspaces, blobs, keyring, keys, scanner, get_time
+        )
         self.retractor = Retractor(archive, parents, blobs, keys, budget)
         step_failures = StepFailures()
         self.health: NodeHealth = NodeHealth(

@@ -1,7 +1,8 @@
 """A coordinator's pass over one closed round: statistics, shards, sync, publish."""
 
 import time
-from datetime import UTC, datetime
+from collections.abc import Callable
+from datetime import datetime
 
 import msgspec
 import structlog
@@ -64,6 +65,7 @@ class Publisher:
         keyring: Keyring,
         keys: ClusterKeys,
         scanner: ScanCoordinator,
+        get_time: Callable[[], datetime],
     ) -> None:
         self._config = config
         self._peers = peers
@@ -73,6 +75,7 @@ class Publisher:
         self._keyring = keyring
         self._keys = keys
         self._scanner = scanner
+        self._get_time = get_time
 
     async def publish_round(self, snapshot: Snapshot, number: int) -> None:
         """Publish the oldest closed round of `snapshot`. After an ApiError it can be repeated."""
@@ -221,7 +224,7 @@ class Publisher:
             parent_version=parent.version if parent else None,
             privacy=high_water_marks.add_lost_privacy(snapshot, privacy, parent),
             parent_signature=parent.signature if parent else None,
-            published_at=datetime.now(UTC),
+            published_at=self._get_time(),
             privacy_settings=get_privacy_settings(closed.round.settings),
             algorithm_version=ALGORITHM_VERSION,
             retractions=parent.retractions if parent else [],

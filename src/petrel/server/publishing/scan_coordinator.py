@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 from typing import Any
 
 import structlog
@@ -87,10 +87,12 @@ class ScanCoordinator:
         keyring: Keyring,
         check_uploads: Callable[[int], Awaitable[None]],
         load: NodeLoad,
+        get_time: Callable[[], datetime],
     ) -> None:
         """`check_uploads` is the last reader of a round whose scan was not skipped."""
         self._check_uploads = check_uploads
         self._load = load
+        self._get_time = get_time
         self._peers = peers
         self._store = store
         self._worker = worker
@@ -111,7 +113,7 @@ class ScanCoordinator:
         for ordinal in list_skipped_rounds(list(numbers)):
             await self._skip_round(pending.pop(numbers[ordinal]).number, "rounds outpace scans")
         for round_ in pending.values():
-            if self._load.is_busy and is_overdue(round_, datetime.now(UTC)):
+            if self._load.is_busy and is_overdue(round_, self._get_time()):
                 await self._skip_round(round_.number, "postponed for too long")
             elif self._load.is_publishing or not await self._attempt_scan(round_):
                 return

@@ -155,7 +155,13 @@ class Workspaces:
                 raise ConflictError(f"round {number} is not {state}, or its uploads are deleted")
             closed = load_closed_round(self._store.snapshot, number, self._keyring)
             self._workspaces[key] = RoundWorkspace(closed, self._planner, self._tiles, self._budget)
-        return self._workspaces[key]
+        workspace, snapshot = self._workspaces[key], self._store.snapshot
+        round_ = snapshot.get(records.ROUNDS, number) if self._is_needed(*key) else None
+        # A round of two nodes gains a third one, even after its close.
+        if round_ and round_.membership != workspace.closed.round.membership:
+            workspace.closed = load_closed_round(snapshot, number, self._keyring)
+            workspace.plan = self._planner.get_plan(round_)
+        return workspace
 
     async def evict_finished_rounds(self) -> None:
         """A commit may overtake the last slices; without them, this node would fetch every file."""

@@ -1,8 +1,6 @@
 """Why a finding lacks labels, and what would restore them. Every function is pure."""
 
-import shlex
 from collections import Counter
-from collections.abc import Sequence
 
 import numpy as np
 
@@ -22,8 +20,9 @@ SUSPENDED_WITHOUT_VOTES = "suspended_without_votes"
 """A suspended site that did not upload or did not score the finding. It is never reported."""
 UNINFORMED_CATEGORIES = (ABSTAINED, "constant", "uncorrelated", "weak")
 ROSTER_REMEDY = (
-    "A roster of only the sites that know a finding lowers its quorum: remove the others with "
-    "`petrel site approve --withdraw`."
+    "A smaller roster lowers the quorum: if your own review shows that a site lacks training data "
+    "for a finding, remove it with `petrel site approve --withdraw --finding FINDING NAME...`. "
+    "Never select a roster by the uploads, because faulty sites could then be its majority."
 )
 GAP_REMEDIES: dict[GapReason, str] = {
     "roster": "Enrol more sites with `petrel site add`, or approve more with "
@@ -46,7 +45,6 @@ def describe_finding(
     counts: Counter[str],
     fault_budget: int,
     round_: Round,
-    uninformed_names: Sequence[str] = (),
 ) -> FindingReport:
     """`counts` has the enrolled sites by category. Without `coverage`, predict the gap."""
     settings = round_.settings.aggregation
@@ -58,17 +56,15 @@ def describe_finding(
         upload_count + counts[SUSPENDED], fault_budget, settings
     )
     reason, detail = _explain_gap(counts, quorum, resumed_quorum)
-    remedies, command = [GAP_REMEDIES[reason]], None
+    remedies = [GAP_REMEDIES[reason]]
     if reason in ("abstentions", "screening"):
         if counts[NO_UPLOAD]:
             remedies.insert(0, GAP_REMEDIES["uploads"])
-        if uninformed_names and _has_quorum_on_smaller_roster(counts, quorum, settings):
+        if _has_quorum_on_smaller_roster(counts, quorum, settings):
             remedies.append(ROSTER_REMEDY)
-            arguments = shlex.join([f"--finding={finding}", *uninformed_names])
-            command = f"petrel site approve --withdraw {arguments}"
     remedy = " ".join(remedies).format(round=round_.number)
     return FindingReport(
-        finding, coverage, roster_size, fault_budget, quorum, reason, detail, remedy, [], command
+        finding, coverage, roster_size, fault_budget, quorum, reason, detail, remedy
     )
 
 

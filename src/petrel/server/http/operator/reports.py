@@ -26,12 +26,7 @@ from petrel.metadata.rounds import (
 )
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 from petrel.protocol.messages import Manifest
-from petrel.server.http.operator.gaps import (
-    GAP_REMEDIES,
-    SUSPENDED_WITHOUT_VOTES,
-    UNINFORMED_CATEGORIES,
-    describe_finding,
-)
+from petrel.server.http.operator.gaps import GAP_REMEDIES, SUSPENDED_WITHOUT_VOTES, describe_finding
 from petrel.server.publishing.site_categories import (
     ABSTAINED,
     COUNTED_CATEGORIES,
@@ -160,8 +155,7 @@ def describe_published_findings(
         coverage = manifest.coverage[manifest.findings.index(finding)]
         budget = closure.fault_budgets[index]
         is_added = any(finding not in known for known in outdated_findings.values())
-        names = [name for name, row in categories.items() if row[index] in UNINFORMED_CATEGORIES]
-        report = describe_finding(finding, coverage, counts, budget, round_, names)
+        report = describe_finding(finding, coverage, counts, budget, round_)
         if report.gap_reason and manifest.find_retraction(manifest.parent_version or 0):
             # This round's votes do not explain the coverage of a restored version.
             detail = "The retraction restored a version that lacks these labels."
@@ -181,6 +175,4 @@ def describe_published_findings(
 
 def _replace_gap(report: FindingReport, reason: GapReason, detail: str) -> FindingReport:
     remedy = GAP_REMEDIES[reason]
-    return replace(
-        report, gap_reason=reason, gap_detail=detail, gap_remedy=remedy, gap_command=None
-    )
+    return replace(report, gap_reason=reason, gap_detail=detail, gap_remedy=remedy)

@@ -66,9 +66,9 @@ def _describe_unconfirmed_fork(fork: Fork) -> ClusterProblem:
 
 def _describe_pause(pause: Pause, votes: dict[int, list[str]], now: datetime) -> ClusterProblem:
     reason = f": {pause.reason}" if pause.reason else "."
-    remedy, command = "End the pause once its cause is resolved.", "petrel round resume"
+    remedies, command = [describe_resume_options(votes)] if votes else [], "petrel round resume"
     if pause.needs_confirmation:
-        remedy, command = CONFIRMATION_REQUEST, f"{command} --confirm-repeated"
+        remedies, command = [*remedies, CONFIRMATION_REQUEST], f"{command} --confirm-repeated"
     return ClusterProblem(
         "pause",
         "warning",
@@ -78,7 +78,7 @@ def _describe_pause(pause: Pause, votes: dict[int, list[str]], now: datetime) ->
             "Uploads are saved, but no round closes or is published.",
             *([describe_suspended_votes(votes)] if votes else []),
         ],
-        describe_resume_options(votes) if votes else remedy,
+        " ".join(remedies) or "End the pause once its cause is resolved.",
         [*(f"petrel round abandon {number}" for number in votes), command],
     )
 

@@ -126,5 +126,4 @@ def _describe_gaps(
             f"{title}: {format_names([finding.finding for finding in members])}",
             [f"{finding.finding}: {finding.gap_detail}" for finding in listed],
             " ".join(dict.fromkeys(sentences)),
-            [finding.gap_command for finding in listed if finding.gap_command],
         )
