@@ -10,8 +10,8 @@ under the newest secret. Labels of the same round were not in it, and a key rota
 digest.
 
 **Fix.** The first update of a round records in `LABEL_ORIGIN` which labels it converted, and keeps
-their record. Later updates of that round convert from those. Setting or clearing the labels deletes
-the origin.
+their record. Later updates of that round convert from those. Setting or clearing the labels
+[replaces the origin](bug-undo-revives-cleared-labels.md).
 
 **Cost.** One record.
 

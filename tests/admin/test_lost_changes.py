@@ -111,3 +111,18 @@ def test_pause_with_suspended_votes_still_says_what_its_command_confirms(network
 
     assert problem.commands[-1].endswith("--confirm-repeated")
     assert "Repeat every later revocation" in problem.remedy and "abandon" in problem.remedy
+
+
+@pytest.mark.parametrize("change", [["suspend"], ["approve", "--finding=finding-01"]])
+def test_acknowledgement_pauses_if_a_closed_round_has_withdrawn_votes(network, change):
+    network.operator.declare_fork()
+    network.operator.close_round(network.upload_round()[0].round)
+    run_operator_command(network, "site", *change, "site-7")
+
+    run_operator_command(network, "teacher", "acknowledge-fork")
+
+    assert network.operator.get_status().pause is not None
+    assert "closed before site-7" in run_operator_command(network, *CONFIRM, exit_code=1)
+    network.operator.abandon_round(3)
+    run_operator_command(network, *CONFIRM)
+    assert network.publish_round()

@@ -49,6 +49,22 @@ def test_undo_returns_the_reference_labels(network, has_rotation):
     assert count_labelled_images() == 60
 
 
+@pytest.mark.parametrize("is_used_by_round", [False, True])
+def test_undo_revives_no_labels_that_were_replaced_after_the_update(network, is_used_by_round):
+    set_labels(network, SHAPE[0], 200)
+    if is_used_by_round:
+        network.operator.abandon_round(1)
+    update_proxy_set(network, OLD_IDS[100:])
+    set_labels(network, SHAPE[0] - 100, 100)  # Exactly the labels that the update has left.
+    update_proxy_set(network, OLD_IDS)
+    assert network.operator.count_reference_labels().image_count == 100
+
+    update_proxy_set(network, OLD_IDS[200:])
+    run_operator_command(network, "reference-labels", "clear")
+    update_proxy_set(network, OLD_IDS)
+    assert network.operator.count_reference_labels().image_count == 0
+
+
 @pytest.mark.slow
 def test_lost_files_of_proxy_sets_are_supplied_or_rebuilt(network):
     second_ids = ["image-0001000", *OLD_IDS[1:]]

@@ -190,7 +190,7 @@ def test_small_loss_on_findings_with_few_positives_is_no_falling_score():
     teachers = [encode_logits(logits)] * 4
     teachers.append(encode_logits(logits + generator.normal(0, 0.6, shape)))
     labels = np.full(shape, np.nan)
-    labels[:12], labels[-2000:] = 1, 0
+    labels[:12], labels[-1988:] = 1, 0
 
     def compute_true_fall(index):
         before, after = (

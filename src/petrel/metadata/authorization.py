@@ -32,6 +32,7 @@ PROTECTED_TABLES: dict[str, Table[Any]] = {
     # It could direct the sites to images that were chosen to probe their models.
     "the proxy set's description": records.PROXY_SET_DESCRIPTION,
     "the reference labels": records.NEXT_REFERENCE_LABELS,
+    "the reference labels of withdrawn images": records.LABEL_ORIGIN,
     "the record of lost histories": records.LOST_HISTORIES,
     "the nodes": NODE_LIST,
 }

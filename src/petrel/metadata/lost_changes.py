@@ -3,7 +3,7 @@
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
-from petrel.metadata.rounds import get_settings
+from petrel.metadata.rounds import get_finding_keys, get_settings
 from petrel.protocol.admin_messages import ForkReport
 from petrel.protocol.privacy_settings import list_weakened_settings
 
@@ -27,6 +27,8 @@ def describe_outdated_round(snapshot: Snapshot, rounds: list[records.Round]) -> 
             token_revision = snapshot.get_revision(records.TOKENS, sites[name].token_sha256)
             if not 0 < token_revision <= snapshot.get_revision(uploads, name):
                 return f"Round {round_.number} has an upload from an invalidated token of {name}"
+            if _has_withdrawn_votes(snapshot, round_, sites[name]):
+                return f"Round {round_.number} closed before {name} was suspended or left a roster"
         if proxy_sets:
             own, newest = proxy_sets[round_.proxy_set_number], proxy_sets[-1]
             added_count = newest.image_key_count - own.image_key_count
@@ -40,6 +42,18 @@ def describe_outdated_round(snapshot: Snapshot, rounds: list[records.Round]) -> 
         if has_newest_set and round_.reference_labels_id != (labels.id if labels else None):
             return f"Round {round_.number} has earlier reference labels"
     return None
+
+
+def _has_withdrawn_votes(snapshot: Snapshot, round_: records.Round, site: records.Site) -> bool:
+    """Whether the round's closure counts votes of `site` that a close would now ignore."""
+    if (closure := snapshot.get(records.CLOSURES, round_.number)) is None:
+        return False
+    mask = closure.get_vote_mask(site.index)
+    return any(
+        site.is_suspended or (site.roster is not None and key not in site.roster)
+        for column, key in enumerate(get_finding_keys(snapshot, round_))
+        if mask >> column & 1
+    )
 
 
 def describe_lost_change(snapshot: Snapshot, report: ForkReport) -> str | None:

@@ -8,7 +8,7 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.records import ReferenceLabelSet
-from petrel.metadata.rounds import list_rounds
+from petrel.metadata.rounds import get_newest_round, list_rounds
 from petrel.protocol.errors import ConflictError
 
 MAX_DELETION_COUNT = 50
@@ -25,13 +25,29 @@ def replace_reference_labels(
     """Apply `label_set`, or none, to every round that opens afterwards. Idempotent."""
     if transaction.get(records.PROXY_SETS, proxy_set_number + 1) is not None:
         raise ConflictError("the proxy set changed meanwhile; repeat the command")
-    if not store_reference_labels(transaction, label_set, encrypted_labels):
+    has_new_origin = _replace_origin(transaction, proxy_set_number, label_set)
+    if not (store_reference_labels(transaction, label_set, encrypted_labels) or has_new_origin):
         return
-    transaction.delete(records.LABEL_ORIGIN, "")
     if label_set is None:
         record_action(transaction, now, actor, "reference-labels.clear")
     else:
         record_action(transaction, now, actor, "reference-labels.set", **asdict(label_set))
+
+
+def _replace_origin(
+    transaction: Transaction, proxy_set_number: int, label_set: ReferenceLabelSet | None
+) -> bool:
+    """Make an undo of a pending update convert `label_set`. Return whether that is a change."""
+    round_, origin = get_newest_round(transaction.snapshot), transaction.get(records.LABEL_ORIGIN)
+    label_set_id = label_set.id if label_set else None
+    if origin is not None and origin.round_number == round_.number:
+        is_change = origin.label_set_id != label_set_id
+    else:
+        is_change = round_.proxy_set_number != proxy_set_number
+    if is_change:
+        origin = records.LabelOrigin(round_.number, label_set_id, proxy_set_number)
+        transaction.put(records.LABEL_ORIGIN, "", origin)
+    return is_change
 
 
 def store_reference_labels(
