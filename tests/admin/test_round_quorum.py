@@ -144,6 +144,17 @@ def test_site_that_is_suspended_after_screening_does_not_count(network):
 
 
 @pytest.mark.slow
+def test_upload_passes_screening_only_on_an_approved_finding(network):
+    operator, number = network.operator, begin_round(network, {"round.min_uploads": 8})
+    operator.approve_findings(NAMES[7:], ["finding-01"])
+    network.upload_round([7], lambda _, values: values * np.float32([1, np.nan]))
+    network.upload_round(range(7))
+    wait_past_deadline(network, number)
+    operator.approve_findings(NAMES[7:], None)
+    assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
 def test_repeated_screening_after_the_deadline_adds_no_window(network):
     operator, number = network.operator, begin_round(network)
     operator.pause_rounds("")

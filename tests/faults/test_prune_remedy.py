@@ -12,8 +12,8 @@ from tests.admin.small_network import SmallNetwork
 from tests.admin.test_remedy_commands import find_problem, follow_remedy
 
 SHAPE = (200_000, 4)
-MISSING_BYTES = 2**20
-"""The disk's deficit below its reserve, which is less than the pruned versions occupy."""
+MISSING_BYTES = 4 * 2**20
+"""The deficit below the reserve: more than one version's files, and less than the pruned ones."""
 
 
 @pytest.mark.isolated
