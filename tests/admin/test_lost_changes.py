@@ -6,8 +6,10 @@ import pytest
 
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
+from petrel.protocol.credentials import write_credentials
 from petrel.server.http.operator.problems.rounds import _describe_pause
 from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.operator_support import run_command
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
@@ -126,3 +128,45 @@ def test_acknowledgement_pauses_if_a_closed_round_has_withdrawn_votes(network, c
     network.operator.abandon_round(3)
     run_operator_command(network, *CONFIRM)
     assert network.publish_round()
+
+
+@pytest.mark.parametrize("is_fork", [False, True])
+def test_token_alone_neither_issues_tokens_nor_prunes_during_a_recovery(network, is_fork):
+    if is_fork:
+        network.operator.declare_fork()
+    else:
+        create_backup(network)
+        restore_backup(network, should_resume=False)
+    write_credentials(token_path := network.directory / "token.toml", network.operator.credentials)
+    addition = ["operator", "add", "--output-directory", network.directory]
+
+    for command in ([*addition, "second"], ["teacher", "prune", "--keep=1"]):
+        assert "needs the cluster key" in run_command(token_path, *command, exit_code=1)
+
+    run_operator_command(network, *addition, "third")
+    run_operator_command(network, *(["teacher", "acknowledge-fork"] if is_fork else CONFIRM))
+    run_command(token_path, *addition, "fourth")
+
+
+def test_repeated_retraction_publishes_no_withdrawn_image(network):
+    create_backup(network)
+    restore_backup(network, should_resume=False)
+    update_proxy_set(network, OLD_IDS[1:])
+    retraction = ["teacher", "retract", 2, "--reason=test"]
+
+    assert "withdrawn" in run_operator_command(network, *retraction, exit_code=1)
+
+    abandon_open_round(network)
+    run_operator_command(network, *retraction)
+    assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS) - 1
+
+
+@expect_failure("only a fork compares the cluster with the retractions of a site's manifest")
+def test_confirmation_is_refused_if_a_site_has_shown_a_lost_retraction(network):
+    create_backup(network)
+    lost = network.operator.retract_teachers(2, "test")
+    restore_backup(network, should_resume=False)
+    with suppress(ProblemError):
+        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+    assert "retracted version 2" in run_operator_command(network, *CONFIRM, exit_code=1)

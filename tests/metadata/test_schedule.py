@@ -159,3 +159,17 @@ def test_outages_with_a_moment_of_service_between_them_are_one():
     for now in (0, 1, 2, 10, 10.5, 20):
         history.record_service(now)
     assert (history.recovered_at, history.outage_seconds) == (20, 18)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every outage leaves the sites 60 s to retry"
+)
+def test_short_outage_in_every_minute_lets_the_deadline_pass_within_a_day():
+    round_ = create_round()
+    for index in range(1, 2000):
+        time = get_time(0.9 * index)
+        if round_.deadline < time:
+            break
+        observation = Observation(time, time, timedelta(seconds=3))
+        round_ = schedule.update_window(round_, None, HOURLY, observation)
+    assert round_.deadline < get_time(24 * 60)

@@ -20,6 +20,7 @@ from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.enrolment import get_current_round_number, get_site_state, read_newest_round
+from petrel.metadata.lost_changes import is_recovery_unconfirmed
 from petrel.metadata.records import ChangedSite, ClusterKeyState, Site
 from petrel.metadata.rounds import get_newest_round, get_settings, list_rounds
 from petrel.protocol.cluster_key import StaleChallengeError
@@ -63,6 +64,10 @@ def authorize_writes(
         key_reason = "labels would be released from scratch again, which costs privacy"
     if any(map(_is_closed_early, transaction.get_writes(records.ROUNDS).values())):
         key_reason = "a close before the round's window adds a version, which costs privacy"
+    issues_token = any(transaction.get_writes(records.TOKENS).values())
+    is_prune = bool(transaction.get_writes(records.FIRST_KEPT_VERSION))
+    if (issues_token or is_prune) and is_recovery_unconfirmed(snapshot):
+        key_reason = "revoked tokens may work until the recovery is confirmed"
     if not (settings or sites or protected or (key_reason and transaction.has_writes)):
         return
     state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()

@@ -6,7 +6,12 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.lost_changes import CONFIRMATION_REQUEST, describe_outdated_round
+from petrel.metadata.lost_changes import (
+    CONFIRMATION_REQUEST,
+    describe_outdated_round,
+    describe_withdrawn_images,
+    is_recovery_unconfirmed,
+)
 from petrel.metadata.publication import append_version, require_current_copies
 from petrel.metadata.records import Version
 from petrel.metadata.rounds import get_suspended_sites, list_backlog, list_rounds
@@ -98,6 +103,14 @@ def publish_replacement(
     if transaction.get(records.VERSIONS, manifest.version) == replacement:
         return
     append_version(transaction, replacement)
+    if is_recovery_unconfirmed(transaction.snapshot):
+        # The replacement has the proxy set of the first unpublished round.
+        for round_ in [r for r in list_rounds(transaction.snapshot) if not r.is_finished][:1]:
+            if cause := describe_withdrawn_images(transaction.snapshot, round_):
+                raise ConflictError(
+                    f"{cause}, and the retraction would publish them again. First run "
+                    f"`petrel round abandon {round_.number}`."
+                )
     require_current_copies(transaction, acknowledgements)
     # The replacement can have a file with the content, and so the name, of a lost one.
     document = f"{bytes(replacement.manifest_json).decode()} {replacement.state_sha256}"

@@ -18,7 +18,6 @@ CONFIRMATION_REQUEST = (
 def describe_outdated_round(snapshot: Snapshot, rounds: list[records.Round]) -> str | None:
     """Describe the first unpublished round that precedes a repeated change, and would defeat it."""
     sites = snapshot.get_all(records.SITES)
-    proxy_sets = sorted(snapshot.get_all(records.PROXY_SETS).values(), key=lambda each: each.number)
     for round_ in rounds:
         if round_.is_finished:
             continue
@@ -29,19 +28,32 @@ def describe_outdated_round(snapshot: Snapshot, rounds: list[records.Round]) -> 
                 return f"Round {round_.number} has an upload from an invalidated token of {name}"
             if _has_withdrawn_votes(snapshot, round_, sites[name]):
                 return f"Round {round_.number} closed before {name} was suspended or left a roster"
-        if proxy_sets:
-            own, newest = proxy_sets[round_.proxy_set_number], proxy_sets[-1]
-            added_count = newest.image_key_count - own.image_key_count
-            if own.id != newest.id and newest.image_count < own.image_count + added_count:
-                return f"Round {round_.number} has images that an update has withdrawn since"
+        if cause := describe_withdrawn_images(snapshot, round_):
+            return cause
         for name in list_weakened_settings(get_settings(snapshot), round_.settings):
             if name not in ("round.period_seconds", "round.window_seconds"):
                 return f"Round {round_.number} has an earlier value of {name}"
         labels = snapshot.get(records.NEXT_REFERENCE_LABELS)
-        has_newest_set = round_.proxy_set_number >= len(proxy_sets) - 1
+        has_newest_set = round_.proxy_set_number >= snapshot.count_records(records.PROXY_SETS) - 1
         if has_newest_set and round_.reference_labels_id != (labels.id if labels else None):
             return f"Round {round_.number} has earlier reference labels"
     return None
+
+
+def describe_withdrawn_images(snapshot: Snapshot, round_: records.Round) -> str | None:
+    proxy_sets = sorted(snapshot.get_all(records.PROXY_SETS).values(), key=lambda each: each.number)
+    if proxy_sets:
+        own, newest = proxy_sets[round_.proxy_set_number], proxy_sets[-1]
+        added_count = newest.image_key_count - own.image_key_count
+        if own.id != newest.id and newest.image_count < own.image_count + added_count:
+            return f"Round {round_.number} has images that an update has withdrawn since"
+    return None
+
+
+def is_recovery_unconfirmed(snapshot: Snapshot) -> bool:
+    """Whether revoked tokens may work, and other lost changes may be missing."""
+    pause = snapshot.get(records.PAUSE)
+    return snapshot.get(records.FORK) is not None or bool(pause and pause.needs_confirmation)
 
 
 def _has_withdrawn_votes(snapshot: Snapshot, round_: records.Round, site: records.Site) -> bool:
