@@ -13,3 +13,4 @@ update was repeated. Only the later confirmation checked that round.
 **Cost:** The retraction waits for that step, or for the confirmation.
 
 **Test:** `test_repeated_retraction_publishes_no_withdrawn_image` in `tests/admin/test_lost_changes.py`.
+The finder's script exits with 2 at the new refusal. A copy that then abandons the round passes.
