@@ -46,6 +46,8 @@ class Operation(msgspec.Struct, tag=True, omit_defaults=True):
     round_state: str | None = None
     response: str = ""
     """The response text, the SHA-256 of a downloaded file, or the name of an exception."""
+    endpoints_version: int = 0
+    """The version of the endpoint list that the request presented, if any."""
 
     @property
     def is_successful(self):

@@ -2,6 +2,7 @@
 
 import asyncio
 import statistics
+from base64 import b64decode
 from contextlib import suppress
 
 import pytest
@@ -30,6 +31,8 @@ MAX_GROWTH = {
 }
 """Between the means of rounds 101 to 300 and 301 to 500, on any node."""
 MAX_KEY_COUNT = 100
+MAX_VALUE_BYTES = 2**18
+"""Of all keys together. etcd's file also holds their history, which follows the round rate."""
 MAX_ROUNDS_WITH_FRAGMENTS = 50
 
 
@@ -63,13 +66,14 @@ async def describe_leftovers(run) -> str | None:
         if paths := [path for path in paths if int(path.parent.name) <= ROUND_COUNT]:
             return f"fragments of finished rounds remain: {paths[:5]}"
     certificates = NodeDirectory(run.output_directory / "cluster" / "node-0").peer_certificates
-    call = EtcdCall("kv/range", {**encode_prefix("/"), "count_only": True})
+    call = EtcdCall("kv/range", encode_prefix("/"))
     try:
         response = await call_once(run.nodes[0].address, certificates, CALL_ETCD, call)
     except ApiError as error:
         return str(error)
-    print(f"etcd has {response['count']} keys")
-    return f"etcd has {response['count']} keys" if int(response["count"]) > MAX_KEY_COUNT else None
+    sizes = [len(b64decode(entry.get("value", ""))) for entry in response["kvs"]]
+    print(description := f"etcd has {len(sizes)} keys, whose values have {sum(sizes)} bytes")
+    return description if len(sizes) > MAX_KEY_COUNT or sum(sizes) > MAX_VALUE_BYTES else None
 
 
 def test_resources_stay_flat_over_500_rounds(tmp_path):

@@ -321,6 +321,7 @@ DEFECTS = [
     ("abandoned_round_published", lambda b: b.add_operation("abandon_round", 200, round=2)),
     ("invalid_signature", add_forged_receipt),
     ("unexpected_error", lambda b: b.add_upload("site-0", 3, 500, error_code="internal_error")),
+    ("unexpected_error", lambda b: b.add_upload("site-0", 3, 503, error_code="stale_node")),
     ("no_progress", lambda b: b.history.append(Stall("timeout"))),
     ("incomplete_history", lambda b: b.history.append(FinalRound(3))),
 ]

@@ -108,7 +108,7 @@ class FaultyCluster(LocalCluster):
 
     def wait_for_close(self):
         """Return the seconds from the original deadline to the close."""
-        timeout_at = time.monotonic() + 120
+        timeout_at = time.monotonic() + 60
         while (report := self.operator.get_round(self.number)).state == "open":
             assert time.monotonic() < timeout_at, "the round did not close"
             time.sleep(0.05)
@@ -172,7 +172,8 @@ def test_bad_sites_neither_close_a_round_nor_hold_it_open(tmp_path, kind):
         assert cluster.operator.get_round(cluster.number).state == "open"
         assert cluster.operator.get_round(cluster.number).awaits_screening
         cluster.upload_sites(range(50, 170))
-        cluster.wait_for_close()
+        last_receipt_seconds = (datetime.now(UTC) - cluster.deadline).total_seconds()
+        assert cluster.wait_for_close() < last_receipt_seconds + WINDOW_SECONDS
 
         cluster.begin_round(honest_count=64)
         cluster.upload_sites(range(170, 200), FAULTY_PREDICTIONS[kind])

@@ -22,7 +22,6 @@ EXPECTED_ERROR_CODES = {
     "rate_limited",
     "round_closed",
     "round_not_open",
-    "stale_node",
     "too_few_uploads",
     "unavailable",
     "upload_not_found",
@@ -44,6 +43,7 @@ def check_error_responses(evidence: Evidence):
     for operation in evidence.history.get_events(Operation):
         is_error = operation.status is not None and not operation.is_successful
         is_expected = operation.error_code in EXPECTED_ERROR_CODES or operation.path == "/readyz"
+        is_expected |= operation.error_code == "stale_node" and operation.endpoints_version > 0
         if is_error and not is_expected:
             yield Violation("P8", "unexpected_error", str(operation))
 

@@ -43,6 +43,7 @@ class Recorder:
         headers = {"Authorization": f"Bearer {tokens[operation.site]}", **(headers or {})}
         if self.endpoints_version:
             headers[ENDPOINTS_HEADER] = str(self.endpoints_version)
+            operation.endpoints_version = self.endpoints_version
         operation.started_at = time.monotonic()
         try:
             async with self._session.request(

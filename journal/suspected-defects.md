@@ -1,0 +1,23 @@
+# Suspected defects that were not reproduced
+
+Earlier entries suspected these defects, or saw them once. A model tried them on real processes, on a machine with a load of 50 to 260 on 32 cores. Each result is one run, so none clears its case.
+
+| Suspicion | Attempt | Result |
+|---|---|---|
+| [A running node that was declared lost](restart-rules.md) reconnects before it has had no leader for 5 s, and misses its divergence | A node with an extra receipt was paused, so that it saw no time without a leader. The other two returned to older disks, and all three were declared lost. After a new upload, its etcd resumed 4 s before the node | It was reported as diverged, and answered only 503. By reading, a recovery changes etcd's cluster ID, so the old member reaches no other whatever the timing |
+| [A removed node with a restored disk](node-changes.md) votes with a second faulty disk | Not tried; only the model check shows it | Open |
+| [A removed leader](etcd-versions.md) answers a stale read after a failed leadership transfer | The peer port of the leader of two nodes was cut, and the leader was paused from its removal until a token's revocation | The revoked token got 503. A removal still does not insist on the transfer |
+| [A paused node dies, or a connection stalls after a one-way partition](fault-testing.md) | `python -m tests.faults.soak --nodes 5 --rounds 50 --seed 4243 --fault pause_minority --fault partition_one_way`, which made 8 pauses and 7 partitions. No node was down during a partition, as two were in the original stall | No violation in 53 rounds |
+
+## Memory over many rounds
+
+These are the means of 100 rounds on the node that grew most, in one passing run of `test_resources_stay_flat_over_500_rounds`, in MiB.
+
+| Rounds up to | 100 | 200 | 300 | 400 | 500 |
+|---|---|---|---|---|---|
+| The node's resident memory | 101.3 | 108.1 | 112.0 | 115.9 | 117.5 |
+| Its largest byte worker | 77.5 | 78.2 | 78.9 | 79.6 | 79.2 |
+| Its largest compute worker | 85.4 | 85.7 | 85.7 | 85.6 | 85.6 |
+| etcd's file | 2.3 | 3.7 | 4.4 | 4.5 | 5.1 |
+
+The workers level off. The three nodes still grew by 8 to 16 kB a round at the end, so **no plateau is shown.** etcd had 820 keys when the traffic stopped and under 100 once idle, so a backlog of the loaded machine may explain part of the growth. Two runs that were meant to reach thousands of rounds were stopped, because they made under one round a second.
