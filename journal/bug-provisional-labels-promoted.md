@@ -10,7 +10,7 @@ A cell between its quorum and 2b + 24 votes gets no new first release; a support
 
 ## Fix
 
-The statistics store `support_width`, which follows only the votes' deviation. A retest's radius is also at most 18 codes (1.3 logits), because a center that approaches the votes is promoted as soon as it enters the radius, and three widths of scattered votes are still many logits. The property test showed the same for a first test, which passed a label of 0.3 for honest votes above 0.96, so its radius is at most 49 codes. With 35, a model that reviewed the change found 13% of scattered honest positives withheld.
+The statistics store `support_width`, which follows only the votes' deviation. A retest's radius is also at most 18 codes (1.3 logits), because a center that approaches the votes is promoted as soon as it enters the radius, and three widths of scattered votes are still many logits. The property test showed the same for a first test, which passed a label of 0.3 for honest votes above 0.96, so its radius is at most 49 codes. With 35, a model that reviewed the change found 13% of scattered honest positives withheld. It also found that 18 codes kept 42% of a small honest roster's labels provisional, so a retest's radius grows to one width and 10 codes once the sample's centers are at rest.
 
 ## Failed and rejected attempts
 

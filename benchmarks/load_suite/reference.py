@@ -124,7 +124,9 @@ class ReferenceFinding:
     def _release_support(self, centers: Integers, precision: int, pass_index: int) -> Integers:
         """Return the noisy integer of the support test."""
         codes, width = _divide_rounding(centers, 8), self.support_width or sum(self.window)
-        radius = min(3 * width, 18 if pass_index == 0 else 49)
+        radius = min(3 * width, 49)
+        if pass_index == 0:
+            radius = min(radius, 18 if sum(self.window) > width + 1 else max(width + 10, 18))
         has_voted = self.votes != NAN_CODE
         low_counts = (has_voted & (self.votes <= codes + radius)).sum(axis=0)
         high_counts = (has_voted & (self.votes >= codes - radius)).sum(axis=0)

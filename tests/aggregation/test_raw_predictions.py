@@ -35,7 +35,13 @@ def check_honest_rounds(votes):
     return versions
 
 
-@pytest.mark.parametrize("seed", range(5000, 5096))
+BARE_QUORUM_SEED = pytest.param(
+    20117,
+    marks=pytest.mark.xfail(strict=True, reason="6 faulty of 16 votes move labels by 1.7 logits"),
+)
+
+
+@pytest.mark.parametrize("seed", [*range(5000, 5096), BARE_QUORUM_SEED])
 def test_trusted_labels_stay_near_the_honest_predictions_in_any_history(seed):
     """Positives and negatives each have their own limit, so the rare class must be right too."""
     history = VoteHistory.from_seed(seed)
@@ -70,6 +76,18 @@ def test_provisional_labels_of_faulty_sites_are_trusted_only_once_they_reach_the
     for labels in combine_rounds([faulty_votes] * provisional_round_count + [honest_votes] * 24):
         assert find_wrong_labels(labels, honest_votes).sum() == 0
     assert np.isfinite(labels).mean() > 0.95
+
+
+def test_provisional_labels_of_scattered_honest_sites_become_trusted_with_a_roster(rng):
+    votes = expit(rng.normal(rng.normal(-3, 2, 2000), 1.2, (100, 2000)))
+    votes[30:] = np.nan
+    aggregator = Aggregator(100, 2000, 1, secret=SECRET)
+    for _ in range(12):
+        labels = aggregator.combine_round(dict(enumerate(votes[..., None])))[:, 0]
+        aggregator.rosters[30:] = False
+
+    assert np.isfinite(labels).mean() > 0.9
+    assert find_wrong_labels(labels, votes).sum() == 0
 
 
 def test_saturated_negatives_are_not_stretched_into_positives(rng):

@@ -24,15 +24,18 @@ from petrel.protocol.noise_schedule import SIGMA
 
 RADIUS_WIDTHS = 3
 """With 2, too many positives fail, because honest votes on them disagree the most."""
-MAX_FIRST_TEST_RADIUS = 49
+MAX_RADIUS = 49
 """In codes. Three of the widest windows cover nearly all codes, so every center would pass."""
 FIRST_TEST_THRESHOLD = SIGMA * 19 // 8
 """The noisy support must exceed the fault budget by this much; noise alone does in under 0.9%."""
 RETEST_THRESHOLD = SIGMA * 19 // 4
 """Noise alone reaches this once in 1,000,000 tests: under 0.5% in a year of hourly rounds."""
-MAX_RETEST_RADIUS = 18
+MOVING_RETEST_RADIUS = 18
 """In codes. A retested center may be approaching the votes from a value that faulty sites chose,
 and is then trusted as soon as it is within the radius."""
+RETEST_MARGIN = 10
+"""In codes. Once the sample's centers are at rest, a retest's radius is one width and this, so that
+scattered honest votes pass."""
 RETEST_PERIOD = 2
 """In rounds. The other rounds update the center, so that it can reach the honest votes."""
 
@@ -48,8 +51,12 @@ def select_unverified_cells(
 
 def get_support_radius(finding: FindingParameters, is_retest: bool) -> int:
     """Return the radius in codes."""
-    radius = RADIUS_WIDTHS * (finding.support_width or finding.window.width)
-    return min(radius, MAX_RETEST_RADIUS if is_retest else MAX_FIRST_TEST_RADIUS)
+    width, max_radius = finding.support_width or finding.window.width, MAX_RADIUS
+    if is_retest and finding.window.width > width + 1:
+        max_radius = MOVING_RETEST_RADIUS
+    elif is_retest:
+        max_radius = min(max(width + RETEST_MARGIN, MOVING_RETEST_RADIUS), MAX_RADIUS)
+    return min(RADIUS_WIDTHS * width, max_radius)
 
 
 def count_support(
