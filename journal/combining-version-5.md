@@ -15,3 +15,29 @@ Version 5 bounds corrections, and adds none:
 - [Votes that keep rare scores](bug-rare-positives-capped.md).
 
 `tests/aggregation/test_raw_predictions.py` compares the labels with the raw predictions, with a fixed tolerance.
+
+## The property test
+
+Release 0.3.0 failed about 45% of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. That history is an expected failure. No new histories were run after the upper radius of that limit was shortened.
+
+## Cost
+
+[Accuracy](../docs/accuracy.md#versions-4-and-5-of-the-rule) has the figures. The rule changed twice after the full runs, and the time did not allow repeating them:
+
+| Build | Measured |
+|---|---|
+| Without a limit on a site's own correction | All closed loops of up to 200 rounds without real backbones, and all attacks on three open-loop populations |
+| With that limit, at equal radii | The honest closed loops, four attacks on the level, and the three 1,500-round loops of `gaussian` |
+| Final, with a shorter upper radius and a wider retest at rest | The three open-loop populations with rosters, without an attack and with two attacks |
+
+No run showed a new drift. The worst open-loop attack costs up to 0.007 more in AUROC; the cause was not isolated. The populations with pretrained backbones were not run.
+
+On a loaded machine, the analysis of 600 sites and 20 findings took 2.4 to 4.5 CPU-seconds instead of 1.9 to 3.0, and one shard's update 22 to 35 ms instead of 20 to 34. These are nine runs of each, in three alternating groups.
+
+## Recovery after an upgrade
+
+With `Aggregator`, from the states that release 0.3.0 left in the cases above, the last wrong label was gone after 3 to 19 rounds. A real cluster of three nodes and 40 sites, upgraded with a round open, corrected an image type in that round, and capped positives five rounds later.
+
+## Privacy
+
+A model that did not write the change checked the derivation against it, by reading and with 60,000 random rows of votes, and found it valid. Two constants' uses changed afterwards: the upper radius of a site's table, and the radius of a retest. Both still follow from the sample and the previous noisy state alone.

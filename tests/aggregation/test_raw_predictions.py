@@ -200,18 +200,23 @@ def test_sites_that_follow_an_unrelated_feature_do_not_replace_informed_ones(rng
     assert find_wrong_labels(labels, expit(logits[:40])).sum() == 0
 
 
-@pytest.mark.parametrize("prevalence", [0.003, 0.02, 0.1])
+@pytest.mark.parametrize(
+    ("prevalence", "deviation"), [(0.003, 0.3), (0.02, 0.3), (0.1, 0.3), (0.02, 1.1), (0.02, 1.4)]
+)
 @pytest.mark.parametrize(
     ("rare_logit", "faulty_logits"), [(2, (-10, -3)), (5, (-10, -3)), (-2, (-5, 3))]
 )
 def test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree(
-    rng, prevalence, rare_logit, faulty_logits
+    request, rng, prevalence, deviation, rare_logit, faulty_logits
 ):
     """Half of the honest sites score negatives near -10, and half near -5."""
+    if rare_logit < 0 and deviation > 1:
+        reason = "the rare scores are within the range of the negatives, so the biases apply"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     negative_logits = np.where(np.arange(100) % 2, -10, -5)[:, None]
     rare_logits = np.full((100, 1), rare_logit)
     negative_logits[:15], rare_logits[:15] = faulty_logits
-    is_rare, feature = rng.random(6000) < prevalence, rng.normal(0, 0.3, 6000)
+    is_rare, feature = rng.random(6000) < prevalence, rng.normal(0, deviation, 6000)
     votes = expit(rng.normal(np.where(is_rare, rare_logits, negative_logits + feature), 0.2))
 
     for labels in combine_rounds([votes] * 3):

@@ -20,6 +20,8 @@ OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY = 0.75, 3
 """In codes per code, for a correction away from the pivot and toward it. Only the first must be
 below 1 to keep the order of the votes."""
 UNLIMITED_BIAS_CODES = 8
+UPPER_RADIUS_SHARE = 0.35
+"""Of `bias_radius`, above the pivot: positives can lie just above the negatives."""
 
 
 def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
@@ -38,12 +40,13 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
 
     biases = fields["pivot_code"] - CODES_PER_LOGIT * (fields["pivot"] - MIN_LOGIT)
     max_corrections = np.abs(biases) + fields["max_shift"]
-    excesses = CODES_PER_LOGIT * np.maximum(np.abs(distances) - fields["bias_radius"], 0)
+    uncalibrated, is_above = CODES_PER_LOGIT * (levels - MIN_LOGIT), distances > 0
+    radii = np.where(is_above, UPPER_RADIUS_SHARE * fields["bias_radius"], fields["bias_radius"])
+    excesses = CODES_PER_LOGIT * np.maximum(np.abs(distances) - radii, 0)
     outward, inward = (
         np.maximum(max_corrections - decay * excesses, UNLIMITED_BIAS_CODES)
         for decay in (OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY)
     )
-    uncalibrated, is_above = CODES_PER_LOGIT * (levels - MIN_LOGIT), distances > 0
     lower_bounds = uncalibrated - np.where(is_above, inward, outward)
     upper_bounds = uncalibrated + np.where(is_above, outward, inward)
     return round_to_codes(codes.clip(lower_bounds, upper_bounds, out=codes))
