@@ -20,4 +20,4 @@ These are the means of 100 rounds on the node that grew most, in one passing run
 | Its largest compute worker | 85.4 | 85.7 | 85.7 | 85.6 | 85.6 |
 | etcd's file | 2.3 | 3.7 | 4.4 | 4.5 | 5.1 |
 
-The workers level off. The three nodes still grew by 8 to 16 kB a round at the end, so **no plateau is shown.** etcd had 820 keys when the traffic stopped and under 100 once idle, so a backlog of the loaded machine may explain part of the growth. Two runs that were meant to reach thousands of rounds were stopped, because they made under one round a second.
+The workers level off. The three nodes still grew by 8 to 16 kB a round at the end, so **no plateau is shown.** etcd had 820 keys when the traffic stopped and under 100 once idle, so a backlog of the loaded machine may explain part of the growth. Three runs that were meant to reach thousands of rounds were stopped, because they made only 0.5 to 1.3 rounds a second.
