@@ -18,4 +18,4 @@ None.
 
 ## Test
 
-`tests/admin/test_replay.py` follows a real cluster through all four changes. It fails on release 0.3.0.
+`tests/admin/test_replay.py` follows a real cluster through all four changes. It fails on release 0.3.0. The finder's script passes once it gives `fault_budgets`.

@@ -19,7 +19,7 @@ A site's table is no longer a line. It stays within 1 logit of the line of slope
 
 ## Cost
 
-The statistics have four more floats per site and finding (format 3); a round whose statistics release 0.3.0 recorded is finished with them as they are. Tables stay monotonic and depend only on the sample and the ranges, so the privacy loss is the same. [Version 5 of the rule](combining-version-5.md) has the effect on the benchmarks.
+The statistics have five more floats per site and finding (format 3); a round whose statistics release 0.3.0 recorded is finished with them as they are. Tables stay monotonic and depend only on the sample and the ranges, so the privacy loss is the same. [Version 5 of the rule](combining-version-5.md) has the effect on the benchmarks.
 
 ## Test
 

@@ -18,7 +18,7 @@ Version 5 bounds corrections, and adds none:
 
 ## The property test
 
-Release 0.3.0 failed about 45% of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. That history is an expected failure. No new histories were run after the upper radius of that limit was shortened.
+Release 0.3.0 failed 33 of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. That history is an expected failure. On the final rule, 0 of 80 further new ones failed.
 
 ## Cost
 
