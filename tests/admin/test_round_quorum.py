@@ -222,10 +222,15 @@ def test_round_that_suspensions_block_is_remedied_by_resuming(
 ):
     operator, number = network.operator, begin_round(network, {"round.min_uploads": min_uploads})
     operator.suspend_sites(NAMES[:suspended_count])
-    network.upload_round()
+    honest_count = min_uploads or 7
+    network.upload_round(range(honest_count))
+    network.upload_round(range(honest_count, 8), make_constant)
     problems = {problem.key: problem for problem in operator.get_status().problems}
-    assert list_commands(problems["stalled_round"].remedy) == [["site", "resume"]]
-    run_petrel(network, *shlex.split(problems["suspended_sites"].commands[0])[1:])
+    commands = list_commands(problems["stalled_round"].remedy)
+    assert commands == [["round", "pause"], ["site", "resume"], ["round", "resume"]]
+    commands[1] = shlex.split(problems["suspended_sites"].commands[0])[1:]
+    for command in commands:
+        run_petrel(network, *command)
     assert all(wait_for_coverage(network, number))
     assert operator.get_round(number).upload_count == 8
 
@@ -255,3 +260,31 @@ def test_uploads_with_one_plausible_finding_close_no_round(network, min_uploads)
     if network.operator.get_round(number).state == "open":
         network.upload_round([QUORUM, QUORUM + 1])
     assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+@expect_failure("the close counts a quorum for each finding, and not for each cell")
+def test_close_is_refused_if_abstentions_leave_no_cell_a_quorum(network):
+    def abstain_on_half(index, values):
+        values[(np.arange(len(values)) + index) % QUORUM < QUORUM // 2] = np.nan
+        return values
+
+    number = begin_round(network, {"round.window_seconds": 3600})
+    network.upload_round(range(QUORUM), abstain_on_half)
+    if not network.operator.forecast_round(number).loses_all_labels:
+        run_petrel(network, "round", "close")
+        assert any(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+@expect_failure("a round with a receipt of every active site closes without screening")
+def test_resuming_the_fewest_sites_publishes_no_empty_version(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        network.publish_round()
+        network.operator.suspend_sites([*NAMES[:3], "absent"])
+        network.upload_round(range(7))
+        network.upload_round([7], make_constant)
+        network.operator.resume_sites(NAMES[:1])
+        with suppress(AssertionError):
+            wait_for_coverage(network, 2)
+        assert any(network.operator.list_teachers(1)[0].coverage)

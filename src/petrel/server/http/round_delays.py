@@ -101,8 +101,10 @@ def _find_shortfall_remedy(
     resumable_count = len(_list_resumable_sites(snapshot, round_.number))
     if resumable_count >= shortfall:
         return (
-            f"{cause} Resume at least {shortfall} of the {resumable_count} suspended sites with "
-            "`petrel site resume`; their saved uploads then count."
+            f"{cause} Run `petrel round pause`, then `petrel site resume` for each of the "
+            f"{resumable_count} suspended sites whose uploads are correct, and then `petrel round "
+            f"resume`. Their saved uploads count. With only {shortfall} of them the round closes, "
+            "but one faulty upload can then leave it without trusted labels."
         )
     action = "Resume the suspended ones with `petrel site resume`, and enrol"
     return (
