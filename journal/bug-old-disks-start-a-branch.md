@@ -41,5 +41,7 @@ two commands. The fault tolerance rises only once every member is up.
 
 **Tests.** `test_copied_disks_start_no_branch` in `faults/test_disks_before_growth.py`. The other tests of
 that file now delete both files, as a snapshot of the machine would reset them, and still produce a
-branch. They no longer wait for a growth to complete while a node is down.
+branch. They no longer wait for a growth to complete while a node is down. The tests of diverged nodes
+delete the files too, since they need the loss that a recognized copy now prevents. One of them failed
+only if a witness had been written in the last 2 s before the kill.
 The finder's scenario recorded 179 receipts, and its checker found no violation.

@@ -8,13 +8,7 @@ from pathlib import Path
 
 from petrel.client.operator import OperatorClient
 from tests.admin.operator_support import wait_until
-from tests.metadata.member_cluster import copy_sparse_file
-
-
-def delete_stamps(node_path, data_path):
-    """Make a copy as undetectable for its node as a snapshot of the whole machine is."""
-    for path in (node_path / "data-stamp", data_path / "etcd" / "stamp"):
-        path.unlink(missing_ok=True)
+from tests.metadata.member_cluster import copy_sparse_file, delete_stamps
 
 
 def copy_while_stopped(cluster, list_paths):

@@ -11,13 +11,13 @@ from petrel.client.endpoint import Endpoint
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.admin_messages import ClusterStatus
-from tests.admin.disk_copies import delete_stamps, lose_every_disk, start_restored_nodes
+from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import wait_until
 from tests.admin.recovery_support import create_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_node_commands import add_node
 from tests.expected_failures import expect_failure
-from tests.metadata.member_cluster import copy_sparse_file
+from tests.metadata.member_cluster import copy_sparse_file, delete_stamps
 
 
 def interrupt_command(*_):

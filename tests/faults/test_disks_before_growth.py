@@ -15,7 +15,6 @@ from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials, write_credentials
 from petrel.protocol.errors import PetrelError
-from tests.admin.disk_copies import delete_stamps
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
@@ -25,6 +24,7 @@ from tests.faults.local_run import run_scenario
 from tests.faults.node_changes import register_node, run_command, start_command, wait_until_complete
 from tests.faults.testbed.network import drop_packets
 from tests.faults.testbed.node import kill_nodes
+from tests.metadata.member_cluster import delete_stamps
 from tests.shell_blocks import list_shell_blocks
 
 pytestmark = pytest.mark.isolated

@@ -19,7 +19,6 @@ from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
 from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from petrel.etcd.supervisor.voter_changer import VoterChanger
-from tests.admin.disk_copies import delete_stamps
 from tests.metadata.member_cluster import MemberCluster, retry_request
 
 
@@ -281,8 +280,6 @@ async def test_receipts_are_lost_if_a_recovery_ignores_silent_nodes(tmp_path, mo
     """The control for the test of this sequence in tests/metadata: etcd alone loses them."""
     async with MemberCluster(tmp_path, 3) as cluster:
         await cluster.leave_receipts_on_first_of_three_nodes()
-        # Without these files, node 1 cannot recognize its disk as a copy.
-        delete_stamps(cluster.get_token_path(1).parent, cluster.get_etcd_path(1).parent)
         for module in (start_rules, recovery):
             monkeypatch.setattr(module, "list_unreachable_nodes", lambda *arguments: [])
         cluster.start(1, 2)

@@ -7,7 +7,6 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.admin.disk_copies import delete_stamps
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
@@ -15,6 +14,7 @@ from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
 from tests.faults.testbed.node import kill_nodes
+from tests.metadata.member_cluster import delete_stamps
 
 pytestmark = pytest.mark.isolated
 

@@ -193,6 +193,7 @@ class MemberCluster:
         await self.write_receipts(0)
         await self.kill(0, 1)
         self.restore_disk(1)
+        delete_stamps(self.get_token_path(1).parent, self.get_etcd_path(1).parent)
 
     async def try_check_receipts(self, index):
         expected_receipts = dict(self.receipts)
@@ -244,6 +245,12 @@ class MemberCluster:
 
 def transmit(message, message_type):
     return msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=message_type)
+
+
+def delete_stamps(node_path, data_path):
+    """Make a copy as undetectable for its node as a snapshot of the whole machine is."""
+    for path in (node_path / "data-stamp", data_path / "etcd" / "stamp"):
+        path.unlink(missing_ok=True)
 
 
 def copy_sparse_file(source, destination):

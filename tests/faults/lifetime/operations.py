@@ -10,13 +10,12 @@ from pathlib import Path
 from petrel.client.errors import HistoryForkError
 from petrel.protocol.node_messages import EndpointList
 from petrel.server.config import read_secrets
-from tests.admin.disk_copies import delete_stamps
 from tests.admin.operator_support import run_command, run_json_command, wait_until
 from tests.admin.small_network import NAMES, SITE_INDICES, start_small_network
 from tests.admin.test_proxy_set_update import OLD_IDS, write_table
 from tests.faults.lifetime.record import Record, Recovery, Rotation
 from tests.faults.lifetime.sites import Sites
-from tests.metadata.member_cluster import copy_sparse_file
+from tests.metadata.member_cluster import copy_sparse_file, delete_stamps
 
 SETTINGS = {"storage.kept_state_count": 1000}
 POISONING_INDICES = (0, 1)
