@@ -15,6 +15,8 @@ from petrel.protocol.credentials import hash_token
 from petrel.protocol.privacy_events import read_privacy_events
 from tests.admin.operator_support import run_command
 from tests.admin.small_network import SHAPE, start_small_network
+from tests.admin.test_proxy_set_recovery import update_proxy_set
+from tests.admin.test_proxy_set_update import OLD_FINDINGS, OLD_IDS
 from tests.server.api_routes import list_routes, prepare_request
 from tests.server.raw_http import RawConnection
 
@@ -250,3 +252,20 @@ def test_late_resume_does_not_end_a_pause_that_was_repeated_since(network, token
     deliver_requests()
 
     assert network.list_actions() == actions
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_interactive", [False, True])
+def test_late_update_does_not_replace_a_confirmed_proxy_set(tmp_path, monkeypatch, is_interactive):
+    monkeypatch.setattr("petrel.cli.proxy_set_update.needs_confirmation", lambda: is_interactive)
+    with start_small_network(tmp_path, 1) as network:
+        operator, image_ids = network.operator, "".join(f"{name}\n" for name in OLD_IDS[1:])
+        update = operator.prepare_proxy_set_update(image_ids.encode(), OLD_FINDINGS)
+        send_update = partial(operator.update_proxy_set, update)
+        deliver_requests = record_requests(operator, send_update, is_delivered=False)
+        update_proxy_set(network, OLD_IDS)
+        actions = network.list_actions()
+
+        deliver_requests()
+
+        assert network.list_actions() == actions

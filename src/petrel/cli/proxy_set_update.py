@@ -48,9 +48,10 @@ def update(
     if is_dry_run or needs_confirmation():
         click.echo("Comparing them with the earlier sets.", err=True)
         preview = client.update_proxy_set(request, is_preview=True)
-        if is_dry_run or preview.id == preview.predecessor:
+        if is_dry_run:
             return preview, _describe_change(preview, "would apply")
-        click.confirm(f"{_describe_change(preview, 'would apply')}\nContinue?", abort=True)
+        if preview.id != preview.predecessor:
+            click.confirm(f"{_describe_change(preview, 'would apply')}\nContinue?", abort=True)
     click.echo("Storing the set on a majority of the nodes.", err=True)
     change = client.update_proxy_set(request)
     return change, _describe_change(change, "applies")

@@ -67,6 +67,15 @@ def set_description(
         record_action(transaction, now, actor, "proxy-set.set-description")
 
 
+def confirm_newest_set(
+    transaction: Transaction, proxy_set_id: str, actor: str, now: datetime
+) -> None:
+    """An update that changes nothing. Raises ConflictError if another set is now the newest."""
+    transaction.require_no_puts(records.PROXY_SETS)
+    if (newest := list_proxy_sets(transaction.snapshot)[-1]).id != proxy_set_id:
+        raise ConflictError(f"another update has made {newest.id} the newest set; repeat this one")
+
+
 class LabelConversion(NamedTuple):
     """The reference labels of the next round, before and after a change of the proxy set."""
 

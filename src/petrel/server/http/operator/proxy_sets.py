@@ -12,7 +12,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.authorization import create_key_error
-from petrel.metadata.proxy_sets import LabelConversion, add_successor
+from petrel.metadata.proxy_sets import LabelConversion, add_successor, confirm_newest_set
 from petrel.metadata.records import LabelOrigin, ReferenceLabelSet
 from petrel.metadata.rounds import get_newest_round, get_settings
 from petrel.protocol.admin_messages import Sha256
@@ -129,6 +129,8 @@ class ProxySetUpdateHandlers:
             if (newest := self.proxy_sets.get_newest_set()).id == new_id:
                 if newest.image_ids_sha256 is None:
                     await self.proxy_sets.record_first_image_ids(name)
+                if not body.is_preview:
+                    await self.actions.run_action(caller, confirm_newest_set, new_id)
                 return ProxySetChange(new_id, new_id, newest.first_round, newest.image_count)
             if body.predecessor != newest.id:
                 raise ConflictError(f"predecessor is not the newest proxy set, {newest.id}")
