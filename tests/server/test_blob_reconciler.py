@@ -1,5 +1,7 @@
 """Scanning and scrubbing on a node that reaches no peer, with a real blob store."""
 
+import gc
+import tracemalloc
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +17,7 @@ from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.epoch import StorageEpoch
 from petrel.storage.blob_store import BlobName, BlobStore
+from tests.expected_failures import expect_failure
 from tests.server.isolated_node import create_isolated_peers, run_metadata_store
 
 
@@ -141,3 +144,32 @@ async def test_undeletable_blob_stops_neither_other_deletions_nor_the_scan(
     await node.reconciler.reconcile_blobs()
     assert node.blob_store.list_blobs() == {undeletable}
     assert node.reconciler.repair_backlog == 0
+
+
+@expect_failure("the reconciler keeps the name of every archived blob in memory")
+async def test_memory_does_not_grow_with_the_archive(node, monkeypatch):
+    async def read_page(archive, pointer):
+        archived = [
+            SimpleNamespace(round=SimpleNamespace(number=number), receipts_sha256=f"{number:064x}")
+            for number in range(
+                pointer.last_round, pointer.last_round - ROUNDS_PER_ARCHIVE_PAGE, -1
+            )
+        ]
+        return records.ArchivePage(records.FORMAT_VERSION, archived, [], [])
+
+    monkeypatch.setattr(Archive, "read_page", read_page)
+    round_count = 40 * ROUNDS_PER_ARCHIVE_PAGE
+    for number in range(round_count, 0, -ROUNDS_PER_ARCHIVE_PAGE):
+        pointer, index = records.ArchivePointer(number, number, "0" * 64), get_page_index(number)
+        await node.store.run_transaction(Transaction.put, records.ARCHIVE, index, pointer)
+    snapshot = await node.store.read_snapshot()
+
+    tracemalloc.start()
+    try:
+        await node.reconciler.list_referenced_blobs(snapshot)
+        gc.collect()
+        retained_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+
+    assert retained_bytes < 16 * round_count
