@@ -9,10 +9,15 @@ to resume at least 4. With 4, the round closed at once, and its version had no l
 screening.
 
 **Fix:** The remedy pauses the rounds, resumes every site with correct uploads, and ends the pause.
-The close itself is unchanged, so an operator who resumes only the minimum can still get an empty
-version. An expected failure shows that.
+That alone still gave an empty version to an operator who resumed only the minimum. So while
+suspended sites have saved uploads, a round with every active site's receipt now waits for the
+screening, and stays open if it would replace the trusted labels with none. The status says so at
+once. The deadline's stricter condition was rejected here, because one faulty upload could then hold
+a round that has a quorum. Without resumable uploads, the round still closes whatever screening finds.
 
-**Cost:** Two more commands.
+**Cost:** Two more commands. Such a close waits for one screening, and is an exception to the rule
+that every active site's receipt closes a round: without a quorum it waits for the operator.
 
-**Test:** `test_round_that_suspensions_block_is_remedied_by_resuming` in
+**Test:** `test_round_that_suspensions_block_is_remedied_by_resuming` and
+`test_resuming_the_fewest_sites_publishes_no_empty_version` in
 `tests/admin/test_round_quorum.py`.

@@ -262,29 +262,59 @@ def test_uploads_with_one_plausible_finding_close_no_round(network, min_uploads)
     assert all(wait_for_coverage(network, number))
 
 
+def abstain_on_disjoint_images(index, values):
+    values[(np.arange(len(values)) + index) % QUORUM == 0] = np.nan
+    return values
+
+
 @pytest.mark.slow
-@expect_failure("the close counts a quorum for each finding, and not for each cell")
 def test_close_is_refused_if_abstentions_leave_no_cell_a_quorum(network):
-    def abstain_on_half(index, values):
-        values[(np.arange(len(values)) + index) % QUORUM < QUORUM // 2] = np.nan
-        return values
-
     number = begin_round(network, {"round.window_seconds": 3600})
-    network.upload_round(range(QUORUM), abstain_on_half)
-    if not network.operator.forecast_round(number).loses_all_labels:
-        run_petrel(network, "round", "close")
-        assert any(wait_for_coverage(network, number))
+    network.upload_round(range(QUORUM), abstain_on_disjoint_images)
+    assert "--allow-empty" in run_petrel(network, "round", "close", exit_code=1)
+    assert network.operator.get_round(number).state == "open"
 
 
 @pytest.mark.slow
-@expect_failure("a round with a receipt of every active site closes without screening")
-def test_resuming_the_fewest_sites_publishes_no_empty_version(tmp_path):
+def test_deadline_closes_a_round_with_abstentions_once_a_cell_has_a_quorum(network):
+    number = begin_round(network)
+    network.upload_round(range(QUORUM), abstain_on_disjoint_images)
+    assert "no trusted label" in wait_past_deadline(network, number).remedy
+    network.upload_round([QUORUM, QUORUM + 1])
+    assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("action", ["resume", "abandon", "revoke"])
+def test_resuming_the_fewest_sites_publishes_no_empty_version(tmp_path, action):
     with start_small_network(tmp_path, 1) as network:
+        operator = network.operator
         network.publish_round()
-        network.operator.suspend_sites([*NAMES[:3], "absent"])
+        operator.suspend_sites([*NAMES[:3], "absent"])
         network.upload_round(range(7))
         network.upload_round([7], make_constant)
-        network.operator.resume_sites(NAMES[:1])
-        with suppress(AssertionError):
+        operator.resume_sites(NAMES[:1])
+
+        report = wait_until(lambda: ((r := operator.get_round(2)).remedy or r.closed_at) and r)
+
+        assert report.state == "open"
+        resumption, abandonment = list_commands(report.remedy)
+        if action == "resume":
+            run_petrel(network, *resumption, NAMES[1])
+            assert all(wait_for_coverage(network, 2))
+        elif action == "abandon":
+            run_petrel(network, *abandonment)
+            assert all(operator.list_teachers(1)[0].coverage)
+        else:
+            # With no resumable upload left, the round must close.
+            operator.revoke_sites(NAMES[1:3])
             wait_for_coverage(network, 2)
-        assert any(network.operator.list_teachers(1)[0].coverage)
+
+
+@pytest.mark.slow
+def test_complete_round_with_a_quorum_closes_despite_suspended_and_faulty_uploads(network):
+    number = begin_round(network, {"round.min_uploads": 8, "round.window_seconds": 3600})
+    network.operator.suspend_sites(NAMES[:1])
+    network.upload_round(range(8))
+    network.upload_round([8], make_constant)
+    assert all(wait_for_coverage(network, number))

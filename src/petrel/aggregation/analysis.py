@@ -117,11 +117,12 @@ def analyze_finding(
 
 
 def has_quorum(inputs: RoundInputs, finding_index: int, sample: FindingSample) -> bool:
-    """Return whether `analyze_finding` would count a quorum of sites."""
+    """Return whether `analyze_finding` would count a quorum of votes on any sampled image."""
     inputs = inputs.select_finding(finding_index)
     scores = StandardScores(sample.votes, sample.get_levels())
-    priors = _screen_without_references(inputs, scores).priors
-    return bool(np.count_nonzero(priors) >= inputs.trusted_vote_counts[0])
+    votes = sample.votes[_screen_without_references(inputs, scores).priors > 0]
+    [quorum] = inputs.get_cell_quorums([len(votes)])
+    return bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:

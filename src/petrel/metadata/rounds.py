@@ -102,6 +102,25 @@ def count_voting_uploads(snapshot: Snapshot, round_number: int) -> int:
     return snapshot.count_records(uploads) - ignored_count
 
 
+def has_all_receipts(snapshot: Snapshot, round_number: int) -> bool:
+    """Whether every active site has a receipt."""
+    uploads = records.UPLOADS.select_round(round_number)
+    expected = get_expected_sites(snapshot, round_number)
+    return (
+        snapshot.count_records(uploads) >= len(expected)
+        and snapshot.get_all(uploads).keys() >= expected
+    )
+
+
+def count_resumable_uploads(snapshot: Snapshot, round_number: int) -> int:
+    """Return the number of saved uploads that would count after `petrel site resume`."""
+    uploads = records.UPLOADS.select_round(round_number)
+    return sum(
+        not site.is_revoked and snapshot.get_revision(uploads, name) > 0
+        for name, site in get_suspended_sites(snapshot).items()
+    )
+
+
 def require_no_pause(transaction: Transaction) -> None:
     if pause := transaction.get(records.PAUSE):
         raise ConflictError(f"{pause.actor} has paused the rounds; see `petrel round resume`")
@@ -235,7 +254,8 @@ def record_screening(
     if has_screened_uploads(snapshot, round_, screening.min_uploads):
         return
     transaction.put(records.SCREENING, "", screening)
-    if now >= round_.deadline and not has_outdated_screening(snapshot, round_.number):
+    awaits_late_sites = now >= round_.deadline and not has_all_receipts(snapshot, round_.number)
+    if awaits_late_sites and not has_outdated_screening(snapshot, round_.number):
         deadline = now + schedule.get_window(round_.settings.round)
         transaction.put(records.ROUNDS, round_.number, replace(round_, deadline=deadline))
 
@@ -301,16 +321,15 @@ def _get_previous_round(snapshot: Snapshot, number: int) -> Round | None:
 def _is_close_due(
     snapshot: Snapshot, round_: Round, rule: RoundRule, observation: Observation
 ) -> bool:
-    uploads = records.UPLOADS.select_round(round_.number)
     upload_count = count_voting_uploads(snapshot, round_.number)
     min_uploads = get_min_uploads(snapshot, round_, rule)
     if upload_count < min_uploads or snapshot.get(records.PAUSE) is not None:
         return False
-    # With no site left to wait for, failed screening must not hold the round open for ever.
-    expected = get_expected_sites(snapshot, round_.number)
-    if upload_count >= len(expected) and snapshot.get_all(uploads).keys() >= expected:
-        return True
-    if observation.now < round_.deadline or not has_screened_uploads(snapshot, round_, min_uploads):
+    is_screened = has_screened_uploads(snapshot, round_, min_uploads)
+    if has_all_receipts(snapshot, round_.number):
+        # With no upload left to add, failed screening must not hold the round open for ever.
+        return is_screened or not count_resumable_uploads(snapshot, round_.number)
+    if observation.now < round_.deadline or not is_screened:
         return False
     attempt_lists = snapshot.get_all(records.ATTEMPTS.select_round(round_.number)).values()
     gateways = {attempt.gateway_index for attempts in attempt_lists for attempt in attempts}

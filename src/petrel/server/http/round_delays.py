@@ -43,12 +43,21 @@ def find_remedy(
     shortfall = missing_count - len(rounds.get_expected_sites(snapshot, number) - uploads.keys())
     if shortfall > 0:
         return _find_shortfall_remedy(snapshot, round_, rule, min_uploads, shortfall)
+    resumable_count = rounds.count_resumable_uploads(snapshot, number)
+    has_failed = screening is not None and not permits_close(snapshot, round_, screening, now)
+    if has_failed and resumable_count and rounds.has_all_receipts(snapshot, number):
+        return (
+            "Every active site has uploaded, but a version would have no trusted label. The "
+            f"uploads of suspended sites ({resumable_count}) count again after `petrel site "
+            "resume`. If none of them is correct, keep the latest version with `petrel round "
+            f"abandon {number}`, which discards the round's uploads."
+        )
     if now < round_.deadline:
         return None
     remedy = _find_overdue_remedy(snapshot, round_, screening, min_uploads, missing_count)
-    if remedy and (names := _list_resumable_sites(snapshot, number) & uploads.keys()):
+    if remedy and resumable_count:
         remedy += (
-            f" The uploads of suspended sites ({len(names)}) count again after "
+            f" The uploads of suspended sites ({resumable_count}) count again after "
             "`petrel site resume`."
         )
     return remedy
@@ -81,7 +90,7 @@ def _find_overdue_remedy(
         )
     if not screening.quorum_count:
         return (
-            "On no finding does a quorum of the uploads agree, so a version would have no trusted "
+            "On no sampled cell does a quorum of votes agree, so a version would have no trusted "
             f"label. Ask the missing sites to upload; {listing}"
         )
     return (
@@ -103,8 +112,8 @@ def _find_shortfall_remedy(
         return (
             f"{cause} Run `petrel round pause`, then `petrel site resume` for each of the "
             f"{resumable_count} suspended sites whose uploads are correct, and then `petrel round "
-            f"resume`. Their saved uploads count. With only {shortfall} of them the round closes, "
-            "but one faulty upload can then leave it without trusted labels."
+            f"resume`. Their saved uploads count. With only {shortfall} of them the round can "
+            "close, but fewer votes can give fewer trusted labels."
         )
     action = "Resume the suspended ones with `petrel site resume`, and enrol"
     return (

@@ -124,10 +124,11 @@ class Scheduler:
             await asyncio.sleep(min(pause_seconds, MAX_SCREENING_PAUSE_SECONDS))
 
     def _is_retry_premature(self, round_: Round) -> bool:
-        """Only the deadline needs the result, so until shortly before it a burst goes first."""
+        """Only a close needs the result, so until shortly before one a burst goes first."""
         return (
             self._failed_inputs is not None
             and self._failed_inputs.round_number == round_.number
+            and not rounds.has_all_receipts(self._store.snapshot, round_.number)
             and time.monotonic() < self._failed_at + SCREENING_RETRY_SECONDS
             and self._monitor.get_time() < round_.deadline - SCREENING_LEAD_TIME
         )

@@ -161,7 +161,9 @@ class StatusHandlers:
     async def _describe_round(self, snapshot: Snapshot, round_: records.Round) -> RoundReport:
         report, now = reports.describe_round(snapshot, round_, self.rule), self.get_time()
         screening = None
-        if report.awaits_screening and now >= round_.deadline:
+        if report.awaits_screening and (
+            now >= round_.deadline or rounds.has_all_receipts(snapshot, round_.number)
+        ):
             with suppress(ApiError, TimeoutError):
                 async with asyncio.timeout(SCREENING_TIMEOUT_SECONDS):
                     screening = await self.screener.screen_round(snapshot, round_)
