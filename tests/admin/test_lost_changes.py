@@ -161,12 +161,51 @@ def test_repeated_retraction_publishes_no_withdrawn_image(network):
     assert network.operator.list_teachers(1)[0].image_count == len(OLD_IDS) - 1
 
 
-@expect_failure("only a fork compares the cluster with the retractions of a site's manifest")
-def test_confirmation_is_refused_if_a_site_has_shown_a_lost_retraction(network):
+def present_manifest(network, manifest):
+    network.operator.transport.send_request("POST", "/v1/teachers/seen", json=manifest)
+
+
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_confirmation_is_refused_if_a_site_has_shown_a_lost_retraction(network, is_rollback):
+    create_backup(network)
+    copy_disks(network.cluster)
+    network.publish_round()
+    lost = network.operator.retract_teachers(1, "test")
+    if is_rollback:
+        roll_back_disks(network.cluster)
+        with pytest.raises(ProblemError, match="history_forked"):
+            present_manifest(network, lost)
+        run_operator_command(network, "teacher", "acknowledge-fork")
+    else:
+        restore_backup(network, should_resume=False)
+        present_manifest(network, lost)
+
+    assert "retracted version 1" in run_operator_command(network, *CONFIRM, exit_code=1)
+    network.operator.retract_teachers(2, "too few versions")
+    assert "teacher retract 1 " in run_operator_command(network, *CONFIRM, exit_code=1)
+    run_operator_command(network, "teacher", "retract", 1, "--reason=another")
+    present_manifest(network, lost)
+    run_operator_command(network, *CONFIRM)
+
+
+def test_retraction_of_only_lost_versions_needs_no_repetition(network):
+    create_backup(network)
+    lost = network.operator.retract_teachers(network.publish_round(), "test")
+    restore_backup(network, should_resume=False)
+    present_manifest(network, lost)
+
+    run_operator_command(network, *CONFIRM)
+
+
+def test_declined_retraction_blocks_no_later_confirmation(network):
     create_backup(network)
     lost = network.operator.retract_teachers(2, "test")
     restore_backup(network, should_resume=False)
-    with suppress(ProblemError):
-        network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
-
+    present_manifest(network, lost)
     assert "retracted version 2" in run_operator_command(network, *CONFIRM, exit_code=1)
+
+    run_operator_command(network, *CONFIRM, "--publish-suspended")
+
+    present_manifest(network, lost)
+    network.operator.pause_rounds()
+    run_operator_command(network, *CONFIRM)

@@ -50,7 +50,7 @@ def close_round(client: OperatorClient, round_number: int | None, allow_empty: b
         round_number = client.get_current_round().round
     if not allow_empty and client.forecast_round(round_number).loses_all_labels:
         raise click.ClickException(
-            f"round {round_number} stays open: on no finding does a quorum of its uploads pass "
+            f"round {round_number} stays open: no sampled cell has a quorum of votes that pass "
             "screening, so a version without trusted labels would replace the latest one. Wait "
             "for the sites that `petrel round show` lists, or pass --allow-empty"
         )
@@ -84,7 +84,8 @@ def pause_rounds(client: OperatorClient, reason: str) -> Output:
 @click.option(
     "--publish-suspended",
     is_flag=True,
-    help="Resume even if a closed round has the votes of sites that were suspended since.",
+    help="Resume even if a closed round has the votes of sites that were suspended since. "
+    "With --confirm-repeated, also accept an outdated round or an unrepeated retraction.",
 )
 @click.option(
     "--confirm-repeated",

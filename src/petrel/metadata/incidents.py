@@ -8,9 +8,11 @@ from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.lost_changes import (
     CONFIRMATION_REQUEST,
+    describe_lost_retraction,
     describe_outdated_round,
     describe_withdrawn_images,
     is_recovery_unconfirmed,
+    needs_repetition,
 )
 from petrel.metadata.publication import append_version, require_current_copies
 from petrel.metadata.records import Version
@@ -41,6 +43,13 @@ def confirm_recovery(
     """End a pause, on the operator's word that the lost changes are repeated. Raises CONFLICT."""
     if transaction.get(records.PAUSE) is None:
         return
+    retraction = transaction.get(records.LOST_RETRACTION)
+    if not publish_suspended and retraction and needs_repetition(transaction.snapshot, retraction):
+        raise ConflictError(
+            f"{describe_lost_retraction(retraction)}. Repeat that with `petrel teacher retract "
+            f"{retraction.first_version} --reason=REASON` before you resume, or keep its labels "
+            "with --publish-suspended."
+        )
     transaction.require_no_puts(records.PROXY_SETS)
     rounds = list_rounds(transaction.snapshot)
     if not publish_suspended and (cause := describe_outdated_round(transaction.snapshot, rounds)):
@@ -48,6 +57,8 @@ def confirm_recovery(
             f"{cause}. Discard it with `petrel round abandon` before you resume, or accept it with "
             "--publish-suspended."
         )
+    if retraction:
+        transaction.delete(records.LOST_RETRACTION, "")
     _end_pause(transaction, publish_suspended, actor, now)
 
 

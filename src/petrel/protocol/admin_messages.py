@@ -174,7 +174,7 @@ class Pause(Struct, frozen=True):
 
 
 class RecoveryConfirmation(Request, frozen=True):
-    """`publish_suspended` accepts rounds that precede a suspension, revocation or withdrawal."""
+    """`publish_suspended` accepts rounds that precede a change, and unrepeated retractions."""
 
     publish_suspended: bool = False
 
