@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 
 from petrel.aggregation import Aggregator
+from petrel.protocol.upload_body import build_votes_body, get_media_type
+from petrel.protocol.votes import get_rounding_phase
 from petrel.server.config import read_secrets
 from tests.admin.operator_support import (
     SMALL_NETWORK_SETTINGS,
@@ -16,7 +18,7 @@ from tests.admin.operator_support import (
     run_json_command,
 )
 from tests.admin.small_network import SHAPE, SITE_INDICES, start_small_network
-from tests.admin.test_proxy_set_update import OLD_FINDINGS, OLD_IDS, write_table
+from tests.admin.test_proxy_set_update import OLD_FINDINGS, OLD_IDS, put_body, write_table
 
 FIRST_ROTATED_ROUND = 3
 SETTINGS = {k: v for k, v in SMALL_NETWORK_SETTINGS.items() if k.startswith("aggregation.")}
@@ -85,6 +87,41 @@ def test_replay_follows_sites_that_accepted_a_later_proxy_set(tmp_path):
 
     aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
     np.testing.assert_array_equal(np.load(io.BytesIO(body)), aggregator.combine_round(predictions))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the gateway rounds converted 4-bit votes again"
+)
+@pytest.mark.parametrize("is_pending_set", [True, False])
+def test_replay_follows_votes_on_another_proxy_set_than_that_of_the_round(tmp_path, is_pending_set):
+    """A released SDK sends votes on a pending set, and a late upload has them on a replaced one."""
+    with start_small_network(tmp_path, 1) as network:
+        cluster, order = network.cluster, np.random.default_rng(0).permutation(SHAPE[0])
+        secret = bytes.fromhex(read_secrets(cluster.get_node_directory(0)).cluster_secret)
+        aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
+        predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
+        reordered = {index: values[order] for index, values in predictions.items()}
+        set_id = network.operator.get_proxy_set().id
+        table_path = write_table(tmp_path, np.take(OLD_IDS, order), OLD_FINDINGS)
+        run_command(cluster.admin_credentials_path, "proxy-set", "update", table_path, "--yes")
+        if is_pending_set:
+            round_number, uploads, replayed = 1, reordered, predictions
+            set_id = network.operator.get_proxy_set().id
+        else:
+            round_number, uploads, replayed = 2, predictions, reordered
+            network.publish_round(change=lambda index, _: predictions[index])
+            aggregator.combine_round(predictions)
+            aggregator.change_proxy_set(order, range(SHAPE[1]))
+        for index, values in uploads.items():
+            body = build_votes_body(values.astype(np.float16).T, get_rounding_phase(index))
+            with network.create_client(index) as client:
+                put_body(client, round_number, set_id, body, {"Content-Type": get_media_type(body)})
+        path = f"/v1/teachers/{network.close_round(round_number)}/labels.npy"
+        with network.create_client() as client:
+            labels = np.load(io.BytesIO(client.transport.send_request("GET", path).body))
+
+    np.testing.assert_array_equal(labels, aggregator.combine_round(replayed))
 
 
 @pytest.mark.parametrize("fault_budgets", [[1], [1, -1], [1, 10], [1, 0.5], 1])
