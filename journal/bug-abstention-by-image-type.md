@@ -18,7 +18,7 @@ The first version subtracted one median bias over all sites. With 0/1 answers, a
 
 The second version measured a rare finding's bias on its negatives, and applied it to all scores. A model that reviewed it showed a new attack: honest sites scored negatives at -10 or -5 and agreed on 0.88 for positives, and 15 colluders took those labels to 0.3. A site's correction now decays to 8 codes beyond the scores that measured it. `test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree` fails without that. With negatives that spread by 1.1 logits the radius still reached the positives, so above the pivot it is now about one interquartile range. Raising the cap on the importances instead made rarer findings worse.
 
-One form stays open, as an expected failure of that test. If the negatives spread by over 1 logit, colluders raise unanimous votes of 0.12 to about 0.7. Release 0.3.0 did so from a spread of 1.4 at a prevalence of 2%, and at any spread at 0.4%.
+If the negatives spread by over 1 logit, colluders could still raise unanimous votes; [a fixed limit](bug-biases-split-unanimous-votes.md) now bounds that.
 
 ## Cost
 

@@ -200,28 +200,32 @@ def test_sites_that_follow_an_unrelated_feature_do_not_replace_informed_ones(rng
     assert find_wrong_labels(labels, expit(logits[:40])).sum() == 0
 
 
-@pytest.mark.parametrize(
-    ("prevalence", "deviation"), [(0.003, 0.3), (0.02, 0.3), (0.1, 0.3), (0.02, 1.1), (0.02, 1.4)]
-)
-@pytest.mark.parametrize(
-    ("rare_logit", "faulty_logits"), [(2, (-10, -3)), (5, (-10, -3)), (-2, (-5, 3))]
-)
-def test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree(
-    request, rng, prevalence, deviation, rare_logit, faulty_logits
-):
+def generate_biased_votes(rng, is_rare, deviation, rare_logit, faulty_logits):
     """Half of the honest sites score negatives near -10, and half near -5."""
-    if rare_logit < 0 and deviation > 1:
-        reason = "the rare scores are within the range of the negatives, so the biases apply"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     negative_logits = np.where(np.arange(100) % 2, -10, -5)[:, None]
     rare_logits = np.full((100, 1), rare_logit)
     negative_logits[:15], rare_logits[:15] = faulty_logits
-    is_rare, feature = rng.random(6000) < prevalence, rng.normal(0, deviation, 6000)
-    votes = expit(rng.normal(np.where(is_rare, rare_logits, negative_logits + feature), 0.2))
+    feature = rng.normal(0, deviation, len(is_rare))
+    return expit(rng.normal(np.where(is_rare, rare_logits, negative_logits + feature), 0.2))
+
+
+@pytest.mark.parametrize("prevalence", [0.003, 0.02, 0.1])
+@pytest.mark.parametrize("deviation", [0.3, 1.1, 1.4, 2])
+@pytest.mark.parametrize(
+    ("rare_logit", "faulty_logits"),
+    [(2, (-10, -3)), (5, (-10, -3)), (-2, (-5, 3)), (0, (-5, 5)), (-2, (-10, -7))],
+)
+def test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree(
+    rng, prevalence, deviation, rare_logit, faulty_logits
+):
+    is_rare = rng.random(6000) < prevalence
+    votes = generate_biased_votes(rng, is_rare, deviation, rare_logit, faulty_logits)
+    # At a deviation of 2, the window is wide enough for the noise alone to exceed the tolerance.
+    max_count = MAX_NOISY_SHARE * is_rare.sum() if deviation == 2 else 0
 
     for labels in combine_rounds([votes] * 3):
         assert np.isfinite(labels).all()
-        assert find_wrong_labels(labels, votes[15:]).sum() == 0
+        assert find_wrong_labels(labels, votes[15:]).sum() <= max_count
 
 
 def test_flat_sites_that_share_a_confident_positive_know_the_finding(rng):
@@ -281,6 +285,16 @@ def test_flat_sites_do_not_outvote_informed_ones_if_the_sample_has_no_positive(r
     assert find_wrong_labels(labels, votes[:46]).sum() == 0
 
 
+@pytest.mark.xfail(strict=True, reason="no sampled image contradicts the sites' biases")
+def test_biases_on_the_negatives_do_not_move_rare_scores_outside_the_sample(rng):
+    is_rare = np.isin(np.arange(6000), list_unsampled_images(6000)[:4])
+    votes = generate_biased_votes(rng, is_rare, 1.4, -2, (-5, 3))
+
+    [labels] = combine_rounds([votes])
+
+    assert find_wrong_labels(labels, votes[15:]).sum() == 0
+
+
 @pytest.mark.xfail(strict=True, reason="a step covers at most 2.25 radii of a narrow window")
 def test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds(rng):
     truth = rng.normal(-4, 1.5, 8000)
@@ -292,3 +306,29 @@ def test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds(rng):
     *_, labels = combine_rounds([before] * 4 + [after] * 13, rosters=np.arange(100)[:, None] < 40)
 
     assert np.nanmedian(logit(labels[::400])) > -4 + 0.9 * 6
+
+
+@pytest.mark.xfail(strict=True, reason="a bias is measured against the voters of the same images")
+def test_sites_that_score_both_image_types_correct_a_biased_majority_of_one_type(rng):
+    """30 sites score both types, and 35 score each type alone. The types do not differ."""
+    is_adult, is_positive = rng.random(4000) < 0.5, rng.random(4000) < 0.1
+    logits = rng.normal(rng.normal(np.where(is_positive, 2, -4), 0.5), 0.3, (100, 4000))
+    logits[65:] += 3
+    logits[65:, is_adult] = logits[30:65, ~is_adult] = np.nan
+
+    *_, labels = combine_rounds([expit(logits)] * 3)
+
+    levels = [np.median(logit(labels[mask & ~is_positive])) for mask in (is_adult, ~is_adult)]
+    assert np.ptp(levels) < 0.5
+
+
+@pytest.mark.xfail(strict=True, reason="a retest has twice the threshold of a first test")
+def test_roster_that_follows_a_provisional_version_has_its_coverage_within_6_rounds(rng):
+    votes = expit(rng.normal(rng.normal(-3, 2, 2000), 1.2, (200, 2000)))
+    votes[30:] = np.nan
+    aggregator = Aggregator(200, 2000, 1, secret=SECRET)
+    for _ in range(6):
+        labels = aggregator.combine_round(dict(enumerate(votes[..., None])))
+        aggregator.rosters[30:] = False
+
+    assert np.isfinite(labels).mean() > 0.95

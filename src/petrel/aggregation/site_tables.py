@@ -22,6 +22,9 @@ below 1 to keep the order of the votes."""
 UNLIMITED_BIAS_CODES = 8
 UPPER_RADIUS_SHARE = 0.35
 """Of `bias_radius`, above the pivot: positives can lie just above the negatives."""
+MAX_CORRECTION_LOGITS, TAIL_LOGIT = 1, 3.2
+"""The fixed limit: a vote moves by more than the first only if it stays below -TAIL_LOGIT or above
+TAIL_LOGIT, so by under 0.04 in probability."""
 
 
 def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
@@ -30,6 +33,7 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
     It is gain * logit + offset, but at most `max_shift` codes from the line of slope 1 that maps
     the logit `pivot` to `pivot_code`, which removes only the site's bias. That limit decays beyond
     `radius` logits from the pivot. Beyond `bias_radius`, a code returns to its uncalibrated value.
+    With `has_fixed_limit`, MAX_CORRECTION_LOGITS applies last.
     """
     fields = sites[..., None]
     distances = levels - fields["pivot"]
@@ -49,4 +53,16 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
     )
     lower_bounds = uncalibrated - np.where(is_above, inward, outward)
     upper_bounds = uncalibrated + np.where(is_above, outward, inward)
-    return round_to_codes(codes.clip(lower_bounds, upper_bounds, out=codes))
+    codes.clip(lower_bounds, upper_bounds, out=codes)
+    if fields["has_fixed_limit"].any():
+        lower_bounds = uncalibrated - _compute_max_increases(-levels)
+        upper_bounds = uncalibrated + _compute_max_increases(levels)
+        codes = np.where(fields["has_fixed_limit"], codes.clip(lower_bounds, upper_bounds), codes)
+    return round_to_codes(codes)
+
+
+def _compute_max_increases(logits: Floats) -> Floats:
+    """Return the limits in codes. Each logit plus its limit is non-decreasing in `logits`."""
+    upper_tail_limits = MAX_CORRECTION_LOGITS + INWARD_BIAS_DECAY * (logits - TAIL_LOGIT)
+    tail_limits = np.maximum(-TAIL_LOGIT - logits, upper_tail_limits)
+    return np.asarray(CODES_PER_LOGIT * np.maximum(tail_limits, MAX_CORRECTION_LOGITS))

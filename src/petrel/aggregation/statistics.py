@@ -32,10 +32,12 @@ SITE_DTYPE = np.dtype(
         ("radius", "<f4"),
         ("max_shift", "<f4"),
         ("bias_radius", "<f4"),
+        ("has_fixed_limit", "?"),
     ]
 )
-"""`build_site_tables` defines the floats. `prior` is equal for the counted sites, unless
-reference labels weight a provisional finding. Both weights are 0 exactly if no vote counts."""
+"""`build_site_tables` defines the fields from `gain` on. `prior` is equal for the counted sites,
+unless reference labels weight a provisional finding. Both weights are 0 exactly if no vote counts.
+"""
 _FORMAT_2_SITE_DTYPE = np.dtype(SITE_DTYPE.descr[:6])
 
 

@@ -25,6 +25,7 @@ from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.inputs import RoundInputs, select_covered_images
 from petrel.aggregation.levels import Floats, Mask
 from petrel.aggregation.noise import get_sensitivities
+from petrel.aggregation.overcorrection import detect_overcorrection
 from petrel.aggregation.release import MAX_STEP, Tile
 from petrel.aggregation.site_tables import build_site_tables
 from petrel.aggregation.state import CENTER_BITS, CENTERS_PER_LOGIT, MAX_STRIDE, State, get_centers
@@ -119,6 +120,9 @@ class CalibratedSample:
         sites["bias_radius"][:, 0] = calibration.bias_radii
         tables = build_site_tables(levels, sites[:, 0])
         sampled = SampledVotes(votes, tables, Voters.from_weights(priors))
+        if detect_overcorrection(inputs, sampled, levels):
+            sites["has_fixed_limit"] = True
+            sampled = replace(sampled, tables=build_site_tables(levels, sites[:, 0]))
         deviation = estimate_deviation(sampled, calibration.deviation)
         window = choose_window(inputs, len(sampled.voters.rows), deviation)
         centers = sampled.locate_centers(window)
