@@ -14,6 +14,8 @@ suspended sites have saved uploads, a round with every active site's receipt now
 screening, and stays open if it would replace the trusted labels with none. The status says so at
 once. The deadline's stricter condition was rejected here, because one faulty upload could then hold
 a round that has a quorum. Without resumable uploads, the round still closes whatever screening finds.
+A model that tested this change found that it also held round 1 of a network with only provisional
+labels, so the condition now lapses before the first version.
 
 **Cost:** Two more commands. Such a close waits for one screening, and is an exception to the rule
 that every active site's receipt closes a round: without a quorum it waits for the operator.

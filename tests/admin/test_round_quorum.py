@@ -285,7 +285,7 @@ def test_deadline_closes_a_round_with_abstentions_once_a_cell_has_a_quorum(netwo
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("action", ["resume", "abandon", "revoke"])
+@pytest.mark.parametrize("action", ["resume", "abandon", "close", "revoke"])
 def test_resuming_the_fewest_sites_publishes_no_empty_version(tmp_path, action):
     with start_small_network(tmp_path, 1) as network:
         operator = network.operator
@@ -298,13 +298,16 @@ def test_resuming_the_fewest_sites_publishes_no_empty_version(tmp_path, action):
         report = wait_until(lambda: ((r := operator.get_round(2)).remedy or r.closed_at) and r)
 
         assert report.state == "open"
-        resumption, abandonment = list_commands(report.remedy)
+        resumption, abandonment, close = list_commands(report.remedy)
         if action == "resume":
             run_petrel(network, *resumption, NAMES[1])
             assert all(wait_for_coverage(network, 2))
         elif action == "abandon":
             run_petrel(network, *abandonment)
             assert all(operator.list_teachers(1)[0].coverage)
+        elif action == "close":
+            run_petrel(network, *close)
+            assert not any(wait_for_coverage(network, 2))
         else:
             # With no resumable upload left, the round must close.
             operator.revoke_sites(NAMES[1:3])
@@ -318,3 +321,12 @@ def test_complete_round_with_a_quorum_closes_despite_suspended_and_faulty_upload
     network.upload_round(range(8))
     network.upload_round([8], make_constant)
     assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+def test_suspended_upload_does_not_keep_the_first_round_open(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        network.operator.suspend_sites([*NAMES[:2], "absent"])
+        network.upload_round(range(7))
+        network.upload_round([7], make_constant)
+        wait_until(lambda: network.operator.get_round(1).closed_at)

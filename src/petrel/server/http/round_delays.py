@@ -50,7 +50,8 @@ def find_remedy(
             "Every active site has uploaded, but a version would have no trusted label. The "
             f"uploads of suspended sites ({resumable_count}) count again after `petrel site "
             "resume`. If none of them is correct, keep the latest version with `petrel round "
-            f"abandon {number}`, which discards the round's uploads."
+            f"abandon {number}`, which discards the round's uploads, or withhold the trusted "
+            "labels with `petrel round close --allow-empty`."
         )
     if now < round_.deadline:
         return None

@@ -51,13 +51,13 @@ def permits_close(
 
     Until the deadline it needs half as many as the latest version had, and then one. Uploads with
     few plausible findings thus leave the late sites one more window, but cannot stop the rounds.
-    A round with every active site's receipt needs only that one quorum.
+    A round with every active site's receipt needs only that one, and none before version 1.
     """
     latest = get_latest_teacher(snapshot)
     trusted_count = sum(map(bool, latest.manifest.coverage)) if latest else 1
     min_count = math.ceil(min(trusted_count, result.possible_quorum_count) / 2)
     if rounds.has_all_receipts(snapshot, round_.number):
-        return result.quorum_count >= min(min_count, 1)
+        return latest is None or result.quorum_count >= min(min_count, 1)
     if round_.settings.round.min_uploads is not None:
         min_count = 0
     elif now >= round_.deadline:
