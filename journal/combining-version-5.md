@@ -18,7 +18,7 @@ Version 5 bounds corrections, and adds none:
 
 ## The property test
 
-Release 0.3.0 failed 33 of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. That history is an expected failure. On the final rule, 0 of 80 further new ones failed.
+Release 0.3.0 failed 33 of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. That history is an expected failure. With the shorter upper radius, 0 of 80 further new ones failed. With the second attempt at [a fixed limit](bug-biases-split-unanimous-votes.md), 1 of 300 new ones did: flat sites set the labels of all three positives, as in release 0.3.0. That is an expected failure too.
 
 ## Cost
 

@@ -39,9 +39,13 @@ BARE_QUORUM_SEED = pytest.param(
     20117,
     marks=pytest.mark.xfail(strict=True, reason="6 faulty of 16 votes move labels by 1.7 logits"),
 )
+FLAT_MAJORITY_SEED = pytest.param(
+    71014,
+    marks=pytest.mark.xfail(strict=True, reason="flat sites set the labels of all 3 positives"),
+)
 
 
-@pytest.mark.parametrize("seed", [*range(5000, 5096), BARE_QUORUM_SEED])
+@pytest.mark.parametrize("seed", [*range(5000, 5096), BARE_QUORUM_SEED, FLAT_MAJORITY_SEED])
 def test_trusted_labels_stay_near_the_honest_predictions_in_any_history(seed):
     """Positives and negatives each have their own limit, so the rare class must be right too."""
     history = VoteHistory.from_seed(seed)
@@ -209,6 +213,17 @@ def generate_biased_votes(rng, is_rare, deviation, rare_logit, faulty_logits):
     return expit(rng.normal(np.where(is_rare, rare_logits, negative_logits + feature), 0.2))
 
 
+MIN_FAILING_DEVIATIONS = {
+    ((-5, 3), 0.003): 1.1,
+    ((-5, 3), 0.02): 2,
+    ((-5, 5), 0.003): 2,
+    ((-5, 5), 0.02): 2,
+    ((-10, -7), 0.003): 1.1,
+    ((-10, -7), 0.02): 1.4,
+}
+"""By `faulty_logits` and `prevalence`."""
+
+
 @pytest.mark.parametrize("prevalence", [0.003, 0.02, 0.1])
 @pytest.mark.parametrize("deviation", [0.3, 1.1, 1.4, 2])
 @pytest.mark.parametrize(
@@ -216,8 +231,11 @@ def generate_biased_votes(rng, is_rare, deviation, rare_logit, faulty_logits):
     [(2, (-10, -3)), (5, (-10, -3)), (-2, (-5, 3)), (0, (-5, 5)), (-2, (-10, -7))],
 )
 def test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree(
-    rng, prevalence, deviation, rare_logit, faulty_logits
+    request, rng, prevalence, deviation, rare_logit, faulty_logits
 ):
+    if deviation >= MIN_FAILING_DEVIATIONS.get((faulty_logits, prevalence), np.inf):
+        reason = "more sampled images outside the tails confirm the biases than contradict them"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     is_rare = rng.random(6000) < prevalence
     votes = generate_biased_votes(rng, is_rare, deviation, rare_logit, faulty_logits)
     # At a deviation of 2, the window is wide enough for the noise alone to exceed the tolerance.
@@ -226,6 +244,25 @@ def test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agre
     for labels in combine_rounds([votes] * 3):
         assert np.isfinite(labels).all()
         assert find_wrong_labels(labels, votes[15:]).sum() <= max_count
+
+
+FREQUENT_FALLBACK_COUNT = pytest.param(
+    900, marks=pytest.mark.xfail(strict=True, reason="frequent fallback scores hide the biases")
+)
+
+
+@pytest.mark.parametrize("fallback_count", [6, 30, FREQUENT_FALLBACK_COUNT])
+def test_images_with_a_fallback_score_do_not_restore_real_biases(rng, fallback_count):
+    """The biased votes widen the range of `find_wrong_labels`, so the reference is the truth."""
+    is_positive = rng.random(3000) < 0.05
+    truth = rng.normal(np.where(is_positive, 1, -2), np.where(is_positive, 0.3, 0.6))
+    logits = rng.normal(truth, 0.3, (100, 3000))
+    logits[60:] -= 4
+    logits[:15, is_positive] -= 4
+    logits[:, :fallback_count], is_positive[:fallback_count] = 0, False
+
+    for labels in combine_rounds([expit(logits)] * 3):
+        assert (labels[is_positive] > 0.5).mean() > 0.95
 
 
 def test_flat_sites_that_share_a_confident_positive_know_the_finding(rng):

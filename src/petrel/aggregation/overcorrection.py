@@ -4,18 +4,20 @@ A site's bias is one number, but sites that differ on their negatives may agree 
 Removing the biases then splits those votes into groups, and faulty sites choose between the groups.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from petrel.aggregation.clipped_sums import ClippedSums, compute_clipped_sums
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats, round_to_codes
+from petrel.aggregation.levels import Floats, Mask, round_to_codes
 from petrel.aggregation.site_tables import TAIL_LOGIT
 from petrel.aggregation.state import round_centers
-from petrel.aggregation.windows import SampledVotes, get_bounds
+from petrel.aggregation.windows import SampledVotes, Window, get_bounds
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT
 
-AGREEMENT_RADIUS, MIN_AGREEING_SHARE = 16, 0.75
-"""The sites agree on an image if this share of its votes is within the radius of their median."""
+AGREEMENT_WINDOW, MIN_AGREEING_SHARE = Window(16, 16), 0.75
+"""The sites agree on an image if this share of its votes is in the window around their median."""
 MAX_DISPLACED_SHARE = 0.15
 """With 15% faulty votes, this reaches the share that moves a center in the most skewed window."""
 LOWER_TAIL_CODE, UPPER_TAIL_CODE = (
@@ -23,30 +25,47 @@ LOWER_TAIL_CODE, UPPER_TAIL_CODE = (
 )
 
 
-def detect_overcorrection(inputs: RoundInputs, calibrated: SampledVotes, levels: Floats) -> bool:
-    """Return whether `calibrated.tables` displace agreeing votes on a sampled image with a quorum.
+def detect_overcorrection(
+    inputs: RoundInputs, calibrated: SampledVotes, limited: SampledVotes, levels: Floats
+) -> bool:
+    """Return whether the `limited` tables displace votes on fewer images than the `calibrated` do.
 
-    `levels` [site, level] are uncalibrated. A displacement within a tail does not count.
+    The reference is an image's uncalibrated `levels` [site, level] if they agree, and otherwise its
+    calibrated votes. So a few images with a fallback score do not restore the sites' real biases.
     """
-    votes, voters = calibrated.votes, calibrated.voters
-    if len(voters.rows) < inputs.trusted_vote_counts[0]:
+    voter_count = len(calibrated.voters.rows)
+    if voter_count < inputs.trusted_vote_counts[0]:
         return False
-    [quorum] = inputs.get_cell_quorums([len(voters.rows)])
+    [quorum] = inputs.get_cell_quorums([voter_count])
     raw_tables = round_to_codes((levels - MIN_LOGIT) * np.float32(CODES_PER_LOGIT))
-    medians = round_centers(SampledVotes(votes, raw_tables, voters).medians)
-    lower_bounds, upper_bounds = get_bounds(medians, AGREEMENT_RADIUS, AGREEMENT_RADIUS)
-    raw = ClippedSums(*compute_clipped_sums(votes, raw_tables, voters, lower_bounds, upper_bounds))
-    agreeing_counts = raw.vote_counts - raw.below_counts - raw.above_counts
-    has_agreement = agreeing_counts >= MIN_AGREEING_SHARE * raw.vote_counts
+    raw = replace(calibrated, tables=raw_tables)
+    sums = raw.compute_sums(raw.medians, AGREEMENT_WINDOW)
+    agreeing_counts = sums.vote_counts - sums.below_counts - sums.above_counts
+    has_agreement = agreeing_counts >= MIN_AGREEING_SHARE * sums.vote_counts
+    has_quorum = sums.vote_counts >= quorum
 
+    is_overcorrected = has_quorum & has_agreement & _find_displaced_images(raw, calibrated)
+    if not is_overcorrected.any():
+        return False
+    is_undercorrected = has_quorum & ~has_agreement & _find_displaced_images(calibrated, limited)
+    return bool(is_overcorrected.sum() > is_undercorrected.sum())
+
+
+def _find_displaced_images(reference: SampledVotes, changed: SampledVotes) -> Mask:
+    """Return [image]: over MAX_DISPLACED_SHARE of the votes leave the window of `reference` on one
+    side. A displacement within a tail does not count.
+    """
+    medians = round_centers(reference.medians)
+    lower_bounds, upper_bounds = get_bounds(medians, *AGREEMENT_WINDOW)
     lower_bounds = lower_bounds.clip(max=UPPER_TAIL_CODE)
     upper_bounds = upper_bounds.clip(min=LOWER_TAIL_CODE)
     lower_bounds[medians < LOWER_TAIL_CODE], upper_bounds[medians > UPPER_TAIL_CODE] = 0, MAX_CODE
-    sums = ClippedSums(
-        *compute_clipped_sums(votes, calibrated.tables, voters, lower_bounds, upper_bounds)
+    bounds = lower_bounds, upper_bounds
+    before, after = (
+        ClippedSums(*compute_clipped_sums(sample.votes, sample.tables, sample.voters, *bounds))
+        for sample in (reference, changed)
     )
     displaced_counts = np.maximum(
-        sums.below_counts - raw.below_counts, sums.above_counts - raw.above_counts
+        after.below_counts - before.below_counts, after.above_counts - before.above_counts
     )
-    is_displaced = displaced_counts > MAX_DISPLACED_SHARE * raw.vote_counts
-    return bool((has_agreement & is_displaced & (raw.vote_counts >= quorum)).any())
+    return np.asarray(displaced_counts > MAX_DISPLACED_SHARE * before.vote_counts)

@@ -120,9 +120,11 @@ class CalibratedSample:
         sites["bias_radius"][:, 0] = calibration.bias_radii
         tables = build_site_tables(levels, sites[:, 0])
         sampled = SampledVotes(votes, tables, Voters.from_weights(priors))
-        if detect_overcorrection(inputs, sampled, levels):
-            sites["has_fixed_limit"] = True
-            sampled = replace(sampled, tables=build_site_tables(levels, sites[:, 0]))
+        limited_sites = sites.copy()
+        limited_sites["has_fixed_limit"] = True
+        limited = replace(sampled, tables=build_site_tables(levels, limited_sites[:, 0]))
+        if detect_overcorrection(inputs, sampled, limited, levels):
+            sites, sampled = limited_sites, limited
         deviation = estimate_deviation(sampled, calibration.deviation)
         window = choose_window(inputs, len(sampled.voters.rows), deviation)
         centers = sampled.locate_centers(window)
