@@ -18,7 +18,9 @@ The first version subtracted one median bias over all sites. With 0/1 answers, a
 
 The second version measured a rare finding's bias on its negatives, and applied it to all scores. A model that reviewed it showed a new attack: honest sites scored negatives at -10 or -5 and agreed on 0.88 for positives, and 15 colluders took those labels to 0.3. A site's correction now decays to 8 codes beyond the scores that measured it. `test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree` fails without that. With negatives that spread by 1.1 logits the radius still reached the positives, so above the pivot it is now about one interquartile range. Raising the cap on the importances instead made rarer findings worse.
 
-If the negatives spread by over 1 logit, colluders could still raise unanimous votes; [a fixed limit](bug-biases-split-unanimous-votes.md) now bounds that.
+If the negatives spread by over 1 logit, colluders could still raise unanimous votes; [a fixed limit](bug-biases-split-unanimous-votes.md) now bounds a part of that.
+
+The fix leaves a regression, which is an expected failure. If most voters of one type share a bias of 3 logits, equal negatives get 0.03 and 0.16, although 30 other sites score both types. A prototype that alternated ten times between the sites' biases and the images' centers removed that difference. But 15 colluders who alone scored both types then moved the types 5 logits apart, and 1,914 of 4,000 labels were wrong, against none without it. It was rejected. A variant that needs more such sites than the fault budget was not tried.
 
 ## Cost
 

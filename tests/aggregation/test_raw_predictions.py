@@ -43,9 +43,15 @@ FLAT_MAJORITY_SEED = pytest.param(
     71014,
     marks=pytest.mark.xfail(strict=True, reason="flat sites set the labels of all 3 positives"),
 )
+SMOOTHED_VOTES_SEED = pytest.param(
+    83019,
+    marks=pytest.mark.xfail(strict=True, reason="labels are wrong after faulty sites voted first"),
+)
 
 
-@pytest.mark.parametrize("seed", [*range(5000, 5096), BARE_QUORUM_SEED, FLAT_MAJORITY_SEED])
+@pytest.mark.parametrize(
+    "seed", [*range(5000, 5096), BARE_QUORUM_SEED, FLAT_MAJORITY_SEED, SMOOTHED_VOTES_SEED]
+)
 def test_trusted_labels_stay_near_the_honest_predictions_in_any_history(seed):
     """Positives and negatives each have their own limit, so the rare class must be right too."""
     history = VoteHistory.from_seed(seed)
