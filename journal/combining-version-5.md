@@ -18,17 +18,18 @@ Version 5 bounds corrections, and adds none:
 
 ## The property test
 
-Release 0.3.0 failed 33 of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. That history is an expected failure. With the shorter upper radius, 0 of 80 further new ones failed. With the second attempt at [a fixed limit](bug-biases-split-unanimous-votes.md), 1 of 300 new ones did: flat sites set the labels of all three positives, as in release 0.3.0. That is an expected failure too, and so is seed 83019, from an unfinished run on the final rule. The benchmarks below all predate the fixed limit.
+Release 0.3.0 failed 33 of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. That history is an expected failure. With the shorter upper radius, 0 of 80 further new ones failed. With the second attempt at [a fixed limit](bug-biases-split-unanimous-votes.md), 1 of 300 new ones did: flat sites set the labels of all three positives, as in release 0.3.0. That is an expected failure too, and so is seed 83019, from an unfinished run on the final rule.
 
 ## Cost
 
-[Accuracy](../docs/accuracy.md#versions-4-and-5-of-the-rule) has the figures. The rule changed twice after the full runs, and the time did not allow repeating them:
+[Accuracy](../docs/accuracy.md#versions-4-and-5-of-the-rule) has the figures. The rule changed three times after the full runs, and the time did not allow repeating them:
 
 | Build | Measured |
 |---|---|
 | Without a limit on a site's own correction | All closed loops of up to 200 rounds without real backbones, and all attacks on three open-loop populations |
 | With that limit, at equal radii | The honest closed loops, four attacks on the level, and the three 1,500-round loops of `gaussian` |
 | With a shorter upper radius and a wider retest at rest | The three open-loop populations with rosters, without an attack and with two attacks |
+| Final, with the fixed limit | The same populations with seven attacks, and the closed loops `honest/gaussian-0.05`, `converged`, `local/*` and `level/*` |
 
 No run showed a new drift. The worst open-loop attack costs up to 0.007 more in AUROC; the cause was not isolated. The populations with pretrained backbones were not run.
 
