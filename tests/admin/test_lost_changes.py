@@ -209,3 +209,13 @@ def test_declined_retraction_blocks_no_later_confirmation(network):
     present_manifest(network, lost)
     network.operator.pause_rounds()
     run_operator_command(network, *CONFIRM)
+
+
+@expect_failure("only the confirmation reads a presented retraction")
+def test_lost_retraction_is_reported_after_the_confirmation(network):
+    create_backup(network)
+    lost = network.operator.retract_teachers(2, "test")
+    restore_backup(network)
+    present_manifest(network, lost)
+
+    assert "retracted version 2" in str(network.operator.get_status().problems)

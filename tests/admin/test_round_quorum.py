@@ -330,3 +330,17 @@ def test_suspended_upload_does_not_keep_the_first_round_open(tmp_path):
         network.upload_round(range(7))
         network.upload_round([7], make_constant)
         wait_until(lambda: network.operator.get_round(1).closed_at)
+
+
+@pytest.mark.slow
+@expect_failure("a complete round closes whatever screening finds")
+def test_complete_round_without_a_quorum_keeps_the_trusted_labels(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        network.publish_round()
+        number = begin_round(network, {"round.min_uploads": QUORUM, "round.window_seconds": 3600})
+        network.operator.suspend_sites([*NAMES[QUORUM:], "absent"])
+        network.upload_round(range(QUORUM - 1))
+        network.upload_round([QUORUM - 1], make_constant)
+        with suppress(AssertionError):  # The wait times out if the round stays open.
+            wait_for_coverage(network, number)
+        assert all(network.operator.list_teachers(1)[0].coverage)
