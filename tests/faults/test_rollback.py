@@ -117,7 +117,7 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
 
 
 def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
-    network, shells, initial_number = rollback.network, rollback.shells, read_clock_number()
+    network, shells = rollback.network, rollback.shells
     assert [network.publish_round().version for _ in range(2)] == [3, 4]
     for version in (3, 4):
         with pytest.raises(PetrelError, match=f"version {version}, which the cluster has lost"):
@@ -133,7 +133,9 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
         create_client(shells[5]).get_latest_teacher()
     expected = network.publish_round()
     assert min_skipped <= expected.version - 1 <= max_skipped
-    assert initial_number < expected.round <= max_skipped + 1
+    # The detection opened the round after the clock's number. If the clock has not passed that
+    # round at the acknowledgement, 1,000 further numbers are skipped.
+    assert expected.round - expected.version in (0, 1000, 1001)
     assert create_client(shells[5]).get_latest_teacher().version == expected.version
     # Versions 1 to 7 of the lost history, and three of this one.
     first_privacy, privacy = rollback.lost[1].manifest.privacy, expected.manifest.privacy
