@@ -6,7 +6,7 @@
 
 | Test | What was lost | Outcome |
 |---|---|---|
-| `faults/test_rollback.py` | Exact numbers; an upper bound on the default privacy charge | **Replaced.** Numbers now continue from the clock, so the old constants were wrong. The first version must follow the clock's number during the acknowledgement, and rounds are bounded on both sides. The first such bound was wrong, and failed once: an acknowledgement within a second of the detection skips 1,000 further rounds. The test now names the three possible numbers. The default charge must equal one version for each 0.1 s between two recorded times |
+| `faults/test_rollback.py` | Exact numbers; an upper bound on the default privacy charge | **Replaced.** Numbers now continue from the clock, so the old constants were wrong. The first version must follow the clock's number during the acknowledgement, and rounds are bounded on both sides. The first such bound was wrong, and failed once: an acknowledgement within about 2 s of the detection can skip 1,000 further rounds. The test now computes the exact number. The default charge must equal one version for each 0.1 s between two recorded times |
 | `admin/test_lost_privacy.py` | An upper bound | **Added:** twice the real loss. The five cases charge 1.04 to 1.26 times that loss |
 | `faults/test_round_limits.py` | The rule in its docstring | **Replaced.** Counting the window from the readiness of all nodes demanded more than the manual promises. The test now names the restart's rule. A new one lets the deadline pass without an outage, and requires a whole window from the start of the deciding upload |
 | `faults/test_bounded_resources.py` | Growth of 5 to 20 kB a round inside one etcd value | **Replaced.** The file's size follows the round rate, so it keeps the limit of 4 MiB. All values of the idle cluster must now fit in 256 KiB after 500 rounds, which catches 0.5 kB a round. They had 86 kB |

@@ -117,7 +117,7 @@ def test_lost_version_stops_publication_until_it_is_acknowledged(rollback, monke
 
 
 def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
-    network, shells = rollback.network, rollback.shells
+    network, shells, initial_number = rollback.network, rollback.shells, read_clock_number()
     assert [network.publish_round().version for _ in range(2)] == [3, 4]
     for version in (3, 4):
         with pytest.raises(PetrelError, match=f"version {version}, which the cluster has lost"):
@@ -126,6 +126,7 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
     acknowledge = ("teacher", "acknowledge-fork")
     refused = run_operator_command(rollback, *acknowledge, "--last-lost-version=3")
     assert refused.returncode == 1 and "a site holds version 4" in refused.stderr
+    open_round = network.get_round_number()
     min_skipped = read_clock_number()
     assert run_operator_command(rollback, *acknowledge, "--last-lost-version=7").returncode == 0
     max_skipped = read_clock_number()
@@ -135,7 +136,9 @@ def test_other_manifest_under_a_seen_number_is_a_fork(rollback):
     assert min_skipped <= expected.version - 1 <= max_skipped
     # The detection opened the round after the clock's number. If the clock has not passed that
     # round at the acknowledgement, 1,000 further numbers are skipped.
-    assert expected.round - expected.version in (0, 1000, 1001)
+    has_clock_passed = expected.version - 1 > open_round
+    assert initial_number < open_round <= min_skipped + 1
+    assert expected.round == (expected.version if has_clock_passed else open_round + 1001)
     assert create_client(shells[5]).get_latest_teacher().version == expected.version
     # Versions 1 to 7 of the lost history, and three of this one.
     first_privacy, privacy = rollback.lost[1].manifest.privacy, expected.manifest.privacy
