@@ -11,6 +11,7 @@ from petrel.metadata.records import ROUND_TRANSITIONS, Round
 from petrel.metadata.schedule import Observation
 from petrel.protocol.settings import RoundSettings, Settings
 from petrel.server.scheduling.reports import (
+    UNKNOWN_SECONDS,
     ReceivedReport,
     ScheduleReport,
     ServiceHistory,
@@ -161,15 +162,28 @@ def test_outages_with_a_moment_of_service_between_them_are_one():
     assert (history.recovered_at, history.outage_seconds) == (20, 18)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every outage leaves the sites 60 s to retry"
-)
-def test_short_outage_in_every_minute_lets_the_deadline_pass_within_a_day():
+def repeat_outage(duration):
+    """Return the round after an outage every 54 s until its deadline."""
     round_ = create_round()
     for index in range(1, 2000):
         time = get_time(0.9 * index)
         if round_.deadline < time:
             break
-        observation = Observation(time, time, timedelta(seconds=3))
+        observation = Observation(time, time, duration)
         round_ = schedule.update_window(round_, None, HOURLY, observation)
-    assert round_.deadline < get_time(24 * 60)
+        assert schedule.update_window(round_, None, HOURLY, observation) == round_
+    return round_
+
+
+@pytest.mark.parametrize("outage_seconds", [3, 20, UNKNOWN_SECONDS])
+def test_outage_in_every_minute_lets_the_deadline_pass_within_half_an_hour(outage_seconds):
+    assert get_time(18) < repeat_outage(timedelta(seconds=outage_seconds)).deadline < get_time(30)
+
+
+@pytest.mark.parametrize("outage_seconds", [240, UNKNOWN_SECONDS])
+def test_long_outage_is_given_back_after_the_last_retry_credit(outage_seconds):
+    round_ = repeat_outage(timedelta(seconds=3))
+    time = round_.credited_until + timedelta(seconds=241)
+    observation = Observation(time, time, timedelta(seconds=outage_seconds))
+    extended = schedule.update_window(round_, None, HOURLY, observation)
+    assert extended.deadline - round_.deadline >= timedelta(seconds=180)

@@ -152,6 +152,8 @@ class Round(Struct, frozen=True):
     proxy_set_number: int = 0
     credited_until: datetime | None = None
     """The end of the last outage that has moved `deadline`, with which it changes."""
+    retry_credit_count: int = 0
+    """The outages of the window that have moved `deadline` by more than their known duration."""
 
     @property
     def window_start(self) -> datetime:

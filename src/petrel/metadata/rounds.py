@@ -257,7 +257,8 @@ def record_screening(
     awaits_late_sites = now >= round_.deadline and not has_all_receipts(snapshot, round_.number)
     if awaits_late_sites and not has_outdated_screening(snapshot, round_.number):
         deadline = now + schedule.get_window(round_.settings.round)
-        transaction.put(records.ROUNDS, round_.number, replace(round_, deadline=deadline))
+        extended = replace(round_, deadline=deadline, retry_credit_count=0)
+        transaction.put(records.ROUNDS, round_.number, extended)
 
 
 def delete_outdated_screening(transaction: Transaction, round_number: int) -> None:

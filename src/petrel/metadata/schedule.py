@@ -10,7 +10,7 @@ from datetime import UTC, datetime, timedelta
 from msgspec.structs import replace
 
 from petrel.metadata.records import Round
-from petrel.protocol.settings import RoundSettings
+from petrel.protocol.settings import MAX_DURATION_SECONDS, RoundSettings
 
 EPOCH = datetime.fromtimestamp(0, UTC)
 CLOCK_TOLERANCE = timedelta(seconds=30)
@@ -19,6 +19,8 @@ ARRIVAL_GRACE = timedelta(seconds=0.25)
 """For a request that has reached a node at the deadline, but has no upload session yet."""
 RETRY_TIME = timedelta(seconds=60)
 """The time in which a site notices a failure and sends a full-size body again at 4 Mbit/s."""
+MAX_RETRY_CREDIT_COUNT = 10
+"""Without it, outages that are under RETRY_TIME apart would keep the deadline from passing."""
 MIN_EXTENSION = timedelta(seconds=0.25)
 """Two observations of one outage differ by less, and must not each rewrite the round."""
 
@@ -82,14 +84,12 @@ def update_window(
             scheduled_at=start,
             deadline=deadline,
             credited_until=None,
+            retry_credit_count=0,
         )
     latest_deadline = max(round_.window_start, now) + get_window(settings)
     if round_.deadline > latest_deadline + CLOCK_TOLERANCE:
         return replace(round_, deadline=latest_deadline, credited_until=now)
-    deadline = _compute_deadline_after_outage(round_, observation)
-    if deadline <= round_.deadline + MIN_EXTENSION:
-        return round_
-    return replace(round_, deadline=deadline, credited_until=observation.recovered_at)
+    return _credit_outage(round_, observation)
 
 
 def is_deadline_final(round_: Round, observation: Observation, gateways: set[int]) -> bool:
@@ -110,12 +110,29 @@ def is_deadline_final(round_: Round, observation: Observation, gateways: set[int
     return observation.now >= round_.deadline + ARRIVAL_GRACE + extension
 
 
-def _compute_deadline_after_outage(round_: Round, observation: Observation) -> datetime:
-    """Give back the lost part of the window, and time to retry; at most a window from recovery."""
+def _credit_outage(round_: Round, observation: Observation) -> Round:
+    """Give back the lost part of the window, and time to retry; at most a window from recovery.
+
+    After MAX_RETRY_CREDIT_COUNT outages that needed time to retry, give back only the lost time.
+    """
     recovered_at, start = observation.recovered_at, round_.credited_until or round_.window_start
     if recovered_at is None or recovered_at <= start:
-        return round_.deadline
-    window = get_window(round_.settings.round)
+        return round_
+    latest_deadline = recovered_at + get_window(round_.settings.round)
     lost_time = min(observation.outage_duration, recovered_at - start)
-    deadline = max(round_.deadline + lost_time, recovered_at + max(lost_time, RETRY_TIME))
-    return min(deadline, recovered_at + window)
+    # After a restart the duration is unknown. Nodes that restart in a loop may have served.
+    is_unknown = observation.outage_duration.total_seconds() >= MAX_DURATION_SECONDS
+    deadline = min(round_.deadline + lost_time - is_unknown * RETRY_TIME, latest_deadline)
+    retry_deadline = max(round_.deadline + lost_time, recovered_at + max(lost_time, RETRY_TIME))
+    retry_deadline, count = min(retry_deadline, latest_deadline), round_.retry_credit_count
+    if retry_deadline > deadline and count < MAX_RETRY_CREDIT_COUNT:
+        deadline, count = retry_deadline, count + 1
+    if deadline > round_.deadline + MIN_EXTENSION:
+        return replace(
+            round_, deadline=deadline, credited_until=recovered_at, retry_credit_count=count
+        )
+    # Otherwise the next restart would count from an earlier one.
+    is_uncredited_restart = is_unknown and count >= MAX_RETRY_CREDIT_COUNT
+    if is_uncredited_restart and recovered_at > start + MIN_EXTENSION:
+        return replace(round_, credited_until=recovered_at)
+    return round_
