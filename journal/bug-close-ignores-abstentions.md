@@ -12,7 +12,11 @@ empty one.
 
 **Cost:** A round whose only cells with a quorum lie outside the sample waits for more sites or for
 `--allow-empty`. One sampled cell suffices, so coverage can still fall far. The close's time now also
-depends on which images are sampled, by one bit for each screening. With
-`aggregation.enable_screening=false`, no vote is read and abstentions are still ignored.
+depends on which images are sampled, by one bit for each screening.
+
+**The same mistake elsewhere:** The deadline skipped that condition if `round.min_uploads` was set, and
+read no vote with `aggregation.enable_screening=false`. Both now count the votes, so a round without
+screening also reads its sample before the close. [Two closes](bug-complete-round-without-quorum.md)
+can still give no trusted label.
 
 **Test:** The two tests with `abstentions` in their names in `tests/admin/test_round_quorum.py`.

@@ -48,7 +48,11 @@ def network(shared_network):
 
 
 def begin_round(network, settings=None):
-    defaults = {"round.min_uploads": None, "round.window_seconds": WINDOW_SECONDS}
+    defaults = {
+        "round.min_uploads": None,
+        "round.window_seconds": WINDOW_SECONDS,
+        "aggregation.enable_screening": True,
+    }
     network.operator.set_settings(SMALL_NETWORK_SETTINGS | defaults | (settings or {}))
     network.operator.abandon_round(network.operator.get_current_round().round)
     return network.operator.get_current_round().round
@@ -113,7 +117,8 @@ def test_uploads_that_are_a_quorum_on_no_finding_close_no_round(network):
 
 
 @pytest.mark.slow
-def test_uploads_with_one_plausible_finding_leave_late_sites_one_more_window(tmp_path):
+def test_most_findings_without_a_quorum_leave_late_sites_one_more_window(tmp_path):
+    """Three uploads exceed the fault budget, so the round cannot wait for the findings."""
     shape = (300, 4)
     with LocalCluster(tmp_path, 1, *shape, SMALL_NETWORK_SETTINGS) as cluster:
         operator, sites = cluster.operator, cluster.add_sites([*NAMES, "absent"])
@@ -121,7 +126,7 @@ def test_uploads_with_one_plausible_finding_leave_late_sites_one_more_window(tmp
         operator.set_settings({"round.window_seconds": 8})
         publish_round(operator, uploads)
         deadline = operator.get_round(2).deadline
-        for _, predictions in uploads[:2]:
+        for _, predictions in uploads[:3]:
             predictions[:, 1:] = np.nan
         for upload in uploads:
             upload_predictions(*upload)
@@ -248,18 +253,50 @@ def test_remedy_for_too_few_sites_changes_only_the_setting_that_blocks(network, 
     assert all(wait_for_coverage(network, number + 1))
 
 
+def score_first_finding(index, values):
+    return values * np.float32([1, np.nan])
+
+
 @pytest.mark.slow
-@expect_failure("an upload counts toward round.min_uploads if it passes on any one finding")
 @pytest.mark.parametrize("min_uploads", [None, QUORUM])
 def test_uploads_with_one_plausible_finding_close_no_round(network, min_uploads):
-    number = begin_round(network, {"round.min_uploads": min_uploads})
-    network.upload_round(range(2), lambda _, values: values * np.float32([1, np.nan]))
+    operator, number = network.operator, begin_round(network, {"round.min_uploads": min_uploads})
+    network.upload_round(range(2), score_first_finding)
     network.upload_round(range(2, QUORUM))
-    with suppress(AssertionError):
-        wait_until(lambda: network.operator.get_round(number).closed_at)
-    if network.operator.get_round(number).state == "open":
-        network.upload_round([QUORUM, QUORUM + 1])
+    assert "usable votes on finding-01" in wait_past_deadline(network, number).remedy
+    operator.pause_rounds("")
+    network.upload_round([QUORUM, QUORUM + 1])
+    operator.resume_rounds()
     assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+def test_offered_close_publishes_the_findings_that_have_a_quorum(network):
+    number = begin_round(network)
+    network.upload_round(range(2), score_first_finding)
+    network.upload_round(range(2, QUORUM))
+    for command in list_commands(wait_past_deadline(network, number).remedy):
+        run_petrel(network, *command)
+    assert list(map(bool, wait_for_coverage(network, number))) == [True, False]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("partial_count", "upload_count"),
+    [
+        pytest.param(3, QUORUM, id="an honest site omits it"),
+        pytest.param(2, QUORUM + 1, id="every missing site may be faulty"),
+    ],
+)
+def test_finding_without_a_quorum_lets_no_faulty_site_hold_the_round_open(
+    network, partial_count, upload_count
+):
+    number = begin_round(network)
+    network.operator.pause_rounds("")
+    network.upload_round(range(partial_count), score_first_finding)
+    network.upload_round(range(partial_count, upload_count))
+    network.operator.resume_rounds()
+    assert list(map(bool, wait_for_coverage(network, number))) == [True, False]
 
 
 def abstain_on_disjoint_images(index, values):
@@ -276,8 +313,11 @@ def test_close_is_refused_if_abstentions_leave_no_cell_a_quorum(network):
 
 
 @pytest.mark.slow
-def test_deadline_closes_a_round_with_abstentions_once_a_cell_has_a_quorum(network):
-    number = begin_round(network)
+@pytest.mark.parametrize(
+    "settings", [{}, {"round.min_uploads": QUORUM}, {"aggregation.enable_screening": False}]
+)
+def test_deadline_closes_a_round_with_abstentions_once_a_cell_has_a_quorum(network, settings):
+    number = begin_round(network, settings)
     network.upload_round(range(QUORUM), abstain_on_disjoint_images)
     assert "no trusted label" in wait_past_deadline(network, number).remedy
     network.upload_round([QUORUM, QUORUM + 1])
@@ -333,7 +373,7 @@ def test_suspended_upload_does_not_keep_the_first_round_open(tmp_path):
 
 
 @pytest.mark.slow
-@expect_failure("a complete round closes whatever screening finds")
+@expect_failure("a complete round must close, and its version must withhold cells without a quorum")
 def test_complete_round_without_a_quorum_keeps_the_trusted_labels(tmp_path):
     with start_small_network(tmp_path, 1) as network:
         network.publish_round()

@@ -116,13 +116,16 @@ def analyze_finding(
     return SiteStatistics(aligned.sites, [parameters]).to_bytes()
 
 
-def has_quorum(inputs: RoundInputs, finding_index: int, sample: FindingSample) -> bool:
-    """Return whether `analyze_finding` would count a quorum of votes on any sampled image."""
+def find_quorum(
+    inputs: RoundInputs, finding_index: int, sample: FindingSample
+) -> tuple[Mask, bool]:
+    """Return the sites that `analyze_finding` would count, and if a sampled image has a quorum."""
     inputs = inputs.select_finding(finding_index)
     scores = StandardScores(sample.votes, sample.get_levels())
-    votes = sample.votes[_screen_without_references(inputs, scores).priors > 0]
+    is_counted = _screen_without_references(inputs, scores).priors > 0
+    votes = sample.votes[is_counted]
     [quorum] = inputs.get_cell_quorums([len(votes)])
-    return bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
+    return is_counted, bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:

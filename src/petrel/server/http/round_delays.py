@@ -12,7 +12,8 @@ from petrel.metadata.records import Round
 from petrel.metadata.rounds import RoundRule
 from petrel.protocol.messages import ROUND_STATE_HEADER, ROUND_WAIT_HEADER
 from petrel.protocol.settings import override_settings
-from petrel.server.scheduling.screener import ScreeningResult, permits_close
+from petrel.server.http.operator.problems.wording import format_names
+from petrel.server.scheduling.screener import ScreeningResult, list_awaited_findings, permits_close
 
 
 def find_remedy(
@@ -93,6 +94,12 @@ def _find_overdue_remedy(
         return (
             "On no sampled cell does a quorum of votes agree, so a version would have no trusted "
             f"label. Ask the missing sites to upload; {listing}"
+        )
+    if findings := list_awaited_findings(snapshot, screening):
+        return (
+            f"Fewer than {min_uploads} uploads have usable votes on {format_names(findings)}, so a "
+            f"version would lose those trusted labels. Ask the missing sites to upload; {listing} "
+            "If they cannot, publish the other findings with `petrel round close`."
         )
     return (
         f"Fewer than {min_uploads} uploads agree with each other. Wait for the missing sites, "
