@@ -14,6 +14,15 @@ os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def seeded_secrets():
+    from tests.seeded_secrets import seed_secrets  # It imports NumPy, so it follows the variables.
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        seed_secrets(monkeypatch)
+        yield
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
     """CI installs every optional program, so a skip there means that a test was lost.

@@ -23,6 +23,7 @@ def test_outcome_in_ci(tmp_path, mark, body, expected_outcome):
     source = f"import pytest\n@pytest.mark.{mark}\ndef test_case(): {body}\n"
     (tmp_path / "test_case.py").write_text(source)
     environment = os.environ | {"CI": "true", "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
+    environment["PYTHONPATH"] = str(Path(__file__).parents[1])
     command = [sys.executable, "-m", "pytest", "--quiet"]
     result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
     assert expected_outcome in result.stdout.splitlines()[-1]

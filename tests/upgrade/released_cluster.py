@@ -24,6 +24,8 @@ SETTINGS = {
     "round.period_seconds": 0,
     "round.window_seconds": 3600,
     "aggregation.shard_cell_count": 600,
+    # At the default of 16, a cell with MIN_CONTRIBUTORS votes must pass the noisy support test.
+    "aggregation.noise_sigma_logits": 10,
 }
 TRUTH = np.random.default_rng(0).normal(-2, 2, SHAPE)
 
