@@ -238,11 +238,7 @@ class RoundReplay:
         self, version: int, image_indices: NDArray[np.int64], parent_state: NDArray[np.uint16]
     ) -> NDArray[np.uint16]:
         """Return the next state [image, finding] of `image_indices`, which include the pool."""
-        first_pairs = self._recorded.exclusions if version == 1 else []
-        if first_pairs:  # The scan of version 1 follows the analysis.
-            self._inputs.is_limited[:] = False
-        statistics = self._analyze_sample(version, image_indices, parent_state)
-        self._statistics = statistics.limit_sites(self._inputs.site_indices, first_pairs)
+        self._statistics = self._analyze_sample(version, image_indices, parent_state)
         noise_key = self._derive_noise_key()
         starts = range(0, len(image_indices), IMAGES_PER_TASK)
         parts = [slice(start, start + IMAGES_PER_TASK) for start in starts]

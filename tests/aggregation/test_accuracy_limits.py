@@ -88,7 +88,6 @@ def test_teacher_ignores_a_feature_that_only_colluders_use():
     assert slope <= 0.1
 
 
-@expect_failure("only version 1 is scanned before its publication")
 def test_attack_on_added_images_has_at_most_half_of_its_effect_on_a_median():
     rng, targets = np.random.default_rng(0), list_unsampled_images(4400)[-100:]
     clean = rng.normal(rng.normal(-4, 1.5, 4400), 1, (200, 4400))

@@ -230,6 +230,35 @@ def test_replay_with_the_recorded_exclusions_gives_the_same_teachers():
         assert labels.tobytes() == expected.tobytes()
 
 
+@pytest.mark.parametrize("first_voter_count", [0, 40], ids=["withheld", "provisional"])
+def test_scan_precedes_a_later_first_release_and_a_replay_repeats_it(first_voter_count):
+    first, attacked = attack_images(slice(0)), attack_images(TARGETS)
+    first[first_voter_count:, TARGETS] = np.nan
+    original, replay, site_indices = create_aggregator(), create_aggregator(), [*range(SITE_COUNT)]
+    for aggregator in (original, replay):
+        combine_logits(aggregator, first)
+    votes = encode_logits(attacked)[:, None]
+
+    expected = original.combine_codes(site_indices, votes)
+    labels = replay.combine_codes(site_indices, votes, exclusions=sorted(COLLUDERS))
+
+    assert (original.statistics.sites["group"] == Group.CONCENTRATED).sum() == BAD_COUNT
+    assert labels.tobytes() == expected.tobytes()
+    assert replay.excluded_until == original.excluded_until
+
+
+def test_cells_that_stay_withheld_do_not_move_the_scan_before_the_publication():
+    aggregator = create_aggregator()
+
+    for image_indices in (slice(0), TARGETS):
+        logits = attack_images(image_indices)
+        logits[20:, 1::200] = np.nan
+        combine_logits(aggregator, logits)
+
+    assert set(aggregator.excluded_until) == COLLUDERS
+    assert not (aggregator.statistics.sites["group"] == Group.CONCENTRATED).any()
+
+
 def test_scan_leaves_three_times_the_fault_budget():
     aggregator = create_aggregator()
 

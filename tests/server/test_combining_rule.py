@@ -3,6 +3,7 @@
 from collections import Counter
 
 import numpy as np
+import pytest
 from scipy.special import expit
 
 from petrel import Client
@@ -64,6 +65,42 @@ def test_cluster_and_aggregator_limit_the_same_sites_and_publish_the_same_bytes(
     assert exclusions == [[(index, 0) for index in range(COLLUDER_COUNT)]] * 2
     assert category_counts[0]["uncorrelated"] == 1
     assert category_counts[0]["correlated_group"] >= 10
+
+
+@pytest.mark.slow
+def test_only_a_finding_with_a_first_release_is_scanned_before_a_later_version(tmp_path):
+    """Version 1 withholds the targets of finding 1, which are in the last two shards."""
+    site_count, colluder_count, targets = 60, 9, slice(5000, None, 20)
+    clean = np.repeat(generate_logits(site_count, IMAGE_COUNT)[1][..., None], 2, axis=2)
+    attacked = clean.copy()
+    attacked[:colluder_count, targets] += 6
+    clean[:, targets, 1] = np.nan
+    with LocalCluster(
+        tmp_path / "cluster",
+        image_count=IMAGE_COUNT,
+        finding_count=2,
+        settings=SETTINGS | {"round.period_seconds": 0},
+    ) as cluster:
+        secret = bytes.fromhex(NodeDirectory(cluster.get_node_directory(0)).secrets.cluster_secret)
+        aggregator = Aggregator(site_count, IMAGE_COUNT, 2, settings=SETTINGS, secret=secret)
+        sites = cluster.add_sites([f"site-{index}" for index in range(site_count)])
+
+        for number, logits in enumerate([clean, attacked, attacked], 1):
+            uploads = expit(logits).astype(np.float16)
+            for credentials, predictions in zip(sites, uploads, strict=True):
+                upload_predictions(credentials, predictions)
+            with Client(sites[0], state_directory=tmp_path / "state") as client:
+                teacher = client.wait_for_teacher(number, timeout=300)
+            expected = aggregator.combine_round(dict(enumerate(uploads)))
+            assert teacher.labels.tobytes() == expected.tobytes()
+            if number == 2:
+                exclusions = cluster.operator.get_round(2).inputs.exclusions
+            paths = [cluster.get_data_directory(i) / f"fragments/{number}" for i in range(3)]
+            wait_until(lambda paths=paths: not any(path.exists() for path in paths))
+
+    assert {(index, 1) for index in range(colluder_count)} <= set(exclusions)
+    assert (0, 0) not in exclusions
+    assert (0, 0) in aggregator.excluded_until
 
 
 def test_cluster_and_aggregator_agree_on_many_groups_with_equal_votes(tmp_path):

@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from threadpoolctl import threadpool_limits
 
 from petrel.aggregation import analysis, keys
-from petrel.aggregation.collusion_scan import merge_selections, plan_scans
+from petrel.aggregation.collusion_scan import first_releases, merge_selections, plan_scans
 from petrel.aggregation.inputs import RoundInputs, compute_fault_budgets
 from petrel.aggregation.levels import Floats
 from petrel.aggregation.release import combine_shard
@@ -236,14 +236,17 @@ class Aggregator:
             self.secret, inputs.round_number, self._image_keys, self.settings
         )
         sample = self._format.sample_slices(slices, step, sample_indices)
-        is_limited, pairs = inputs.is_limited, None
-        if self.version == 0:  # Its scan follows the analysis, and so must the replayed limits.
-            inputs = replace(inputs, is_limited=np.zeros_like(is_limited))
         statistics = self._analyze_sample(inputs, slices, sample, sample_indices)
-        if self.version == 0:
-            pairs = [(inputs.site_indices[row], i) for row, i in np.argwhere(is_limited).tolist()]
-            pairs = pairs if is_replay else self._scan_slices(inputs, statistics, slices, sample)
-            statistics = statistics.limit_sites(inputs.site_indices, pairs)
+        pairs = self._scan_slices(inputs, statistics, slices, sample)
+        replayed_pairs = self._list_new_limits(inputs) if is_replay else []
+        if pairs or replayed_pairs:
+            findings = self._list_first_release_findings(inputs, statistics, slices)
+            if is_replay:  # These findings' limits already include the result of their scan.
+                pairs = [pair for pair in pairs if pair[1] not in findings]
+                pairs += [pair for pair in replayed_pairs if pair[1] in findings]
+            elif first_pairs := [pair for pair in pairs if pair[1] in findings]:
+                inputs = first_releases.add_limits(inputs, first_pairs)
+                statistics = self._analyze_sample(inputs, slices, sample, sample_indices)
         parent_sha256 = hashlib.sha256(self._state.astype("<u2").data).hexdigest()
         noise_key = keys.derive_noise_key(
             self.secret,
@@ -259,12 +262,27 @@ class Aggregator:
             state[shard] = combine_shard(
                 inputs, statistics, noise_key, shard.start, votes, self._state[shard], levels
             )
-        if pairs is None:
-            pairs = self._scan_slices(inputs, statistics, slices, sample)
         last_round = inputs.round_number + self.settings.exclusion_round_count
         self.excluded_until |= dict.fromkeys(pairs, last_round)
         self._state, self.statistics, self.round_number = state, statistics, inputs.round_number
         self.version += 1
+
+    def _list_new_limits(self, inputs: RoundInputs) -> list[tuple[int, int]]:
+        """Return the limited pairs of `inputs` that no earlier scan of this object explains."""
+        cells = np.argwhere(inputs.is_limited).tolist()
+        pairs = [(inputs.site_indices[row], finding_index) for row, finding_index in cells]
+        return [pair for pair in pairs if self.excluded_until.get(pair, 0) < inputs.round_number]
+
+    def _list_first_release_findings(
+        self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows]
+    ) -> set[int]:
+        step, findings = self._shard_image_count, set()
+        for index, rows in enumerate(slices):
+            parent_state = self._state[index * step : (index + 1) * step]
+            findings |= first_releases.list_first_release_findings(
+                inputs, statistics, parent_state, *self._format.read_tile(rows)
+            )
+        return findings
 
     def _scan_slices(
         self, inputs: RoundInputs, statistics: SiteStatistics, slices: list[Rows], sample: Rows

@@ -1,7 +1,6 @@
 """What the secret sample determines: each site's calibration and weight, each finding's window."""
 
-from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
 from typing import Any, NamedTuple, Self
@@ -153,13 +152,6 @@ class SiteStatistics:
         tables = build_site_tables(levels, self.sites)
         # The kernel reads one finding's tables at a time.
         return np.ascontiguousarray(tables.swapaxes(0, 1)).swapaxes(0, 1)
-
-    def limit_sites(self, site_indices: list[int], pairs: Iterable[tuple[int, int]]) -> Self:
-        """`site_indices` name the rows; `pairs` are counted (site index, finding index)."""
-        sites = self.sites.copy()
-        for site_index, finding_index in pairs:
-            sites["group"][site_indices.index(site_index), finding_index] = Group.CONCENTRATED
-        return replace(self, sites=sites)
 
     def get_categories(self) -> list[list[str]]:
         """Return the lower-case category names, [site][finding]."""

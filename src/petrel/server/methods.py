@@ -52,6 +52,8 @@ class AnalysisRequest(Struct, frozen=True):
     round_number: int
     parent_version: int
     finding_index: int
+    limited_site_indices: tuple[int, ...] = ()
+    """The sites that the round's own scan limits, besides those of the closure."""
 
 
 class BuildKey(Struct, frozen=True):
@@ -67,6 +69,14 @@ class ShardRequest(Struct, frozen=True):
     shard_index: int
     should_resend: bool = False
     """Some node lacks the slice, although it may have been sent."""
+
+
+class FirstReleaseRequest(Struct, frozen=True):
+    """Asks which of `finding_indices` have a cell in the shard that `key` releases first."""
+
+    key: BuildKey
+    shard_index: int
+    finding_indices: frozenset[int]
 
 
 class SliceHeader(Struct, frozen=True):
@@ -100,7 +110,7 @@ class ScanKey(Struct, frozen=True):
 
     round_number: int
     statistics_sha256: str | None = None
-    """For the scan that precedes version 1: the round's statistics, which are not recorded yet."""
+    """For a scan before the publication: the round's statistics, which are not recorded yet."""
 
     @property
     def precedes_publication(self) -> bool:
@@ -150,6 +160,7 @@ SYNC_TEACHER = Method(13, BuildKey, SyncOutcome, 120)
 DISCARD_TEACHER = Method(14, BuildKey, Empty, 5)
 LIST_CACHED_SHARDS = Method(15, int, frozenset[int], 5)
 """By round number."""
+LIST_FIRST_RELEASE_FINDINGS = Method(24, FirstReleaseRequest, set[int], 300)
 FIT_SCAN_MODEL = Method(22, ScanTask, bytes, 120, ConnectionKind.BULK)
 SELECT_IMAGES = Method(20, SelectionTask, Empty, 300, ConnectionKind.BULK)
 READ_SELECTION = Method(21, SearchTask, Empty, 60, ConnectionKind.BULK)

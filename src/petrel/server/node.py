@@ -190,6 +190,9 @@ def register_peer_methods(services: Services) -> None:
     peers.register_call(methods.DISCARD_TEACHER, services.round_tasks.discard_teacher)
     peers.register_call(methods.ANALYZE_FINDING, services.round_tasks.analyze_finding)
     peers.register_call(methods.COMBINE_SHARD, services.round_tasks.combine_shard)
+    peers.register_call(
+        methods.LIST_FIRST_RELEASE_FINDINGS, services.round_tasks.list_first_release_findings
+    )
     peers.register_call(methods.LIST_CACHED_SHARDS, services.round_tasks.list_cached_shards)
     peers.register_call(methods.GET_SCHEDULE_REPORT, services.schedule_monitor.create_report)
     peers.register_call(methods.EXEMPT_ATTEMPT, services.attempt_budget.exempt_attempt)

@@ -122,17 +122,27 @@ def plan_scans(
 ) -> dict[int, FindingScan]:
     """Return, by finding index, the scans of the findings on which a group can be limited."""
     scans = {}
-    for index, budget in enumerate(inputs.fault_budgets):
+    for index, max_count in get_max_limited_counts(inputs, statistics).items():
         rows = np.flatnonzero(statistics.is_eligible[:, index] & ~inputs.is_limited[:, index])
-        majority_count = int(statistics.is_eligible[:, index].sum()) // 2 + 1
-        max_count = len(rows) - max(REMAINING_SITES_PER_FAULT * budget, majority_count)
-        if inputs.settings.enable_audit and min(budget, max_count) >= MIN_GROUP_SIZE:
-            site_indices, sites = np.take(inputs.site_indices, rows), statistics.sites[rows, index]
-            seeds = draw_integers(secret, f"collusion scan {index}", inputs.round_number, 4)
-            scans[index] = FindingScan(
-                rows, site_indices, sites, budget, max_count, image_count, vote_format, seeds
-            )
+        site_indices, sites = np.take(inputs.site_indices, rows), statistics.sites[rows, index]
+        seeds = draw_integers(secret, f"collusion scan {index}", inputs.round_number, 4)
+        budget = inputs.fault_budgets[index]
+        scans[index] = FindingScan(
+            rows, site_indices, sites, budget, max_count, image_count, vote_format, seeds
+        )
     return scans
+
+
+def get_max_limited_counts(inputs: RoundInputs, statistics: SiteStatistics) -> dict[int, int]:
+    """Return how many more sites a scan may limit, for the finding indices that have a scan."""
+    max_counts = {}
+    for index, budget in enumerate(inputs.fault_budgets):
+        is_eligible = statistics.is_eligible[:, index]
+        min_unlimited_count = max(REMAINING_SITES_PER_FAULT * budget, is_eligible.sum() // 2 + 1)
+        max_count = int((is_eligible & ~inputs.is_limited[:, index]).sum() - min_unlimited_count)
+        if inputs.settings.enable_audit and min(budget, max_count) >= MIN_GROUP_SIZE:
+            max_counts[index] = max_count
+    return max_counts
 
 
 def _build_tables(levels: Floats, sites: NDArray[Any]) -> Codes:

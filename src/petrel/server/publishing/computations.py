@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 from petrel import aggregation
 from petrel.aggregation import RoundInputs, SiteStatistics
+from petrel.aggregation.collusion_scan import first_releases
 from petrel.aggregation.state import State
 from petrel.protocol.reference_labels import ReferenceLabels
 from petrel.protocol.vote_formats import VoteFormat
@@ -44,6 +45,15 @@ def analyze_finding(sample: Rows, reference: Rows, task: FindingTask) -> bytes:
         finding = replace(finding, reference_votes=reference_votes, reference_labels=labels)
     return aggregation.analyze_finding(
         task.secret, task.inputs, task.version, task.finding_index, finding
+    )
+
+
+def list_first_release_findings(
+    tile: Rows, shared_value: SharedValue[ShardInputs], parent_cells: State
+) -> set[int]:
+    shared = shared_value.load_value()
+    return first_releases.list_first_release_findings(
+        shared.inputs, shared.statistics, parent_cells, *shared.vote_format.read_tile(tile)
     )
 
 

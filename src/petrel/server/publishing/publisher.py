@@ -1,14 +1,16 @@
 """A coordinator's pass over one closed round: statistics, shards, sync, publish."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from datetime import datetime
+from typing import Any
 
 import msgspec
 import structlog
 
 from petrel import aggregation
-from petrel.aggregation import RoundInputs, SiteStatistics
+from petrel.aggregation import SiteStatistics
+from petrel.aggregation.collusion_scan.scan import get_max_limited_counts
 from petrel.aggregation.inputs import ALGORITHM_VERSION
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
@@ -87,15 +89,7 @@ class Publisher:
         statistics_sha256 = snapshot.get(records.STATISTICS, number)
         workspace = await self._workspaces.open_workspace(number)
         if statistics_sha256 is None:
-            analyses = await self._collect_analyses(workspace, parent_version)
-            statistics = aggregation.merge_analyses(workspace.closed.inputs, analyses)
-            timer.end_stage("statistics")
-            has_labels = parent and any([*parent.coverage, *parent.provisional_coverage])
-            is_first_release = parent is None or (parent.retractions and not has_labels)
-            if is_first_release and workspace.closed.inputs.settings.enable_audit:
-                statistics = await self._exclude_colluders(workspace.closed.inputs, statistics)
-                timer.end_stage("scan")
-            statistics_sha256 = await self._record_statistics(number, parent_version, statistics)
+            statistics_sha256 = await self._record_statistics(workspace, parent_version, timer)
             timer.end_stage("statistics_commit")
         key = BuildKey(number, parent_version, statistics_sha256)
         digests, acknowledgements = await self._build_teacher(workspace, key, timer)
@@ -113,9 +107,38 @@ class Publisher:
             "teacher published", round=number, version=manifest.version, **timer.get_log_fields()
         )
 
-    async def _collect_analyses(
-        self, workspace: RoundWorkspace, parent_version: int
-    ) -> list[bytes]:
+    async def _record_statistics(
+        self, workspace: RoundWorkspace, parent_version: int, timer: StageTimer
+    ) -> str:
+        """Fix the only floating-point results of the round before any shard uses them."""
+        number = workspace.closed.round.number
+        statistics = await self._collect_statistics(workspace, parent_version, {})
+        timer.end_stage("statistics")
+        sha256, acknowledgements = await self._replicate_statistics(number, statistics)
+        timer.end_stage("statistics_commit")
+        key = BuildKey(number, parent_version, sha256)
+        findings = await self._list_first_release_findings(workspace, key, statistics)
+        timer.end_stage("first_releases")
+        if findings:
+            limited_sites = await self._scanner.scan_closed_round(number, sha256, findings)
+            if any(limited_sites.values()):
+                statistics = await self._collect_statistics(
+                    workspace, parent_version, limited_sites
+                )
+            # A node may have changed its epoch during the scan.
+            sha256, acknowledgements = await self._replicate_statistics(number, statistics)
+            timer.end_stage("scan")
+        return await self._store.run_transaction(
+            publication.record_statistics, number, parent_version, sha256, acknowledgements
+        )
+
+    async def _collect_statistics(
+        self,
+        workspace: RoundWorkspace,
+        parent_version: int,
+        limited_sites: dict[int, tuple[int, ...]],
+    ) -> SiteStatistics:
+        """`limited_sites` has site indices by finding index. Nodes cache each analysis."""
         number, peers = workspace.closed.round.number, self._peers
         findings = range(workspace.plan.geometry.finding_count)
         encrypted = await dispatch_tasks(
@@ -123,31 +146,35 @@ class Publisher:
             peers.list_operational_nodes(),
             workspace.finding_placement,
             len(findings),
-            lambda node, index: peers.call(
+            lambda node, i: peers.call(
                 node,
                 methods.ANALYZE_FINDING,
-                methods.AnalysisRequest(number, parent_version, index),
+                methods.AnalysisRequest(number, parent_version, i, limited_sites.get(i, ())),
             ),
             has_inputs=lambda node, index: True,  # Every holder has the sample.
         )
         purpose = get_statistics_purpose(number)
-        return [self._keyring.unseal(purpose, encrypted[index]) for index in findings]
+        analyses = [self._keyring.unseal(purpose, encrypted[index]) for index in findings]
+        return aggregation.merge_analyses(workspace.closed.inputs, analyses)
 
-    async def _exclude_colluders(
-        self, inputs: RoundInputs, statistics: SiteStatistics
-    ) -> SiteStatistics:
-        sha256, _ = await self._replicate_statistics(inputs.round_number, statistics)
-        pairs = await self._scanner.scan_first_round(inputs.round_number, sha256)
-        return statistics.limit_sites(inputs.site_indices, pairs)
+    async def _list_first_release_findings(
+        self, workspace: RoundWorkspace, key: BuildKey, statistics: SiteStatistics
+    ) -> frozenset[int]:
+        """Return the findings that can be scanned, and that have a first release in any shard."""
+        findings = frozenset(get_max_limited_counts(workspace.closed.inputs, statistics))
+        remaining = set(findings)
 
-    async def _record_statistics(
-        self, number: int, parent_version: int, statistics: SiteStatistics
-    ) -> str:
-        """Fix the only floating-point results of the round before any shard uses them."""
-        sha256, acknowledgements = await self._replicate_statistics(number, statistics)
-        return await self._store.run_transaction(
-            publication.record_statistics, number, parent_version, sha256, acknowledgements
-        )
+        async def check_shard(node_index: int, shard_index: int) -> None:
+            if remaining:
+                request = methods.FirstReleaseRequest(key, shard_index, frozenset(remaining))
+                remaining.difference_update(
+                    await self._peers.call(node_index, methods.LIST_FIRST_RELEASE_FINDINGS, request)
+                )
+
+        if findings:
+            shards = set(range(workspace.plan.geometry.shard_count))
+            await self._dispatch_shards(workspace, shards, check_shard)
+        return findings - remaining
 
     async def _replicate_statistics(
         self, number: int, statistics: SiteStatistics
@@ -188,16 +215,28 @@ class Publisher:
     async def _combine_shards(
         self, workspace: RoundWorkspace, key: BuildKey, shards: set[int], should_resend: bool
     ) -> None:
-        number, nodes = key.round_number, self._peers.list_operational_nodes()
+        await self._dispatch_shards(
+            workspace,
+            shards,
+            lambda node, index: self._peers.call(
+                node, methods.COMBINE_SHARD, methods.ShardRequest(key, index, should_resend)
+            ),
+        )
+
+    async def _dispatch_shards(
+        self,
+        workspace: RoundWorkspace,
+        shards: set[int],
+        run_task: Callable[[int, int], Coroutine[Any, Any, object]],
+    ) -> None:
+        number, nodes = workspace.closed.round.number, self._peers.list_operational_nodes()
         cached = FanOut({i: self._peers.call(i, methods.LIST_CACHED_SHARDS, number) for i in nodes})
         await dispatch_tasks(
             shards,
             nodes,
             workspace.plan.placement,
             workspace.concurrent_shard_count,
-            lambda node, index: self._peers.call(
-                node, methods.COMBINE_SHARD, methods.ShardRequest(key, index, should_resend)
-            ),
+            run_task,
             has_inputs=lambda node, index: index in cached.results.get(node, ()),
         )
 

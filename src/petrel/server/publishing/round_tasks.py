@@ -12,6 +12,9 @@ from itertools import accumulate, filterfalse, pairwise
 import structlog
 
 from petrel import aggregation
+from petrel.aggregation.collusion_scan.first_releases import add_limits, list_candidate_findings
+from petrel.aggregation.state import State
+from petrel.aggregation.statistics import SiteStatistics
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_version
@@ -22,6 +25,7 @@ from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import FanOut
 from petrel.server import methods
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.concurrency import run_on_cpu
 from petrel.server.epoch import StorageEpoch
 from petrel.server.methods import AnalysisRequest, BuildKey, ShardRequest, SliceHeader, SyncOutcome
 from petrel.server.processes.shared_memory import SharedValue
@@ -86,6 +90,21 @@ class RoundTasks:
         shards = range(workspace.plan.geometry.shard_count)
         return frozenset(filter(workspace.has_inputs, shards))
 
+    async def list_first_release_findings(self, request: methods.FirstReleaseRequest) -> set[int]:
+        """Read the shard's votes only if its parent state allows a first release."""
+        workspace = await self._workspaces.open_workspace(request.key.round_number)
+        statistics, shared, cells = await self._load_shard_inputs(
+            workspace, request.key, request.shard_index
+        )
+        candidates = await run_on_cpu(
+            list_candidate_findings, workspace.closed.inputs, statistics, cells
+        )
+        if candidates.isdisjoint(request.finding_indices):
+            return set()
+        return await workspace.run_on_tile(
+            request.shard_index, computations.list_first_release_findings, shared, cells
+        )
+
     async def combine_shard(self, request: ShardRequest) -> methods.Empty:
         """Send the shard's slice to every node; return once f + 1 have it, or a peer sent it."""
         workspace = await self._workspaces.open_workspace(request.key.round_number)
@@ -136,7 +155,7 @@ class RoundTasks:
         )
         task = computations.FindingTask(
             self._keyring.get_secret(request.round_number),
-            closed.inputs,
+            add_limits(closed.inputs, [(site, index) for site in request.limited_site_indices]),
             plan.geometry.vote_format,
             request.parent_version + 1,
             index,
@@ -187,17 +206,25 @@ class RoundTasks:
     async def _compute_slice(
         self, workspace: RoundWorkspace, key: BuildKey, shard_index: int
     ) -> TeacherSlice:
-        shared = await workspace.shard_inputs.run(key, partial(self._load_inputs, workspace, key))
-        parent = await self._parents.load_state(key.parent_version, workspace.plan.proxy_set.number)
+        _, shared, cells = await self._load_shard_inputs(workspace, key, shard_index)
         images = workspace.plan.geometry.get_image_range(shard_index)
-        cells = parent.cells[images.start : images.stop]
         return await workspace.run_on_tile(
             shard_index, computations.compute_slice, shared, images.start, cells
         )
 
+    async def _load_shard_inputs(
+        self, workspace: RoundWorkspace, key: BuildKey, shard_index: int
+    ) -> tuple[SiteStatistics, SharedValue[ShardInputs], State]:
+        statistics, shared = await workspace.shard_inputs.run(
+            key, partial(self._load_inputs, workspace, key)
+        )
+        parent = await self._parents.load_state(key.parent_version, workspace.plan.proxy_set.number)
+        images = workspace.plan.geometry.get_image_range(shard_index)
+        return statistics, shared, parent.cells[images.start : images.stop]
+
     async def _load_inputs(
         self, workspace: RoundWorkspace, key: BuildKey
-    ) -> SharedValue[ShardInputs]:
+    ) -> tuple[SiteStatistics, SharedValue[ShardInputs]]:
         parent = await self._parents.load_state(key.parent_version, workspace.plan.proxy_set.number)
         statistics = await read_statistics_blob(
             key.round_number, key.statistics_sha256, self._blobs, self._keyring
@@ -210,4 +237,4 @@ class RoundTasks:
             parent.sha256,
         )
         inputs, vote_format = workspace.closed.inputs, workspace.plan.geometry.vote_format
-        return SharedValue(ShardInputs(inputs, vote_format, statistics, noise_key))
+        return statistics, SharedValue(ShardInputs(inputs, vote_format, statistics, noise_key))

@@ -1,4 +1,4 @@
-"""The collusion scan of a round: before its uploads are deleted, and also before version 1."""
+"""The collusion scan of a round: before its uploads are deleted, and before any first release."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
@@ -118,23 +118,23 @@ class ScanCoordinator:
             elif self._load.is_publishing or not await self._attempt_scan(round_):
                 return
 
-    async def scan_first_round(self, number: int, statistics_sha256: str) -> list[tuple[int, int]]:
-        """Return the (site index, finding index) pairs to limit in version 1.
+    async def scan_closed_round(
+        self, number: int, statistics_sha256: str, findings: frozenset[int]
+    ) -> dict[int, tuple[int, ...]]:
+        """Return, by finding index, the indices of the sites to limit in the round's own version.
 
         A first release has no step that limits an attack. If the scan keeps failing, the version
         is published without it. The groups are recorded after the publication, as in other rounds.
         """
         progress = _Progress(number)
         while progress.failure_count < MAX_FAILURE_COUNT:
-            if await self._run_scan(ScanKey(number, statistics_sha256), progress):
+            if await self._run_scan(ScanKey(number, statistics_sha256), progress, findings):
                 break
         self._progress = _Progress(number, groups=progress.groups)
-        return [
-            (site_index, finding_index)
+        return {
+            finding_index: tuple(index for group in groups for index in group.site_indices)
             for finding_index, groups in progress.groups.items()
-            for group in groups
-            for site_index in group.site_indices
-        ]
+        }
 
     async def _attempt_scan(self, round_: Round) -> bool:
         """Return whether the scan has completed."""
@@ -157,13 +157,15 @@ class ScanCoordinator:
             await self._skip_round(round_.number, f"{MAX_FAILURE_COUNT} attempts failed")
         return has_completed
 
-    async def _run_scan(self, key: ScanKey, progress: _Progress) -> bool:
+    async def _run_scan(
+        self, key: ScanKey, progress: _Progress, selected_findings: frozenset[int] | None = None
+    ) -> bool:
         """Return whether the scan has completed. Count and log the outcome if it has not."""
         try:
             async with asyncio.timeout(TIMEOUT_SECONDS):
                 workspace, scans = await self._worker.load_scans(key)
                 batch_size = _count_fitting_findings(workspace, SELECTION_BYTES_PER_VOTE)
-                findings = list(scans)
+                findings = sorted(selected_findings or scans)
                 for start in range(0, len(findings), batch_size):
                     await self._scan_batch(
                         key, workspace, findings[start : start + batch_size], progress

@@ -9,6 +9,7 @@ from typing import TypeVar, TypeVarTuple
 from msgspec.structs import replace
 
 from petrel.aggregation.collusion_scan import FindingScan, Selection
+from petrel.aggregation.statistics import SiteStatistics
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import records
 from petrel.placement.geometry import Geometry
@@ -50,7 +51,9 @@ class RoundWorkspace:
     tiles: TileReader
     budget: ResourceBudget
     analyses: TaskCache[AnalysisRequest, bytes] = field(default_factory=TaskCache)
-    shard_inputs: TaskCache[BuildKey, SharedValue[ShardInputs]] = field(default_factory=TaskCache)
+    shard_inputs: TaskCache[BuildKey, tuple[SiteStatistics, SharedValue[ShardInputs]]] = field(
+        default_factory=TaskCache
+    )
     own_shard_runs: TaskCache[BuildKey, None] = field(default_factory=TaskCache)
     assemblies: dict[BuildKey, TeacherAssembly] = field(default_factory=dict)
     scans: TaskCache[ScanKey, dict[int, FindingScan]] = field(default_factory=TaskCache)

@@ -49,11 +49,11 @@ class PublicationReader:
         """Return the scan's limited (site index, finding index) pairs. Raises ApiError."""
         ordinal = get_round_ordinal(snapshot, number)
         groups = unseal_groups(self._keyring, closure.sealed_exclusions, ordinal)
-        keys = get_finding_keys(snapshot, snapshot.get_all(records.ROUNDS)[str(number)])
+        round_ = snapshot.get_all(records.ROUNDS)[str(number)]
+        keys = get_finding_keys(snapshot, round_)
         pairs = {(i, keys.index(group.finding_key)) for group in groups for i in group.site_indices}
-        first_version = snapshot.get(records.VERSIONS, 1)
-        if first_version and first_version.manifest.round == number:
-            # Only the statistics record the scan that precedes version 1.
+        if round_.state == "published":
+            # Only the statistics record the scan that precedes a first release.
             try:
                 statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
             except LostFileError:

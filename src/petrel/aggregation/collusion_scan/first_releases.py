@@ -1,0 +1,61 @@
+"""Which findings must be scanned before their publication.
+
+No step limits an attack on a cell's first release. Whether a cell has one follows from its vote
+count and its parent state alone, so neither a score nor a limit changes the result.
+"""
+
+from collections.abc import Iterable
+from dataclasses import replace
+
+import numpy as np
+
+from petrel.aggregation.clipped_sums import Integers
+from petrel.aggregation.inputs import RoundInputs
+from petrel.aggregation.levels import Floats
+from petrel.aggregation.release import Tile
+from petrel.aggregation.state import State, select_released_cells
+from petrel.aggregation.statistics import SiteStatistics
+from petrel.aggregation.support import count_support, select_unverified_cells
+from petrel.protocol.codes import MAX_CODE, Codes
+
+
+def list_candidate_findings(
+    inputs: RoundInputs, statistics: SiteStatistics, parent_state: State
+) -> set[int]:
+    """Return the findings that would have a first release if no counted site abstained."""
+    tile = Tile(inputs, statistics, *np.empty((2, 0), np.uint8))
+    voter_counts = np.count_nonzero(statistics.weights, axis=0).astype(np.int32)
+    return _list_findings(tile, parent_state, voter_counts[:, None])
+
+
+def list_first_release_findings(
+    inputs: RoundInputs,
+    statistics: SiteStatistics,
+    parent_state: State,
+    votes: Codes,
+    levels: Floats | None,
+) -> set[int]:
+    """Return the findings on which `combine_shard` of these arguments makes a first release."""
+    tables = statistics.tables if levels is None else statistics.build_tables(levels)
+    vote_counts = np.zeros(parent_state.T.shape, np.int32)
+    for index in list_candidate_findings(inputs, statistics, parent_state):
+        voters, centers = statistics.voters[index].counted, np.zeros(len(parent_state), np.int32)
+        vote_counts[index] = count_support(
+            votes[:, index], tables[:, index], voters, centers, radius=MAX_CODE
+        )
+    return _list_findings(Tile(inputs, statistics, votes, tables), parent_state, vote_counts)
+
+
+def add_limits(inputs: RoundInputs, pairs: Iterable[tuple[int, int]]) -> RoundInputs:
+    """Return `inputs` with the (site index, finding index) `pairs` limited too."""
+    is_limited = inputs.is_limited.copy()
+    for site_index, finding_index in pairs:
+        is_limited[inputs.site_indices.index(site_index), finding_index] = True
+    return replace(inputs, is_limited=is_limited)
+
+
+def _list_findings(tile: Tile, parent_state: State, vote_counts: Integers) -> set[int]:
+    parent = parent_state.T
+    is_unverified = select_unverified_cells(tile.inputs, parent, vote_counts, tile.quorums)
+    _, is_first_release = select_released_cells(parent, tile.get_tiers(vote_counts) - is_unverified)
+    return set(np.flatnonzero(is_first_release.any(axis=1)).tolist())
