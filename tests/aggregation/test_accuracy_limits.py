@@ -104,11 +104,8 @@ def test_attack_on_added_images_has_at_most_half_of_its_effect_on_a_median():
     assert relative_shift <= 0.5
 
 
-@expect_failure("noise misdirects the first release of a cell that has few more than 2b votes")
-@pytest.mark.parametrize(("roster_size", "min_contributors"), [(60, 30), (20, 5)])
-def test_no_trusted_label_at_its_quorum_is_far_above_every_honest_vote(
-    roster_size, min_contributors
-):
+def count_far_labels_at_quorum(roster_size, min_contributors):
+    """The whole fault budget attacks 10,000 cells that have 2b + 2 votes."""
     rng, rosters = np.random.default_rng(0), np.arange(600)[:, None] < roster_size
     settings = {"min_contributors": min_contributors}
     aggregator = Aggregator(600, 12_000, 1, rosters, settings=settings, secret=SECRET)
@@ -120,8 +117,20 @@ def test_no_trusted_label_at_its_quorum_is_far_above_every_honest_vote(
 
     labels = combine_logits(aggregator, logits)
 
-    wrong_label_count = np.sum(labels > np.nanmax(logits[budget:], axis=0) + 3)
-    assert wrong_label_count == 0
+    return np.sum(labels > np.nanmax(logits[budget:], axis=0) + 3)
+
+
+@pytest.mark.parametrize("roster_size", [10, 15, 20, 30])
+def test_lowered_min_contributors_keeps_99_percent_of_attacked_labels_near(roster_size):
+    assert count_far_labels_at_quorum(roster_size, 5) <= 100
+
+
+@expect_failure("noise misdirects the first release of a cell that has few more than 2b votes")
+@pytest.mark.parametrize(("roster_size", "min_contributors"), [(60, 30), (20, 5)])
+def test_no_trusted_label_at_its_quorum_is_far_above_every_honest_vote(
+    roster_size, min_contributors
+):
+    assert count_far_labels_at_quorum(roster_size, min_contributors) == 0
 
 
 @expect_failure("the rule cannot tell partial knowledge from noise")

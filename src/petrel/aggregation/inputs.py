@@ -72,14 +72,16 @@ class RoundInputs:
     def safe_vote_counts(self) -> NDArray[np.int32]:
         """[finding]: the fewest votes with which a cell is first trusted without a support test.
 
-        It is 0 if `min_contributors` is set so low for the noise that unanimous votes would fail.
-        More noise than the default never removes the test; it keeps more cells provisional.
+        It is 0 if `min_contributors` is set so low for the noise that unanimous votes would fail,
+        and the fault budget is below the noise's deviation. More noise than the default never
+        removes the test; it keeps more cells provisional.
         """
         budgets, multiplier = np.array(self.fault_budgets, np.int32), _get_multiplier(self.settings)
         capped_multiplier = min(multiplier, _get_multiplier(AggregationSettings()))
         min_testable_counts = budgets + ceil(MARGIN_PER_NOISE_MULTIPLIER * capped_multiplier)
         safe_counts = 2 * budgets + ceil(SAFE_MARGIN_PER_NOISE_MULTIPLIER * multiplier)
-        return np.where(self.trusted_vote_counts >= min_testable_counts, safe_counts, 0)
+        is_testable = self.trusted_vote_counts >= min_testable_counts
+        return np.where(is_testable | (budgets >= ceil(capped_multiplier)), safe_counts, 0)
 
     def select_finding(self, index: int) -> Self:
         """Return the inputs of a round that has only this finding."""
