@@ -35,7 +35,7 @@ def cluster(tmp_path_factory):
     with LocalCluster(directory / "cluster", 1, *SHAPE, settings) as cluster:
         cluster.token_path = shutil.copy(cluster.admin_credentials_path, directory)
         with OperatorClient.from_credentials(cluster.token_path) as token_only:
-            cluster.token_only, cluster.sites = token_only, token_only.add_sites(NAMES)
+            cluster.token_only, cluster.sites = token_only, cluster.add_sites(NAMES)
             upload_predictions(cluster.sites[0], create_predictions(SHAPE, 0))
             yield cluster
 
@@ -83,22 +83,15 @@ def test_sites_read_the_signed_settings_before_uploading_and_in_the_manifest(clu
         decode_signed(forged, RoundInfo, cluster.sites[1].signing_public_keys)
 
 
-def test_new_operator_tokens_share_one_allowance_and_the_key_renews_it(cluster, tmp_path):
-    def rotate_token(name, *options, exit_code=0):
-        arguments = ["site", "rotate", name, "--output-directory", tmp_path, *options]
-        return run_command(cluster.token_path, *arguments, exit_code=exit_code)
+def test_command_with_other_credentials_takes_the_cluster_directory(cluster, tmp_path):
+    arguments = ["site", "rotate", NAMES[-1], "--output-directory", tmp_path]
+    assert "petrel round pause" in run_command(cluster.token_path, *arguments, exit_code=1)
 
-    for name in NAMES[30:36]:
-        with OperatorClient(cluster.token_only.add_operator(f"for-{name}")) as operator:
-            cluster.sites[NAMES.index(name)] = operator.rotate_site_token(name)
-    assert "a token may change 6 of 40" in rotate_token(NAMES[36], exit_code=1)
+    run_command(cluster.token_path, *arguments, "--cluster-directory", cluster.directory)
 
-    rotate_token(NAMES[36], "--cluster-directory", cluster.directory)
     entry = list(cluster.operator.iterate_audit_entries())[-1]
-    assert entry.details["cluster_key"]["confirmed_sites"] == NAMES[30:36]
-    rotate_token(NAMES[37])
-    for index in (36, 37):
-        cluster.sites[index] = cluster.operator.rotate_site_token(NAMES[index])
+    assert entry.action == "site.rotate" and entry.details["cluster_key"]["reasons"]
+    cluster.sites[-1] = cluster.operator.rotate_site_token(NAMES[-1])
 
 
 def test_a_proof_authorizes_one_request_once(cluster):

@@ -119,11 +119,12 @@ def record_requests(client, call, is_delivered=True):
 @pytest.mark.parametrize("is_delivered", [True, False], ids=["committed", "timed_out"])
 @pytest.mark.parametrize("action", ["add", "rotate", "resume", "set"])
 def test_late_request_does_not_undo_a_later_one(network, token_only, action, is_delivered):
-    client, setting = token_only, "storage.kept_state_count"
+    client = network.operator if action == "rotate" else token_only
+    setting = "storage.kept_state_count"
     rotate_token = partial(network.operator.rotate_site_token, "absent")
     first_call, later_call = {
         "add": (partial(client.add_operator, "guest"), partial(client.revoke_operator, "guest")),
-        "rotate": (partial(client.rotate_site_token, "absent"), rotate_token),
+        "rotate": (rotate_token, rotate_token),
         "resume": (client.resume_rounds, client.pause_rounds),
         "set": [partial(client.set_settings, {setting: value}) for value in (5, 6)],
     }[action]

@@ -15,6 +15,7 @@ from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
 from petrel.etcd.client import EtcdClient, EtcdError
 from petrel.protocol.errors import UnavailableError
+from petrel.protocol.privacy_events import read_privacy_events
 from petrel.protocol.signatures import sign_document
 from petrel.rpc.client import call_once
 from petrel.server import methods
@@ -47,30 +48,21 @@ def recover_operator(cluster, *options):
 
 
 def test_recovery_invalidates_every_token_that_a_thief_issued(network, thief):
-    """They are more than one transaction can delete."""
-    sites = thief.add_sites([f"fake-{index}" for index in range(150)])
-    network.upload_round([1])
-    sites.append(thief.rotate_site_token("site-0"))
-    reader = thief.add_operator("reader", "read-only")
+    issued = [thief.add_operator("second"), thief.add_operator("reader", "read-only")]
 
-    result = recover_operator(network.cluster)
+    recover_operator(network.cluster)
 
-    assert not any(map(is_token_valid, [thief.credentials, reader, *sites]))
-    assert all(map(is_token_valid, network.credentials[1:]))
-    assert result["sites"] == sorted(site.name for site in sites)
-    with OperatorClient.from_credentials(network.cluster.admin_credentials_path) as operator:
-        rotated = operator.rotate_site_token("site-0")
-    assert "site-0" not in recover_operator(network.cluster)["sites"]
-    assert is_token_valid(rotated)
+    assert not any(map(is_token_valid, [thief.credentials, *issued]))
+    assert all(map(is_token_valid, network.credentials))
 
 
 def test_recovery_of_a_lost_token_can_keep_the_others(network, thief):
-    kept = [thief.add_operator("reader", "read-only"), *thief.add_sites(["new"])]
+    reader = thief.add_operator("reader", "read-only")
 
     result = recover_operator(network.cluster, "--keep-other-tokens")
 
-    assert result["revoked"] == ["admin", "thief"] and result["sites"] == []
-    assert all(map(is_token_valid, kept))
+    assert result["revoked"] == ["admin", "thief"]
+    assert is_token_valid(reader)
 
 
 def test_thief_cannot_postpone_a_recovery_with_changes(network, thief, monkeypatch):
@@ -144,20 +136,17 @@ def test_new_peer_authority_excludes_a_leaked_node_directory_and_keeps_uploads(t
             assert network.close_round(1) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a token alone can make one site leave")
 def test_token_alone_cannot_cause_a_departure(network, thief):
     network.upload_round([0])
     with pytest.raises(ProblemError, match="cluster_key_required"):
         thief.revoke_sites(["site-0"])
 
 
-@pytest.mark.xfail(strict=True, reason="a token alone enrols any sites before the first upload")
 def test_token_alone_cannot_enrol_a_majority(thief):
     with pytest.raises(ProblemError, match="cluster_key_required"):
         thief.add_sites([f"fake-{index}" for index in range(30)])
 
 
-@pytest.mark.xfail(strict=True, reason="a token alone reads an upload's SHA-256 after a rotation")
 def test_token_alone_cannot_read_the_digest_of_an_upload(network, thief, tmp_path):
     network.upload_round([0])
     with (
@@ -167,13 +156,35 @@ def test_token_alone_cannot_read_the_digest_of_an_upload(network, thief, tmp_pat
         assert client.get_receipt(1).sha256
 
 
+@pytest.mark.parametrize("method_name", ["close_round", "abandon_round"])
+def test_token_alone_cannot_select_the_uploads_of_a_round(network, thief, method_name):
+    network.upload_round()
+
+    with pytest.raises(ProblemError, match=r"selects the uploads.*needs the cluster key"):
+        getattr(thief, method_name)(1)
+
+    assert thief.get_round(1).state == "open"
+    getattr(network.operator, method_name)(1)
+    assert thief.get_round(1).state != "open"
+    assert not read_privacy_events(network.cluster.directory)
+
+
+def test_token_alone_pauses_the_rounds_and_revokes_an_operator(network, thief):
+    with OperatorClient(network.operator.credentials) as token_only:
+        token_only.pause_rounds("a token has leaked")
+        token_only.revoke_operator("thief")
+        assert not is_token_valid(thief.credentials)
+        token_only.resume_rounds()
+
+    assert network.list_actions()[-3:] == ["round.pause", "operator.revoke", "round.resume"]
+
+
 def test_recovery_request_of_release_0_3_revokes_only_operators(network, thief):
-    """That command cannot name the sites that would lose their tokens."""
-    [site] = thief.add_sites(["new"])
+    reader = thief.add_operator("reader", "read-only")
 
     network.operator._send_signed(f"/v1/operator-recovery/{'a' * 64}", None, list[str])
 
-    assert is_token_valid(site) and not is_token_valid(thief.credentials)
+    assert is_token_valid(reader) and not is_token_valid(thief.credentials)
 
 
 def test_token_rotations_do_not_postpone_a_retraction(network, thief, monkeypatch):

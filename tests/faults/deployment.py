@@ -5,6 +5,9 @@ import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
+
+from petrel.protocol.cluster_key import find_cluster_key
 from petrel.protocol.credentials import read_credentials
 from petrel.protocol.settings import Settings
 from petrel.server.config import NodeDirectory
@@ -45,6 +48,7 @@ class Deployment:
     settings: Settings
     cluster_secret: bytes
     removed_nodes: set[int] = field(default_factory=set)
+    cluster_key: EllipticCurvePrivateKey | None = None
 
     @property
     def site_names(self) -> list[str]:
@@ -87,6 +91,7 @@ def enrol_sites(
         ca_certificate=admin.ca_certificate,
         signing_public_keys=admin.signing_public_keys,
         admin_token=admin.token,
+        cluster_key=find_cluster_key(admin_path).private_key,
         site_tokens={
             name: read_credentials(site_directory / f"{name}.toml").token for name in SITE_NAMES
         },

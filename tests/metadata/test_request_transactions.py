@@ -46,8 +46,7 @@ class InterceptedClient(ReliableClient):
 async def node():
     etcd = SimulatedEtcd(check_commit=lambda changes: None)
     store = MetadataStore(client := InterceptedClient(etcd), IntactMember())
-    proxy_sets = SimpleNamespace(list_findings_by_key=list)
-    actions = OperatorActions(store, proxy_sets, lambda: datetime.now(UTC))
+    actions = OperatorActions(store, lambda: datetime.now(UTC))
     task = asyncio.create_task(store.run())
     yield SimpleNamespace(etcd=etcd, client=client, store=store, actions=actions)
     task.cancel()

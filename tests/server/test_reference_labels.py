@@ -63,7 +63,8 @@ def test_each_round_uses_the_labels_that_it_opened_with_as_aggregator_does(clust
     )
     sites = cluster.add_sites([f"site-{index}" for index in uploads])
     path = write_labels(tmp_path / "labels.csv", cluster.proxy_set, labels)
-    report = run_json_command(cluster.token_path, "reference-labels", "set", path)
+    run_command(cluster.token_path, "reference-labels", "set", path, exit_code=1)
+    report = run_json_command(cluster.admin_credentials_path, "reference-labels", "set", path)
     assert report["next_round"] == 2
     assert list(report["positive_counts"].values()) == (labels == 1).sum(axis=0).tolist()
 
@@ -72,7 +73,7 @@ def test_each_round_uses_the_labels_that_it_opened_with_as_aggregator_does(clust
             upload_predictions(credentials, uploads[index])
             if (round_number, index) == (2, 5):
                 refusal = run_command(cluster.token_path, "reference-labels", "clear", exit_code=1)
-                assert "the reference labels would change" in refusal
+                assert "a change of the reference labels" in refusal
                 run_command(cluster.token_path, "reference-labels", "set", path, exit_code=1)
                 run_command(cluster.admin_credentials_path, "reference-labels", "set", path)
                 cluster.operator.set_reference_labels(1 - labels)

@@ -120,7 +120,9 @@ def network(request, tmp_path_factory):
         LocalCluster(
             directory / "cluster", node_count, IMAGE_COUNT, FINDING_COUNT, settings
         ) as cluster,
-        OperatorClient(cluster.admin_credentials, retry_seconds=RETRY_SECONDS) as operator,
+        OperatorClient.from_credentials(
+            cluster.admin_credentials_path, retry_seconds=RETRY_SECONDS
+        ) as operator,
         Client(
             cluster.admin_credentials,
             state_directory=directory / "state",

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from petrel.client.errors import ProblemError
+from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
 from petrel.protocol.credentials import read_credentials
 from petrel.simulation.local_cluster import LocalCluster
@@ -115,7 +116,10 @@ class ReleasedCluster(LocalCluster):
     def end_round(self, round_number, action):
         """Close or abandon a round, and wait for the next one to open."""
         path = f"/v1/admin/rounds/{round_number}/{action}"
-        self.send_request(self.admin_credentials, "POST", path)
+        with OperatorClient.from_credentials(
+            self.admin_credentials_path, retry_seconds=TIMEOUT_SECONDS
+        ) as operator:
+            operator._send_signed(path, None, object)
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while json.loads(self.get_body(0, "/v1/rounds/current"))["state"] != "open":
             assert time.monotonic() < deadline, f"round {round_number + 1} did not open"

@@ -71,7 +71,7 @@ def revoke_operator(client: OperatorClient, name: str) -> Output:
 @click.option(
     "--keep-other-tokens",
     is_flag=True,
-    help="The token was lost, not stolen: keep every read-only and site token.",
+    help="The token was lost, not stolen: keep every read-only token.",
 )
 @json_option
 def recover_operator(
@@ -79,22 +79,20 @@ def recover_operator(
 ) -> None:
     """Replace every operator's token by a new DIRECTORY/admin.toml.
 
-    It also invalidates what a thief could have issued: read-only tokens, and site tokens that were
-    issued without the cluster key. It needs the running cluster and its directory, and no token.
+    It also revokes the read-only tokens, which a thief could have issued. It needs the running
+    cluster and its directory, and no token.
     """
     from petrel.provisioning import admin_credentials
     from petrel.provisioning.directory_lock import lock_cluster_directory
 
     with lock_cluster_directory(directory):
-        path, revoked_names, site_names = admin_credentials.replace_operator_tokens(
+        path, revoked_names = admin_credentials.replace_operator_tokens(
             directory, ca_certificate_path, keep_other_tokens
         )
     if as_json:
-        print_json({"credentials": str(path), "revoked": revoked_names, "sites": site_names})
+        print_json({"credentials": str(path), "revoked": revoked_names})
         return
     click.echo(f"Wrote {path}. Revoked: {', '.join(revoked_names) or 'none'}")
-    if site_names:
-        click.echo(f"These sites need `petrel site rotate`: {', '.join(site_names)}")
 
 
 def _format_operators(operators: list[OperatorDetails]) -> Output:

@@ -39,7 +39,7 @@ def update(
 
     FILE is the whole new set, as for `petrel cluster init --proxy-set`. An image that it lacks is
     withdrawn for ever. Until the next round opens, an update with the previous FILE undoes this
-    one. Once an upload is saved, this needs the cluster key.
+    one. This needs the cluster key.
     """
     click.echo(f"Reading {path}.", err=True)
     successor = read_proxy_set(path, column_options, finding_names)
@@ -66,7 +66,7 @@ def set_description(client: OperatorClient, path: Path) -> Output:
     """Replace the text that sites read with `petrel proxy-set describe`. For operators.
 
     FILE is TOML, with the strings `images` and `preparation`, and a table `findings` with one
-    string for each finding. Once an upload is saved, this needs the cluster key.
+    string for each finding. This needs the cluster key.
     """
     try:
         description = msgspec.toml.decode(path.read_text("utf-8-sig"), type=ProxySetDescription)

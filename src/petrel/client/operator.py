@@ -253,8 +253,7 @@ class OperatorClient:
     def recover_operator(self, *, keep_other_tokens: bool = False) -> list[str]:
         """Make this client's token the only operator's; return the revoked names. Needs the key.
 
-        It also invalidates read-only tokens, and site tokens that were issued without the key,
-        unless `keep_other_tokens`.
+        It also revokes read-only tokens, unless `keep_other_tokens`.
         """
         query = "" if keep_other_tokens else "?revoke_other_tokens=true"
         path = f"/v1/operator-recovery/{hash_token(self.credentials.token)}{query}"
@@ -277,10 +276,15 @@ class OperatorClient:
         return self._get(f"rounds/{round_number}/forecast", messages.RoundForecast)
 
     def close_round(self, round_number: int) -> messages.RoundReport:
-        """A close before the round's window needs the cluster key."""
+        """Needs the cluster key and, before the round's window, a writable cluster directory."""
+
+        def describe_event() -> PrivacyEvent | None:
+            current = self.get_current_round()
+            is_early = (current.round, current.state) == (round_number, "scheduled")
+            return PrivacyEvent(round_number, is_early_close=True) if is_early else None
+
         path = f"/v1/admin/rounds/{round_number}/close"
-        event = PrivacyEvent(round_number, is_early_close=True)
-        return self._send_signed(path, None, messages.RoundReport, lambda: event)
+        return self._send_signed(path, None, messages.RoundReport, describe_event)
 
     def abandon_round(self, round_number: int) -> messages.RoundReport:
         return self._post(f"rounds/{round_number}/abandon", None, messages.RoundReport)

@@ -12,21 +12,11 @@ from petrel.etcd.transaction import Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.administration import add_token, get_operators
 from petrel.metadata.audit_log import record_action
-from petrel.metadata.authorization import get_unsigned_site_tokens
 from petrel.metadata.bootstrap import FIRST_OPERATOR_NAME
 from petrel.metadata.records import Principal
 from petrel.protocol.cluster_key import StaleChallengeError
 
-MAX_DELETION_COUNT = 100
-
-
-class Recovery(msgspec.Struct, frozen=True):
-    time: datetime
-    pending_site_tokens: list[str]
-    """The SHA-256 of each site token that it has yet to delete."""
-
-
-LAST_RECOVERY = Table("last-operator-recovery", Recovery)
+LAST_RECOVERY = Table("last-operator-recovery", datetime)
 
 
 def recover_operator(
@@ -39,8 +29,7 @@ def recover_operator(
 ) -> list[str]:
     """Replace every operator's and read-only token by one; return the names that lost theirs.
 
-    It also lists UNSIGNED_SITE_TOKENS for `invalidate_site_tokens`. With `keep_other_tokens`,
-    those and the read-only ones stay. Idempotent. Raises StaleChallengeError.
+    With `keep_other_tokens`, the read-only ones stay. Idempotent. Raises StaleChallengeError.
     """
     principal = Principal("operator", FIRST_OPERATOR_NAME)
     if transaction.get_all(records.TOKENS).get(token_sha256) == principal:
@@ -59,22 +48,7 @@ def recover_operator(
     add_token(transaction, token_sha256, principal)
     for digest in revoked:
         transaction.delete(records.TOKENS, digest)
-    site_tokens = {} if keep_other_tokens else get_unsigned_site_tokens(transaction)
-    transaction.put(LAST_RECOVERY, "", Recovery(now, list(site_tokens)))
-    names, site_names = sorted(revoked.values()), sorted(site_tokens.values())
-    record_action(transaction, now, actor, "operator.recover", revoked=names, sites=site_names)
+    transaction.put(LAST_RECOVERY, "", now)
+    names = sorted(revoked.values())
+    record_action(transaction, now, actor, "operator.recover", revoked=names)
     return names
-
-
-def invalidate_site_tokens(transaction: Transaction) -> bool:
-    """Delete some of the site tokens that a recovery has listed; return whether there was any.
-
-    They can exceed what one transaction may write. Their sites stay enrolled.
-    """
-    recovery = transaction.get(LAST_RECOVERY)
-    if recovery is None or not (digests := recovery.pending_site_tokens):
-        return False
-    for digest in digests[:MAX_DELETION_COUNT]:
-        transaction.delete(records.TOKENS, digest)
-    transaction.put(LAST_RECOVERY, "", Recovery(recovery.time, digests[MAX_DELETION_COUNT:]))
-    return True

@@ -104,18 +104,11 @@ class Site(Struct, frozen=True):
         return self.first_round <= round_number and not has_left
 
 
-class ChangedSite(Struct, frozen=True):
-    """Hexadecimal bit masks of findings: those that changed, and those it was active on before."""
-
-    changed_mask: str
-    original_mask: str
-
-
 class ClusterKeyState(Struct, frozen=True):
-    """What the next proof must sign, and what tokens changed since the cluster key's last use."""
+    """What the next proof must sign. A change of settings appends `settings_suffix`."""
 
     challenge: str = ""
-    changed_sites: dict[str, ChangedSite] = {}
+    settings_suffix: str = ""
 
 
 ROUND_TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {

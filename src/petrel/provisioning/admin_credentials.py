@@ -22,8 +22,8 @@ from petrel.server.config import NodeDirectory
 
 def replace_operator_tokens(
     cluster_path: Path, ca_certificate_path: Path | None, keep_other_tokens: bool
-) -> tuple[Path, list[str], list[str]]:
-    """Return the new credentials file, the revoked operators and the sites that need a new token.
+) -> tuple[Path, list[str]]:
+    """Return the new credentials file and the names of the revoked operators.
 
     Repeat it after an interruption.
     """
@@ -49,15 +49,4 @@ def replace_operator_tokens(
             replace_private_file(path, msgspec.toml.encode(credentials))
         except OSError as error:
             raise CredentialsError(f"cannot write {path}: {error}; repeat the command") from error
-        return path, revoked_names, _list_sites_without_token(client)
-
-
-def _list_sites_without_token(client: OperatorClient) -> list[str]:
-    """An interrupted run may have invalidated some, so this reads every recovery's audit record."""
-    names = set[str]()
-    for entry in client.iterate_audit_entries():
-        if entry.action == "operator.recover":
-            names.update(entry.details.get("sites", []))
-        elif entry.action in ("site.rotate", "site.revoke"):
-            names.difference_update(entry.details["sites"])
-    return sorted(names)
+        return path, revoked_names

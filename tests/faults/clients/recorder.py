@@ -7,6 +7,8 @@ import time
 from urllib.parse import urlencode
 
 import aiohttp
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from tests.faults.clients.progress import Progress
 from tests.faults.deployment import Deployment
@@ -15,6 +17,7 @@ from tests.faults.predictions import Upload
 
 OPERATOR = "operator"
 ENDPOINTS_HEADER = "Petrel-Endpoints-Version"
+PROOF_HEADER = "Petrel-Key-Proof"
 REQUEST_TIMEOUT_SECONDS = 30
 """Longer than a pause, so that the late responses of a resumed node are recorded."""
 
@@ -46,10 +49,7 @@ class Recorder:
             operation.endpoints_version = self.endpoints_version
         operation.started_at = time.monotonic()
         try:
-            async with self._session.request(
-                operation.method, url, headers=headers, data=data
-            ) as response:
-                self._record_response(operation, response, await response.read())
+            self._record_response(operation, *await self._exchange(operation, url, headers, data))
         except (aiohttp.ClientError, OSError) as error:
             operation.response = repr(error)[:100]
         finally:
@@ -57,6 +57,22 @@ class Recorder:
             self.history.append(operation)
         self.progress.observe_operation(operation)
         return operation
+
+    async def _exchange(self, operation, url, headers, data):
+        """Return the response and its body. An operator's POST first obtains its challenge."""
+        challenge = "none" if (operation.site, operation.method) == (OPERATOR, "POST") else None
+        while True:
+            if challenge is not None:
+                message = f"{PROOF_HEADER}\n{challenge}\n{operation.path}\n".encode()
+                algorithm = ec.ECDSA(hashes.SHA256())
+                signature = self.deployment.cluster_key.sign(message + (data or b""), algorithm)
+                headers = headers | {PROOF_HEADER: f"{challenge}:{signature.hex()}"}
+            async with self._session.request(
+                operation.method, url, headers=headers, data=data
+            ) as response:
+                body = await response.read()
+            if (challenge := response.headers.get("Petrel-Challenge")) is None:
+                return response, body
 
     def _record_response(self, operation, response, body):
         operation.status = response.status

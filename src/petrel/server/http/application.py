@@ -59,7 +59,7 @@ def _create_handlers(services: Services) -> list[object]:
     config, store, archive = services.directory.config, services.store, services.archive
     keyring, rule, proxy_sets = services.keyring, services.planner.rule, services.proxy_sets
     get_time = services.schedule_monitor.get_time
-    actions = OperatorActions(store, proxy_sets, get_time)
+    actions = OperatorActions(store, get_time)
     publications = PublicationReader(store, proxy_sets, services.blobs, keyring)
     reporter = services.node_reporter
     return [

@@ -17,7 +17,6 @@ from petrel.protocol.request_ids import ACTION_COUNT_HEADER
 from petrel.server.http.access import OBSERVERS, OPERATORS, Caller
 from petrel.server.http.openapi import Parameter
 from petrel.server.http.routes import Handler, route
-from petrel.server.proxy_sets import ProxySets
 
 Result = TypeVar("Result")
 
@@ -35,7 +34,6 @@ def operator_route(method: str, path: str) -> Callable[[Handler], Handler]:
 @dataclass(frozen=True)
 class OperatorActions:
     store: MetadataStore
-    proxy_sets: ProxySets
     get_time: Callable[[], datetime]
 
     async def run_action(
@@ -65,8 +63,7 @@ class OperatorActions:
                     if caller.request_id:  # An earlier request must not undo what this confirms.
                         operator_requests.record_commit(transaction, action)
                     return result
-                findings = self.proxy_sets.list_findings_by_key()
-                authorize_writes(transaction, caller.signed_challenge, findings, now, key_reason)
+                authorize_writes(transaction, caller.signed_challenge, now, key_reason)
                 if caller.request_id:
                     operator_requests.check_action_count(
                         snapshot, action, caller.seen_action_count, is_revocation

@@ -64,12 +64,11 @@ class CredentialHandlers:
     ) -> list[str]:
         """Replace every token of the role `operator` by one. Takes the cluster key and no token.
 
-        With `revoke_other_tokens`, it also invalidates read-only tokens, and site tokens that were
-        issued without the key. Returns the names of the revoked operator and read-only tokens.
+        With `revoke_other_tokens`, it also revokes read-only tokens. Returns the revoked names.
         """
         if not migrations.is_current(await self.store.read_snapshot()):
             raise UnavailableError("the cluster is starting, or migrating its stored data")
-        names = await self.actions.run_action(
+        return await self.actions.run_action(
             caller,
             operator_recovery.recover_operator,
             token_sha256,
@@ -77,9 +76,6 @@ class CredentialHandlers:
             not revoke_other_tokens,
             is_revocation=True,
         )
-        while await self.store.run_transaction(operator_recovery.invalidate_site_tokens):
-            pass
-        return names
 
 
 def _list_generations(snapshot: Snapshot) -> list[KeyGeneration]:

@@ -6,9 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
-from petrel.metadata.authorization import has_saved_upload
 from petrel.metadata.proxy_sets import set_description
 from petrel.metadata.reference_labels import replace_reference_labels
 from petrel.metadata.rounds import RoundRule, get_newest_round
@@ -43,7 +41,7 @@ class FindingHandlers:
     async def set_description(
         self, caller: Caller, body: ProxySetDescription
     ) -> ProxySetDescription:
-        """Replace the description. Once an upload is saved, this needs the cluster key."""
+        """Replace the description. This needs the cluster key."""
         await self.store.read_snapshot()
         findings = self.proxy_sets.get_newest_set().findings
         definitions = {match_findings([n], findings)[0]: text for n, text in body.findings.items()}
@@ -83,9 +81,9 @@ class FindingHandlers:
         if body.proxy_set != (newest := self.proxy_sets.get_newest_set()).id:
             raise ConflictError(f"proxy_set is not the cluster's newest, which is {newest.id}")
         sealed = seal_reference_labels(self.keyring, ReferenceLabels.from_change(body), newest)
-        if body.image_indices and has_saved_upload(Transaction(self.store.snapshot)):
+        if body.image_indices:
             # Otherwise a correct guess of the labels would succeed, because it writes nothing.
-            reason = "the reference labels would change after an upload was saved"
+            reason = "a change of the reference labels can expose a site"
             require_cluster_key(caller, self.store.snapshot, reason)
         await self.actions.run_action(caller, replace_reference_labels, newest.number, *sealed)
         return await self.count_reference_labels()
