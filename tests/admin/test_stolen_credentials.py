@@ -1,6 +1,7 @@
 """The commands that end a thief's access, and what an operator token alone can still do."""
 
 import asyncio
+import hashlib
 import shutil
 import ssl
 
@@ -202,14 +203,63 @@ def test_token_rotations_do_not_postpone_a_retraction(network, thief, monkeypatc
     assert thief.retract_teachers(version, "poisoned").version == version + 1
 
 
-@pytest.mark.xfail(strict=True, reason="a late copy without a request ID looks like a new request")
-def test_late_request_without_an_id_does_not_end_a_later_pause(network):
-    with RawConnection(network.operator.credentials) as connection:
-        for _ in range(2):
-            network.operator.pause_rounds()
-            connection.send_request("POST /v1/admin/resume")
+def test_token_cannot_postpone_the_rotation_of_a_site_token(network, thief, monkeypatch):
+    transport, values = network.operator.transport, list(range(1, 6))
+    send_request = transport.send_request
 
-    assert network.list_actions()[-1] == "round.pause"
+    def send_after_changes(*arguments, **options):
+        assert values, "the rotation repeats its request after every change"
+        thief.set_settings({"storage.max_backup_age_hours": values.pop()})
+        thief.add_operator(f"thief-{len(values)}")
+        thief.resume_sites(["site-0"])
+        return send_request(*arguments, **options)
+
+    monkeypatch.setattr(transport, "send_request", send_after_changes)
+
+    assert is_token_valid(network.operator.rotate_site_token("site-0"))
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize("is_reused_connection", [False, True])
+def test_late_request_without_an_id_does_not_end_a_later_pause(
+    network, is_reused_connection, is_repeated
+):
+    network.operator.pause_rounds()
+    with RawConnection(network.operator.credentials) as stalled:
+        if is_reused_connection:
+            assert stalled.send_request("GET /v1/rounds/current")[0] == 200
+        with RawConnection(network.operator.credentials) as other:
+            if is_repeated:
+                assert other.send_request("POST /v1/admin/resume")[0] == 200
+            assert other.send_request("POST /v1/admin/pause", body=b"{}")[0] == 200
+
+        assert stalled.send_request("POST /v1/admin/resume")[0] == 503
+        assert network.list_actions()[-1] == "round.pause"
+
+        assert stalled.send_request("POST /v1/admin/resume")[0] == 200
+        assert network.list_actions()[-1] == "round.resume"
+
+
+def test_delayed_copy_of_a_refused_request_does_not_commit(network):
+    headers = {"Petrel-Request-Id": "a" * 32, "Petrel-Action-Count": "1"}
+    request = "POST /v1/admin/teachers/prune", headers, b'{"first_kept_version": 2}'
+    with RawConnection(network.operator.credentials) as connection:
+        assert connection.send_request(*request)[2]["code"] == "conflict"
+    assert [network.publish_round(), network.publish_round()] == [1, 2]
+
+    with RawConnection(network.operator.credentials) as connection:
+        assert connection.send_request(*request)[0] == 409
+
+    assert "teacher.prune" not in network.list_actions()
+
+
+def test_audit_log_names_the_sender_of_image_ids_once(network, thief):
+    for _ in range(2):
+        thief.prepare_proxy_set_update(b"image\n", ["finding"])
+
+    [entry] = [each for each in network.operator.iterate_audit_entries() if each.actor == "thief"]
+    assert entry.action == "proxy-set.send-image-ids"
+    assert entry.details == {"sha256": hashlib.sha256(b"image\n").hexdigest()}
 
 
 @pytest.mark.xfail(strict=True, reason="a retired key's forged manifest makes version numbers skip")
@@ -225,7 +275,7 @@ def test_retired_key_cannot_change_the_next_version_number(network):
     assert network.publish_round() == 2
 
 
-@pytest.mark.xfail(strict=True, reason="/metrics trusts the tokens of a node without a quorum")
+@pytest.mark.slow
 def test_metrics_need_a_confirmed_token(network):
     """The node cannot know whether the token has been revoked since its etcd stopped."""
     children = psutil.Process(network.cluster.get_process_id(0)).children(recursive=True)
@@ -233,6 +283,6 @@ def test_metrics_need_a_confirmed_token(network):
     etcd.suspend()
     try:
         with RawConnection(network.operator.credentials) as connection:
-            assert connection.send_request("GET /metrics")[0] != 200
+            assert connection.send_request("GET /metrics")[0] == 503
     finally:
         etcd.resume()

@@ -43,10 +43,10 @@ def authorize_writes(
     signed_challenge: str | None,
     now: datetime,
     key_reason: str | None = None,
-) -> None:
+) -> bool:
     """Call this last. `signed_challenge` is that of a verified proof, or None for a token alone.
 
-    With `key_reason`, any write needs the key.
+    With `key_reason`, any write needs the key. Returns whether the transaction needs it.
 
     Raises CLUSTER_KEY_REQUIRED or StaleChallengeError.
     """
@@ -54,7 +54,7 @@ def authorize_writes(
     reasons += _list_key_reasons(transaction)
     has_settings = bool(transaction.get_writes(records.SETTINGS))
     if not (reasons or has_settings):
-        return
+        return False
     if reasons and signed_challenge is None:
         raise create_key_error("; ".join(reasons))
     state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
@@ -66,6 +66,7 @@ def authorize_writes(
         _record_key_use(transaction, reasons)
     state = ClusterKeyState(nonce) if reasons else replace(state, settings_suffix=nonce)
     transaction.put(records.CLUSTER_KEY_STATE, "", state)
+    return bool(reasons)
 
 
 def authorize_read(snapshot: Snapshot, signed_challenge: str | None, reason: str) -> None:

@@ -67,6 +67,14 @@ def set_description(
         record_action(transaction, now, actor, "proxy-set.set-description")
 
 
+def record_image_ids(transaction: Transaction, sha256: str, actor: str, now: datetime) -> None:
+    """Audit a file of image IDs before it is stored, once per actor until the next archival."""
+    entry = actor, "proxy-set.send-image-ids", {"sha256": sha256}
+    others = transaction.snapshot.get_all(records.AUDIT_LOG).values()
+    if all((other.actor, other.action, other.details) != entry for other in others):
+        record_action(transaction, now, actor, entry[1], sha256=sha256)
+
+
 def confirm_newest_set(
     transaction: Transaction, proxy_set_id: str, actor: str, now: datetime
 ) -> None:

@@ -34,6 +34,8 @@ class Caller:
     request_id: str | None = None
     """Equal in each retry of one call of an operator's client."""
     seen_action_count: int | None = None
+    sent_after: float | None = None
+    """That of the RequestHead, for an operator's request without `request_id`."""
 
 
 AuthorizedHandler = Callable[[web.Request, Caller], Awaitable[web.StreamResponse]]

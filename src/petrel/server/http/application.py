@@ -46,8 +46,10 @@ def create_application(services: Services) -> web.Application:
     endpoints = create_endpoint_handlers(services)
     application.middlewares.append(endpoints.refuse_if_stale)
     application.on_response_prepare.append(endpoints.announce_version)
-    router = Router(Authorizer(services.store), authority)
-    groups = [*_create_handlers(services), endpoints]
+    actions = OperatorActions(services.store, services.schedule_monitor.get_time)
+    application.cleanup_ctx.append(actions.count_history.follow_mirror)
+    router = Router(Authorizer(services.store), authority, actions)
+    groups = [*_create_handlers(services, actions), endpoints]
     classes = [*map(type, groups), DocumentHandlers]
     operations = [route.operation for group in classes for route in get_routes(group).values()]
     for handlers in [*groups, DocumentHandlers(encode_document(operations))]:
@@ -55,11 +57,10 @@ def create_application(services: Services) -> web.Application:
     return application
 
 
-def _create_handlers(services: Services) -> list[object]:
+def _create_handlers(services: Services, actions: OperatorActions) -> list[object]:
     config, store, archive = services.directory.config, services.store, services.archive
     keyring, rule, proxy_sets = services.keyring, services.planner.rule, services.proxy_sets
     get_time = services.schedule_monitor.get_time
-    actions = OperatorActions(store, get_time)
     publications = PublicationReader(store, proxy_sets, services.blobs, keyring)
     reporter = services.node_reporter
     return [

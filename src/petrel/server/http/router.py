@@ -19,6 +19,8 @@ from petrel.server.http.admission import (
     MAX_SITE_BODY_BYTES,
     read_json_body,
 )
+from petrel.server.http.exchange import EXCHANGE
+from petrel.server.http.operator.actions import OperatorActions
 from petrel.server.http.responses import create_json_response, create_problem_response
 from petrel.server.http.routes import Route, get_routes
 
@@ -32,7 +34,10 @@ KEY_HOLDER = Caller("cluster key", "")
 
 
 class Router:
-    def __init__(self, authorizer: Authorizer, authority: x509.Certificate) -> None:
+    def __init__(
+        self, authorizer: Authorizer, authority: x509.Certificate, actions: OperatorActions
+    ) -> None:
+        self._actions = actions
         self._authorizer = authorizer
         self._authority = authority
 
@@ -67,9 +72,11 @@ class Router:
             caller = replace(caller or KEY_HOLDER, signed_challenge=challenge)
         if route.checks_proof and caller and REQUEST_ID_HEADER in request.headers:
             caller = _add_request_id(caller, request)
+        elif route.checks_proof and caller:
+            caller = replace(caller, sent_after=request[EXCHANGE].head.sent_after)
         for name, injected_type in route.injected_types.items():
             arguments[name] = caller if injected_type is Caller else request
-        result = await handler(**arguments)
+        result = await self._actions.run_request(caller, partial(handler, **arguments))
         return result if isinstance(result, web.StreamResponse) else create_json_response(result)
 
 

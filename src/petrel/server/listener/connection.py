@@ -72,6 +72,8 @@ class PublicConnection(asyncio.BufferedProtocol):
     ) -> None:
         self.expires_at = time.monotonic() + FIRST_REQUEST_TIMEOUT_SECONDS
         self.request_count = 0
+        self.answered_at = time.monotonic()
+        """Precedes the handshake or the last response, which a client awaits before it sends."""
         self.queue_seconds = queue_seconds
         """For how long the socket waited for its handshake."""
         self._registry = registry
@@ -138,7 +140,7 @@ class PublicConnection(asyncio.BufferedProtocol):
 
     def end_request(self, is_last: bool) -> None:
         """`is_last` must hold after a chunked body. Otherwise aiohttp skips an unread body."""
-        self._byte_credit_seconds = 0
+        self._byte_credit_seconds, self.answered_at = 0, time.monotonic()
         is_lingering = is_last and self._remaining_body_bytes
         timeout_seconds = LINGER_TIMEOUT_SECONDS if is_lingering else KEEPALIVE_TIMEOUT_SECONDS
         self.expires_at = time.monotonic() + timeout_seconds

@@ -20,6 +20,8 @@ class RequestHead(NamedTuple):
     is_first: bool
     """Whether it is the first request of its connection."""
     queue_seconds: float
+    sent_after: float
+    """A monotonic time before which the client cannot have sent the request."""
 
 
 class Response(NamedTuple):

@@ -183,6 +183,7 @@ class Frontend:
             connection.client,
             connection.request_count == 1,
             connection.queue_seconds,
+            connection.answered_at,
         )
         try:
             return await self._node.handle_request(head)

@@ -1,9 +1,8 @@
 """The decorator of the operator API's routes, and the authorization of its transactions."""
 
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, TypeVar
 
@@ -16,10 +15,12 @@ from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER
 from petrel.server.http.access import OBSERVERS, OPERATORS, Caller
 from petrel.server.http.openapi import Parameter
+from petrel.server.http.operator.action_counts import ActionCountHistory
 from petrel.server.http.routes import Handler, route
 
 Result = TypeVar("Result")
 
+REPEATABLE_CODES = (ErrorCode.STALE_CHALLENGE, ErrorCode.STALE_REQUEST)
 PROOF_PARAMETER = Parameter(
     PROOF_HEADER, "header", str, "The cluster key's signature of the request.", is_required=False
 )
@@ -31,10 +32,31 @@ def operator_route(method: str, path: str) -> Callable[[Handler], Handler]:
     return route(method, f"/v1/admin/{path}", roles, raw_headers=headers, checks_proof=True)
 
 
-@dataclass(frozen=True)
 class OperatorActions:
-    store: MetadataStore
-    get_time: Callable[[], datetime]
+    def __init__(self, store: MetadataStore, get_time: Callable[[], datetime]) -> None:
+        self.store = store
+        self.get_time = get_time
+        self.count_history = ActionCountHistory(store)
+
+    async def run_request(
+        self, caller: Caller | None, handle_request: Callable[[], Awaitable[Result]]
+    ) -> Result:
+        """Record a refusal before it is sent, so that no delayed copy of the request commits."""
+        try:
+            return await handle_request()
+        except ApiError as error:
+            is_final = error.code.status < 500 and error.code not in REPEATABLE_CODES
+            # A copy without an action count cannot commit.
+            if not (
+                is_final and caller and caller.request_id and caller.seen_action_count is not None
+            ):
+                raise
+            if await self.store.run_transaction(
+                operator_requests.record_refusal, caller.request_id
+            ):
+                raise
+        # A copy has committed, perhaps after the handler's read.
+        return await handle_request()
 
     async def run_action(
         self,
@@ -55,19 +77,25 @@ class OperatorActions:
         def decide_and_authorize(transaction: Transaction) -> Result:
             with _announce_action_count(snapshot := transaction.snapshot):
                 result = decide(transaction, *arguments, caller.name, now)
-                action = operator_requests.describe_action(transaction, request_id, decide.__name__)
+                action = operator_requests.describe_action(
+                    transaction, request_id, decide.__name__, caller.signed_challenge is not None
+                )
                 if operator_requests.has_committed(snapshot, action):
                     transaction.discard_writes()
                     return result
                 if not transaction.has_writes:
-                    if caller.request_id:  # An earlier request must not undo what this confirms.
+                    # An earlier request must not undo what this confirms.
+                    if caller.request_id or caller.sent_after is not None:
                         operator_requests.record_commit(transaction, action)
                     return result
-                authorize_writes(transaction, caller.signed_challenge, now, key_reason)
+                needs_key = authorize_writes(transaction, caller.signed_challenge, now, key_reason)
                 if caller.request_id:
                     operator_requests.check_action_count(
-                        snapshot, action, caller.seen_action_count, is_revocation
+                        snapshot, action, caller.seen_action_count, is_revocation, needs_key
                     )
+                elif caller.sent_after is not None and not (is_revocation or needs_key):
+                    sent_count = self.count_history.get_count(caller.sent_after)
+                    operator_requests.check_late_arrival(snapshot, action, sent_count)
             operator_requests.record_commit(transaction, action)
             return result
 
@@ -86,7 +114,7 @@ def _announce_action_count(snapshot: Snapshot) -> Iterator[None]:
     try:
         yield
     except ApiError as error:
-        if error.code in (ErrorCode.STALE_CHALLENGE, ErrorCode.STALE_REQUEST):
+        if error.code in REPEATABLE_CODES:
             count = operator_requests.get_action_count(snapshot)
             error.response_headers[ACTION_COUNT_HEADER] = str(count)
         raise

@@ -1,6 +1,5 @@
 """Prometheus metrics. None is labelled by site or derived from an unpublished vote."""
 
-import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -47,10 +46,9 @@ class MetricsHandlers:
         "/metrics",
         OBSERVERS,
         responses={200: Content("The text format.", media_types=["text/plain"])},
-        max_read_age_seconds=math.inf,
     )
     async def get_metrics(self) -> web.Response:
-        """This node's Prometheus metrics. They are its own view, and need no quorum."""
+        """This node's Prometheus metrics. Checking the token needs a quorum."""
         report = await self.node_reporter.describe_own_node()
         registry = CollectorRegistry()
         registry.register(_CollectedMetrics(list(self._collect_metrics(report))))
@@ -79,7 +77,7 @@ class MetricsHandlers:
     def _collect_node_metrics(self, report: NodeReport) -> Iterator[GaugeMetricFamily]:
         peers = self.peers
         yield _create_gauge("node_ready", "1 if /readyz succeeds.", report.state == "ready")
-        # A diverged node cannot check a scraper's token after a restart, so its peers report it.
+        # A diverged node cannot check a scraper's token, so its peers report it.
         yield _create_labelled_gauge(
             "node_diverged",
             "1 if a node within reach holds commits that the cluster lacks.",

@@ -12,7 +12,12 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.authorization import create_key_error
-from petrel.metadata.proxy_sets import LabelConversion, add_successor, confirm_newest_set
+from petrel.metadata.proxy_sets import (
+    LabelConversion,
+    add_successor,
+    confirm_newest_set,
+    record_image_ids,
+)
 from petrel.metadata.records import LabelOrigin, ReferenceLabelSet
 from petrel.metadata.rounds import get_newest_round, get_settings
 from petrel.protocol.admin_messages import Sha256
@@ -79,10 +84,10 @@ class ProxySetUpdateHandlers:
                 f"expected a Content-Length of at most {MAX_IMAGE_ID_FILE_BYTES}",
             )
         if caller.signed_challenge is not None and sha256:
-            return await self._receive_image_ids(request, sha256)
+            return await self._receive_image_ids(request, caller, sha256)
         async with self.unsigned_staging_lock:
             await self._check_staging_quota(request.content_length)
-            return await self._receive_image_ids(request, sha256)
+            return await self._receive_image_ids(request, caller, sha256)
 
     async def _check_staging_quota(self, byte_count: int) -> None:
         snapshot = self.store.snapshot
@@ -97,15 +102,18 @@ class ProxySetUpdateHandlers:
             )
             raise create_key_error(reason)
 
-    async def _receive_image_ids(self, request: web.Request, sha256: str | None) -> StoredImageIds:
+    async def _receive_image_ids(
+        self, request: web.Request, caller: Caller, sha256: str | None
+    ) -> StoredImageIds:
         writer, is_terminated = await run_on_disk(self.blobs.store.create_writer), False
         while chunk := await request.content.readany():
             await run_on_disk(writer.append, chunk)
             is_terminated = chunk.endswith(b"\n")
         if not is_terminated:
             raise InvalidInputError("the body must have a newline after each image ID")
-        if sha256 not in (None, writer.digests.sha256.hexdigest()):
+        if sha256 not in (None, body_sha256 := writer.digests.sha256.hexdigest()):
             raise ApiError(ErrorCode.DIGEST_MISMATCH, "sha256 is not that of the body")
+        await self.actions.run_action(caller, record_image_ids, body_sha256)
         number = self.proxy_sets.get_staging_round()
         name = await run_with_fsync(self.blobs.store.commit, writer, "image-ids", number)
         await self.blobs.distribute_blobs([name])
