@@ -14,8 +14,11 @@ from petrel import Client
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.client.transport import Transport
+from petrel.client.verifier import DocumentVerifier
 from petrel.etcd.client import EtcdClient, EtcdError
-from petrel.protocol.errors import UnavailableError
+from petrel.protocol.credentials import read_credentials
+from petrel.protocol.errors import UnavailableError, VerificationError
+from petrel.protocol.messages import RoundInfo
 from petrel.protocol.privacy_events import read_privacy_events
 from petrel.protocol.signatures import sign_document
 from petrel.rpc.client import call_once
@@ -260,6 +263,23 @@ def test_audit_log_names_the_sender_of_image_ids_once(network, thief):
     [entry] = [each for each in network.operator.iterate_audit_entries() if each.actor == "thief"]
     assert entry.action == "proxy-set.send-image-ids"
     assert entry.details == {"sha256": hashlib.sha256(b"image\n").hexdigest()}
+
+
+def test_credentials_issued_after_a_rotation_never_trust_the_retired_key(network, tmp_path):
+    cluster, admin_path = network.cluster, network.cluster.admin_credentials_path
+    retired_key = read_secrets(cluster.get_node_directory(0)).private_key
+    run_command(admin_path, "cluster", "rotate-keys", cluster.directory)
+    network.operator.abandon_round(1)
+    current = network.operator.get_current_round()
+    forged = msgspec.json.encode(sign_document(current, retired_key))
+
+    for verb, name in [("add", "new"), ("rotate", "site-0")]:
+        run_command(admin_path, "site", verb, name, "--output-directory", tmp_path / "issued")
+        credentials = read_credentials(tmp_path / "issued" / f"{name}.toml")
+        verifier = DocumentVerifier(credentials, lambda _: [], None)
+        with pytest.raises(VerificationError):
+            verifier.verify_document(forged, RoundInfo)
+        assert verifier.verify_document(msgspec.json.encode(current), RoundInfo) == current
 
 
 @pytest.mark.xfail(strict=True, reason="a retired key's forged manifest makes version numbers skip")

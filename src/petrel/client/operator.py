@@ -25,7 +25,7 @@ from petrel.protocol.cluster_key import (
     find_cluster_key,
 )
 from petrel.protocol.credentials import Credentials, generate_token, hash_token, read_credentials
-from petrel.protocol.errors import InvalidInputError
+from petrel.protocol.errors import ErrorCode, InvalidInputError
 from petrel.protocol.history_messages import SiteHistories, VersionHistory, VersionSummary
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
 from petrel.protocol.node_messages import MembershipReport, NewNode, NodeRemoval
@@ -38,6 +38,7 @@ from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange, ProxySetUpdate, StoredImageIds
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
+from petrel.protocol.signing_keys import SigningKey
 
 T = TypeVar("T")
 MAX_ROSTER_BYTES_PER_REQUEST = 1_000_000
@@ -183,8 +184,13 @@ class OperatorClient:
         ]
         batches = _split_batches(new_sites, get_enrolment_batch_size(s.findings for s in new_sites))
         requests = [messages.SiteEnrolment(batch, first_round) for batch in batches]
+        successor_keys = self._fetch_successor_keys()
         return [
-            replace(self.create_credentials(site.name, token), preferred_endpoint_index=site.index)
+            replace(
+                self.create_credentials(site.name, token),
+                preferred_endpoint_index=site.index,
+                successor_keys=successor_keys,
+            )
             for site, token in zip(self._change_sites("sites", requests), tokens, strict=True)
         ]
 
@@ -206,7 +212,8 @@ class OperatorClient:
 
     def rotate_site_token(self, name: str, token: str | None = None) -> Credentials:
         """Replace the site's token; the previous one stops working at once."""
-        credentials = self.create_credentials(name, token)
+        successor_keys = self._fetch_successor_keys()
+        credentials = replace(self.create_credentials(name, token), successor_keys=successor_keys)
         request = messages.TokenRotation(name, hash_token(credentials.token))
         [site] = self._change_sites("sites/rotate", [request])
         return replace(credentials, preferred_endpoint_index=site.index)
@@ -406,6 +413,14 @@ class OperatorClient:
             page = self._get(f"audit?page={page_index}", messages.AuditPage)
             yield from page.entries
             page_index = page.next_page
+
+    def _fetch_successor_keys(self) -> list[SigningKey]:
+        try:
+            return self.transport.send_request("GET", "/v1/signing-keys").decode(list[SigningKey])
+        except ProblemError as error:
+            if error.code is not ErrorCode.NOT_FOUND:  # Release 0.1.0 cannot rotate keys.
+                raise
+            return []
 
     def _change_sites(self, path: str, requests: Sequence[messages.Request]) -> list[SiteDetails]:
         replies = [self._post(path, request, list[SiteDetails]) for request in requests]

@@ -121,7 +121,9 @@ class DocumentVerifier:
                 path = self._state.get_signing_keys_path(self._credentials.ca_certificate)
                 stored = self._state.read_record(path, _KnownKeys)
             stored = stored or _KnownKeys()
-            self._known = replace(stored, successors=self._select_endorsed(stored.successors))
+            issued = [k for k in self._credentials.successor_keys if k not in stored.successors]
+            successors = self._select_endorsed([*stored.successors, *issued])
+            self._known = replace(stored, successors=successors)
         return self._known
 
     def _store_keys(self, known: _KnownKeys) -> None:

@@ -9,6 +9,7 @@ import msgspec
 
 from petrel.files.atomic_writes import write_private_file
 from petrel.protocol.errors import PetrelError
+from petrel.protocol.signing_keys import SigningKey
 
 
 class CredentialsError(PetrelError):
@@ -22,6 +23,8 @@ class Credentials(msgspec.Struct, frozen=True, omit_defaults=True):
     signing_public_keys: list[str]
     name: str = ""
     preferred_endpoint_index: int | None = None
+    successor_keys: list[SigningKey] = []
+    """The rotations before the file was issued, which no impersonator can then withhold."""
 
 
 def generate_token() -> str:

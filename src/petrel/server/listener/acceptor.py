@@ -42,6 +42,7 @@ class AcceptedSocket(NamedTuple):
     descriptor: Descriptor
     queued_at: float
     """When its first byte was seen. All processes of a node share the monotonic clock."""
+    source_host: str = ""
 
 
 def get_socket_limit() -> int:
@@ -79,7 +80,8 @@ class Acceptor:
         self._listening_socket = listening_socket
         self._pass_sockets = pass_sockets
         self._count_passed_sockets = count_passed_sockets
-        self._silent_since = OrderedDict[int, float]()
+        self._silent_sockets = OrderedDict[int, tuple[float, str]]()
+        """The time of the accept and the source host, by descriptor."""
         # The event loop's own poller costs six more system calls for each socket.
         self._silence_poller = select.epoll()
         self._warned_at = float("-inf")
@@ -115,27 +117,27 @@ class Acceptor:
         """Return why accepting must pause, if it must. The kernel's backlog then holds the rest."""
         socket_limit, passed_count, reason = get_socket_limit(), self._count_passed_sockets(), None
         for _ in range(MAX_ACCEPT_BATCH_SIZE):
-            if len(self._silent_since) + passed_count >= socket_limit:
+            if len(self._silent_sockets) + passed_count >= socket_limit:
                 reason = f"{socket_limit} sockets are open, the most that RLIMIT_NOFILE allows"
                 if not self._close_silent_socket(SILENCE_GRACE_SECONDS):
                     break
             try:
                 # `accept` also builds a socket object, which doubles the cost of a silent one.
-                descriptor, _ = self._listening_socket._accept()  # type: ignore[attr-defined]
+                descriptor, address = self._listening_socket._accept()  # type: ignore[attr-defined]
             except BlockingIOError:
                 break
             except OSError as error:
                 return f"accept failed: {error.strerror}"
-            self._silent_since[descriptor] = time.monotonic()
+            self._silent_sockets[descriptor] = time.monotonic(), address[0]
             self._silence_poller.register(descriptor, select.EPOLLIN | select.EPOLLONESHOT)
         return reason
 
     def _close_silent_socket(self, min_age_seconds: float) -> bool:
         """Close the oldest. Return False if none has reached `min_age_seconds`."""
-        oldest = next(iter(self._silent_since), None)
-        if oldest is None or time.monotonic() - self._silent_since[oldest] < min_age_seconds:
+        oldest = next(iter(self._silent_sockets), None)
+        if oldest is None or time.monotonic() - self._silent_sockets[oldest][0] < min_age_seconds:
             return False
-        del self._silent_since[oldest]
+        del self._silent_sockets[oldest]
         os.close(oldest)
         return True
 
@@ -143,14 +145,14 @@ class Acceptor:
         sockets, now = [], time.monotonic()
         for number, _ in self._silence_poller.poll(0, MAX_DESCRIPTOR_COUNT):
             # A subprocess that is being started keeps a closed socket in the poller for a moment.
-            if self._silent_since.pop(number, None) is None:
+            if (silent := self._silent_sockets.pop(number, None)) is None:
                 continue
             # The worker's duplicate would keep the socket in the poller.
             self._silence_poller.unregister(number)
             if is_abandoned(number):
                 os.close(number)
             else:
-                sockets.append(AcceptedSocket(Descriptor(number), now))
+                sockets.append(AcceptedSocket(Descriptor(number), now, silent[1]))
         self._pass_sockets(sockets)
 
     async def _expire_sockets(self) -> None:

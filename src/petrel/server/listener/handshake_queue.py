@@ -1,13 +1,13 @@
 """Starting the TLS handshakes of a worker's sockets in turn, and closing expired connections.
 
-A socket that waits here is a bare descriptor, without TLS state. Its source address plays no
-part, because all sites may share one.
+A socket that waits here is a bare descriptor, without TLS state. Its source address affects only
+the order, and no limit, because all sites may share one.
 """
 
 import asyncio
 import socket
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 
 from petrel.server.listener.acceptor import (
@@ -22,6 +22,40 @@ from petrel.server.listener.registry import ConnectionRegistry
 MAX_HANDSHAKE_BATCH_SIZE = 32
 HANDSHAKE_PAUSE_SECONDS = 0.01
 DELAY_REPORT_INTERVAL_SECONDS = 0.1
+
+
+class WaitingSockets:
+    """Alternates between the oldest socket and a round robin over the source hosts.
+
+    The round robin bounds the delay by a flood from few other hosts. The oldest socket keeps many
+    flooding hosts from starving the sites that share one.
+    """
+
+    def __init__(self) -> None:
+        self._by_age = OrderedDict[AcceptedSocket, None]()
+        self._by_host = OrderedDict[str, deque[AcceptedSocket]]()
+        self._is_round_robin = True
+
+    def __len__(self) -> int:
+        return len(self._by_age)
+
+    def add_socket(self, accepted: AcceptedSocket) -> None:
+        self._by_age[accepted] = None
+        self._by_host.setdefault(accepted.source_host, deque()).append(accepted)
+
+    def get_oldest_socket(self) -> AcceptedSocket:
+        return next(iter(self._by_age))
+
+    def pop_socket(self) -> AcceptedSocket:
+        self._is_round_robin = not self._is_round_robin
+        if self._is_round_robin:
+            self._by_host.move_to_end(host := next(iter(self._by_host)))
+        else:
+            host = self.get_oldest_socket().source_host
+        del self._by_age[accepted := self._by_host[host].popleft()]
+        if not self._by_host[host]:
+            del self._by_host[host]
+        return accepted
 
 
 class HandshakeQueue:
@@ -39,7 +73,7 @@ class HandshakeQueue:
         self._registry = registry
         self._start_connection = start_connection
         self._report_delay = report_delay
-        self._queue = deque[AcceptedSocket]()
+        self._queue = WaitingSockets()
         self._is_queued = asyncio.Event()
         self._has_sockets = asyncio.Event()
         self._reported_at = 0.0
@@ -49,7 +83,7 @@ class HandshakeQueue:
         socket_limit = get_socket_limit() - self._registry.bulk_count
         for accepted in sockets:
             if self._count_sockets() < socket_limit or self._registry.evict_unused_connection():
-                self._queue.append(accepted)
+                self._queue.add_socket(accepted)
         self._is_queued.set()
         self._has_sockets.set()
 
@@ -70,19 +104,19 @@ class HandshakeQueue:
                 if not self._registry.can_start_handshake():
                     await asyncio.sleep(HANDSHAKE_PAUSE_SECONDS)
                     break
-                self._start_oldest_handshake()
+                self._start_next_handshake()
             await asyncio.sleep(0)
 
-    def _start_oldest_handshake(self) -> None:
+    def _start_next_handshake(self) -> None:
         """An abandoned socket closes on return, when its descriptor loses its last reference."""
-        descriptor, queued_at = self._queue.popleft()
+        descriptor, queued_at, _ = self._queue.pop_socket()
         if not is_abandoned(descriptor.fileno()):
             accepted = socket.socket(fileno=descriptor.detach())
             accepted.setblocking(False)
             self._start_connection(accepted, time.monotonic() - queued_at)
 
     def _report_oldest_wait(self) -> None:
-        now, queued_at = time.monotonic(), self._queue[0].queued_at
+        now, queued_at = time.monotonic(), self._queue.get_oldest_socket().queued_at
         if now > max(queued_at, self._reported_at) + DELAY_REPORT_INTERVAL_SECONDS:
             self._reported_at = now
             self._report_delay(now - queued_at)
