@@ -25,6 +25,7 @@ from petrel.rpc.client import call_once
 from petrel.server import methods
 from petrel.server.config import NodeDirectory, read_secrets
 from tests.admin.operator_support import run_command, run_json_command
+from tests.admin.recovery_support import create_backup, restore_backup
 from tests.admin.small_network import start_small_network
 from tests.server.raw_http import RawConnection
 
@@ -67,6 +68,22 @@ def test_recovery_of_a_lost_token_can_keep_the_others(network, thief):
 
     assert result["revoked"] == ["admin", "thief"]
     assert is_token_valid(reader)
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("is_fork", [False, True], ids=["restore", "fork"])
+def test_recovery_finishes_while_revoked_tokens_may_work(network, thief, is_fork):
+    network.publish_round()
+    if is_fork:
+        network.operator.declare_fork()
+    else:
+        create_backup(network)
+        restore_backup(network, should_resume=False)
+
+    assert recover_operator(network.cluster)["revoked"] == ["admin", "thief"]
+
+    assert not is_token_valid(thief.credentials)
 
 
 def test_thief_cannot_postpone_a_recovery_with_changes(network, thief, monkeypatch):

@@ -18,6 +18,7 @@ from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.lost_changes import is_recovery_unconfirmed
+from petrel.metadata.operator_recovery import LAST_RECOVERY
 from petrel.metadata.records import ClusterKeyState
 from petrel.metadata.rounds import get_settings
 from petrel.protocol.cluster_key import StaleChallengeError
@@ -104,6 +105,8 @@ def _list_key_reasons(transaction: Transaction) -> list[str]:
     if any(version and version.manifest.privacy.rho for version in versions):
         reasons.append("labels would be released from scratch again, which costs privacy")
     issues_token = any(transaction.get_writes(records.TOKENS).values())
+    # A recovery has verified a proof of its own challenge.
+    issues_token = issues_token and not transaction.get_writes(LAST_RECOVERY)
     is_prune = bool(transaction.get_writes(records.FIRST_KEPT_VERSION))
     if (issues_token or is_prune) and is_recovery_unconfirmed(snapshot):
         reasons.append("revoked tokens may work until the recovery is confirmed")
