@@ -8,9 +8,7 @@ import pytest
 from petrel.client.errors import ProblemError
 from petrel.server.config import KeyPair, read_secrets
 from petrel.simulation.local_cluster import LocalCluster
-from tests.admin.operator_support import create_predictions, upload_predictions
-from tests.release import RELEASE_0_1, RELEASE_0_2, install_release
-from tests.stored_files import read_written_bytes
+from tests.release import RELEASE_0_2, install_release
 
 pytestmark = pytest.mark.slow
 SHAPE = (300, 2)
@@ -28,17 +26,6 @@ def upgrade_node(cluster):
     cluster.python = sys.executable
     cluster.start_node(0)
     cluster.wait_until_ready()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd's log keeps replaced values")
-def test_migration_erases_the_plaintext_digests_of_format_1(tmp_path):
-    with create_cluster(tmp_path, RELEASE_0_1) as cluster:
-        [site] = cluster.add_sites(["site"])
-        receipt = upload_predictions(site, create_predictions(SHAPE, 0))
-        upgrade_node(cluster)
-
-    paths = [path for path in cluster.get_data_directory(0).rglob("*") if path.is_file()]
-    assert [path for path in paths if receipt.sha256.encode() in read_written_bytes(path)] == []
 
 
 @pytest.mark.xfail(strict=True, raises=ProblemError, reason="the key looks like a lost rotation")

@@ -58,6 +58,7 @@ from petrel.server.http.request_server import RequestServer
 from petrel.server.listener.acceptor import Acceptor, create_public_socket
 from petrel.server.logs import configure_logging
 from petrel.server.loops import Loop, run_loop
+from petrel.server.plaintext_erasure import PlaintextEraser
 from petrel.server.processes.launcher import ForkingLauncher
 from petrel.server.scheduling.scheduler import PROBE_INTERVAL_SECONDS
 from petrel.server.services import Services
@@ -268,6 +269,7 @@ def list_steps(services: Services) -> list[Loop]:
     uploading: list[Table[Any]] = [ROUNDS, ATTEMPTS, UPLOADS]
     publishing: list[Table[Any]] = [ROUNDS, STATISTICS, LATEST_VERSION, FORK, PAUSE]
     scheduling: list[Table[Any]] = [ROUNDS, UPLOADS, SITES, SETTINGS, SCREENING, PAUSE]
+    eraser = PlaintextEraser(services.etcd, store, services.data.path / "etcd" / "member")
     changes = services.membership_changes
     changing: list[Table[Any]] = [NODE_LIST, MEMBERSHIP, BLOB_CONFIRMATIONS, ROUNDS, EPOCHS]
     return [
@@ -344,6 +346,7 @@ def list_steps(services: Services) -> list[Loop]:
             poll_seconds=1,
         ),
         Loop(changes.confirm_blobs, changing, pause_seconds=0.1),
+        Loop(eraser.erase_plaintext, [ROUNDS], pause_seconds=5, is_optional=True),
         Loop(compact_if_coordinating, uploading, pause_seconds=5),
         Loop(services.attempt_budget.record_attempts, [ATTEMPTS], pause_seconds=0.1),
         Loop(gateway.expire_attempts, uploading, pause_seconds=1, is_pending=gateway.has_attempts),
