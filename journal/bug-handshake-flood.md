@@ -1,4 +1,4 @@
-# Open: a flood of handshakes delays new connections
+# Partly open: a flood of handshakes delays new connections
 
 **Found by** a model that compared the documents with the promises.
 
@@ -7,9 +7,19 @@ public port](public-port.md) has the measurements and the failed attempts.
 
 **Cause.** A handshake precedes the token, so all new connections share one budget.
 
-**Fix.** None. Before the handshake, only the source address tells clients apart, and no limit may
-depend on it, because sites share addresses. A proof of identity before the handshake would exclude
-released SDKs and curl.
+**Fix.** A worker alternates between its oldest socket and a round robin over the source addresses.
+No limit depends on the address. A round robin alone would let many flooding addresses starve the
+sites that share one; with the alternation, no socket waits for more than twice as many handshakes
+as are ahead of it.
 
-**Tests.** `test_stalled_anonymous_connections_do_not_delay_a_new_one` in
-`tests/server/test_failure_isolation.py` is expected to fail.
+On one busy core, behind 8,000 stalled handshakes from another address, a new connection took 2.1 and
+2.3 s, against 21.0 and 20.9 s before, in alternating runs.
+
+**Open.** The connection still waits up to 3 s for a stalled one to be evicted, and a flood from the
+site's own address, from very many, or of more sockets than the node has descriptors delays it as
+before. Nothing else tells clients apart before the handshake, so a node cannot prefer the honest
+one. A proof of identity before it would exclude released SDKs and curl.
+
+**Tests.** `test_site_does_not_wait_for_the_whole_flood_of_another_host` in
+`tests/server/test_failure_isolation.py`. `test_stalled_anonymous_connections_do_not_delay_a_new_one`
+is expected to fail.

@@ -9,12 +9,13 @@ upload with 202 and 200. Nothing was saved.
 
 **Fix.** The GET makes a linearizable read. The PATCH receives its bytes first, and answers without
 a receipt only after a read that began after its arrival, which it usually shares with other
-requests. `/metrics` still uses the mirror, because it must report an outage.
+requests.
 
 **Cost.** Such an answer can wait for one read, which is up to 0.4 s more while reads are paced.
 That was not measured under load.
 
 **Tests.** `tests/server/test_isolated_upload_token.py`.
 
-**Open.** `test_metrics_need_a_confirmed_token` is expected to fail. A fix would stop all metrics
-during the loss of a quorum.
+**The same mistake elsewhere.** `/metrics` trusted the mirror for any time, and now makes a
+linearizable read (`test_metrics_need_a_confirmed_token`). A node without a quorum therefore reports
+no metrics. Its failed scrape fires `PetrelNodeDown`, and that of all nodes `PetrelUnavailable`.

@@ -19,8 +19,8 @@ without an ID its own, which covers its retries after a lost reply from etcd.
 that had no effect at first, and a copy that outlives its ID.
 
 **Cost.** A change takes one more round trip, unless it already needed a challenge. There are two
-new headers, one error code and one record. Clients of 0.3.0 send no ID, so they work as before, and
-are unprotected until they are upgraded.
+new headers, one error code and one record. Clients of 0.3.0 send no ID; see
+[requests without one](bug-late-request-without-id.md).
 
 **Tests.** `test_late_request_does_not_undo_a_later_one` and
 `test_late_copy_of_a_request_that_had_no_effect_does_not_end_a_pause` in
@@ -30,9 +30,6 @@ The first form of the fix refused a request after any other action. A model that
 that a loop of token rotations then postponed a retraction until the loop ended. Now only an action
 that wrote one of the same tables counts; see `test_token_rotations_do_not_postpone_a_retraction`. A
 retraction still builds its replacement twice.
-
-**Open.** Without an ID, a late copy has the same bytes as a new request, so no node can tell them
-apart. `test_late_request_without_an_id_does_not_end_a_later_pause` is expected to fail.
 
 Another reviewing model found that a late resume still ended a pause that had been repeated since,
 because the repetition wrote nothing. A request with an ID is now recorded even then, with the

@@ -8,14 +8,13 @@ recovery also confirmed the changed sites.
 
 **Cause.** It revoked only the role `operator`.
 
-**Fix.** It revokes read-only tokens too. The cluster records each site token that is issued without
-the cluster key, and the recovery invalidates those, in batches that fit a transaction. The sites
-stay enrolled, and the command names them. It no longer restarts the count of changed sites.
+**Fix.** It revokes read-only tokens too. A first fix also recorded and invalidated each site token
+that was issued without the cluster key; now [none can be](bug-token-can-remove-one-site.md).
 `--keep-other-tokens` serves an operator who has only lost a token. That is a query parameter, so a
 proof now covers the query.
 
-**Cost.** By default, monitoring and those sites need new tokens. Site tokens that 0.3.0 issued are
-not recorded. A program that signs a request with a query must now include the query.
+**Cost.** By default, monitoring needs new tokens. Site tokens that a thief issued under 0.3.0 stay
+valid until they are rotated. A program that signs a request with a query must now include the query.
 
 **Tests.** The first two tests of `tests/admin/test_stolen_credentials.py`.
 

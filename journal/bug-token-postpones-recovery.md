@@ -9,7 +9,15 @@ still ran after 60 s.
 
 **Fix.** The recovery has its own challenge, which only a recovery or a lost history replaces.
 
-**Cost.** One record. Other commands can still be postponed in this way until the token is revoked.
+**Cost.** One record.
+
+**The same mistake elsewhere.** A token could also postpone the rotation or revocation of a site
+token. It now replaces only the challenge for settings, and a change that needs the key may follow
+any action without a proof (`test_token_cannot_postpone_the_rotation_of_a_site_token`).
+
+A token can still delay changes of what it may change itself, such as the settings, or compete for
+the record of recent actions. No order of commits could help, because it can also undo those changes
+or revoke their operator. The remedy is its revocation, which nothing postpones.
 
 **Tests.** `test_thief_cannot_postpone_a_recovery_with_changes` and
 `test_proof_of_a_recovery_cannot_be_replayed` in `tests/admin/test_stolen_credentials.py`.

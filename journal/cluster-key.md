@@ -46,7 +46,8 @@ that need none cost no extra round trip.
 | Shorten the period or window, or lower `min_uploads` | Needs the key |
 | Close early, or abandon | Left to tokens. The quorum still exceeds twice the sites that a token controls, and an upload enters one version at most |
 
-Still open to a token: everything about sites before the first upload, and making one site leave.
+That left a token everything about sites before the first upload, and making one site leave. So the
+allowance of 15% was [removed](bug-token-can-remove-one-site.md), and every close needs the key.
 
 ## Cost
 

@@ -36,5 +36,5 @@ order, a round can be archived between the two steps and be in neither.
 
 Format 1 is converted once, before any node serves (`server/migration.py`). A conversion in the
 background was rejected: until it ended, old keys would be unknown, and the deletion rule for blobs
-assumes that an archived round gains no new references. Digests that format 1 wrote can stay in
-etcd's log and free pages until etcd reuses that space.
+assumes that an archived round gains no new references. Digests that format 1 wrote stay in
+etcd's log and free pages until the node [erases them](bug-digests-of-format-1.md).
