@@ -6,8 +6,10 @@
 
 **Cause.** The worker's event loop needs the lock to answer a ping. The task's own timeout doubles, and the ping's does not.
 
-**Fix.** A compute worker whose CPU time rises counts as answering. The task's timeout still ends an endless loop. Byte workers have no such timeout, so their rule is unchanged. Doubling the ping's timeout was rejected by reasoning: each stopped worker would delay the detection of the next.
+**Fix.** During the retry of a task, a compute worker whose CPU time rises counts as answering. The task's timeout still ends an endless loop. Byte workers have no such timeout, so their rule is unchanged. Doubling the ping's timeout was rejected by reasoning: each stopped worker would delay the detection of the next.
 
-**Cost.** A compute worker that hangs with the lock while it uses the CPU is killed after the task's timeout of 120 s, instead of 5 s. A stopped one is found up to 1 s later. Each ping reads the worker's entry in `/proc`.
+The first fix did that on every attempt, so a worker that hung while it used the CPU was replaced after 120 s instead of the promised 5 s. A first attempt now has the 5 s again.
 
-**Tests.** In `tests/server/test_processes.py`, `test_task_that_holds_the_interpreter_lock_past_the_ping_timeout_finishes` failed before the fix. `test_task_that_never_releases_the_interpreter_lock_times_out` covers the endless loop.
+**Cost.** A task that holds the lock for 5 s loses one attempt. A worker that also hangs during the retry, and uses the CPU, is killed only after 120 s. That must stay, because nothing outside the process tells it from a long native call. During a retry, each ping reads the worker's entry in `/proc`.
+
+**Tests.** In `tests/server/test_processes.py`, `test_task_that_holds_the_interpreter_lock_past_the_ping_timeout_finishes` failed before the fix. `test_task_that_never_releases_the_interpreter_lock_times_out` covers the endless loop, and `test_silent_worker_that_uses_the_cpu_is_replaced_after_the_ping_timeout` failed with the first fix.

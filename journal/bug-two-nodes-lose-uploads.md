@@ -20,5 +20,9 @@ three nodes, so no upload moves.
 **Cost.** On two nodes, one full disk refuses every upload and stops publication, and a hung worker delays uploads until it
 is replaced. An upload that 0.3.0 saved with one copy keeps one copy.
 
+**That cost must stay.** With one disk full, a receipt can rest on only the other. If that one is then
+lost, the upload is gone although one disk is intact, which is this bug. A node cannot know beforehand
+which disk will fail. One of two nodes is also no minority, so nothing promises service without it.
+
 **Tests.** `faults/test_two_nodes.py` fails on 900b096, and `storage/test_layout.py` covers every set of
 holders. The finder's script passes.

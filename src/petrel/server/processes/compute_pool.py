@@ -30,8 +30,7 @@ class ComputePool:
 
     def __init__(self, launcher: Launcher, worker_count: int) -> None:
         self._workers = [
-            WorkerProcess(launcher, "compute", TaskRunner, has_call_timeouts=True)
-            for _ in range(worker_count)
+            WorkerProcess(launcher, "compute", TaskRunner) for _ in range(worker_count)
         ]
         self._timeout_seconds = FIRST_TIMEOUT_SECONDS
         self._idle_workers = list(self._workers)
@@ -43,20 +42,22 @@ class ComputePool:
 
     async def run_task(self, function: Callable[[*Arguments], Result], *args: *Arguments) -> Result:
         """Return `function(*args)`, which must be picklable and safe to repeat. Raises ApiError."""
-        for _ in range(MAX_ATTEMPT_COUNT - 1):
+        for attempt_index in range(MAX_ATTEMPT_COUNT - 1):
             try:
-                return await self._attempt_task(function, *args)
+                return await self._attempt_task(attempt_index > 0, function, *args)
             except WorkerLostError:
                 continue
-        return await self._attempt_task(function, *args)
+        return await self._attempt_task(True, function, *args)
 
     async def _attempt_task(
-        self, function: Callable[[*Arguments], Result], *args: *Arguments
+        self, is_retry: bool, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:
+        """A retry may hold the GIL until its timeout, or a long native call could never finish."""
         await self._slots.acquire()
         # The worker that was used last has the shared values and a buffer; the others stay small.
         worker = max(reversed(self._idle_workers), key=lambda idle: idle.is_running)
         self._idle_workers.remove(worker)
+        worker.counts_cpu_time = is_retry
 
         async def run_in_worker() -> Result:
             timeout_seconds = self._timeout_seconds
@@ -69,6 +70,7 @@ class ComputePool:
                 self._timeout_seconds = max(self._timeout_seconds, 2 * timeout_seconds)
                 raise WorkerLostError(f"a task had no result in {timeout_seconds} s") from None
             finally:
+                worker.counts_cpu_time = False
                 self._idle_workers.append(worker)
                 self._slots.release()
 

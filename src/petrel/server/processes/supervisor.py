@@ -27,8 +27,7 @@ class WorkerProcess:
     """`create_service` is pickled, and called in each new process with its channel to the node.
 
     `node_service` answers the worker's calls. `on_start` runs before any caller gets the channel of
-    a new process. `name` has at most 8 bytes. With `has_call_timeouts`, the callers kill a process
-    that computes for too long, so its use of the CPU counts as an answer to a ping.
+    a new process. `name` has at most 8 bytes.
     """
 
     def __init__(
@@ -38,16 +37,16 @@ class WorkerProcess:
         create_service: Callable[[Channel], object],
         node_service: object = None,
         on_start: Callable[[Channel], Awaitable[None]] | None = None,
-        has_call_timeouts: bool = False,
     ) -> None:
         self.channel: Channel | None = None
         """That of the running process, if there is one."""
+        self.counts_cpu_time = False
+        """Whether use of the CPU counts as an answer to a ping. The caller then needs a timeout."""
         self._launcher = launcher
         self._name = name
         self._create_service = create_service
         self._node_service = node_service
         self._on_start = on_start
-        self._has_call_timeouts = has_call_timeouts
         self._process_id: int | None = None
         self._has_started = asyncio.Event()
 
@@ -84,7 +83,7 @@ class WorkerProcess:
 
         def measure_progress() -> tuple[int, float]:
             cpu_seconds = 0.0
-            if self._has_call_timeouts and self.is_running:
+            if self.counts_cpu_time and self.is_running:
                 with suppress(psutil.Error, OSError):
                     times = psutil.Process(self._process_id).cpu_times()
                     cpu_seconds = times.user + times.system
