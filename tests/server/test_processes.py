@@ -18,7 +18,7 @@ import pytest
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, PetrelError
 from petrel.server.processes import supervisor
 from petrel.server.processes.channel import Channel, Descriptor, WorkerLostError
-from petrel.server.processes.compute_pool import ComputePool
+from petrel.server.processes.compute_pool import FIRST_TIMEOUT_SECONDS, ComputePool
 from petrel.server.processes.launcher import ForkingLauncher, serve_channel
 from petrel.server.processes.shared_memory import SharedMemory, SharedValue
 
@@ -99,6 +99,37 @@ async def test_call_fails_if_its_own_message_is_the_first_to_find_the_other_side
     with pytest.raises(WorkerLostError):
         async with asyncio.timeout(5):
             await channels[0].call(Service.echo_value, 1)
+
+
+class FailingSocket(socket.socket):
+    """The first call of `failing_method` transfers its bytes, and then cannot allocate a result."""
+
+    failing_method = None
+
+    def recvmsg(self, *arguments):
+        return self._return_result("recvmsg", super().recvmsg(*arguments))
+
+    def sendmsg(self, *arguments):
+        return self._return_result("sendmsg", super().sendmsg(*arguments))
+
+    def _return_result(self, method_name, result):
+        if self.failing_method == method_name:
+            self.failing_method = None
+            raise MemoryError
+        return result
+
+
+@pytest.mark.parametrize("method_name", ["recvmsg", "sendmsg"])
+async def test_lack_of_memory_after_a_transfer_fails_the_call(method_name):
+    own_end, other_end = socket.socketpair()
+    connection = FailingSocket(fileno=other_end.detach())
+    connection.failing_method = method_name
+    with (
+        closing(Channel(own_end)) as channel,
+        closing(Channel(connection, Service())),
+        pytest.raises(WorkerLostError),
+    ):
+        await asyncio.wait_for(channel.call(Service.echo_value, bytes(2**22)), 10)
 
 
 @pytest.fixture
@@ -216,6 +247,18 @@ def hold_interpreter_lock(seconds):
 
 async def test_task_that_holds_the_interpreter_lock_past_the_ping_timeout_finishes(pool):
     assert await pool.run_task(hold_interpreter_lock, 3) == 3
+
+
+def hold_interpreter_lock_once(marker_path):
+    if not marker_path.exists():
+        marker_path.write_text(str(os.getpid()))
+        hold_interpreter_lock(3600)
+
+
+async def test_silent_worker_that_uses_the_cpu_is_replaced_after_the_ping_timeout(pool, tmp_path):
+    task = pool.run_task(hold_interpreter_lock_once, tmp_path / "marker")
+    await asyncio.wait_for(task, FIRST_TIMEOUT_SECONDS / 4)
+    wait_for_exit(int((tmp_path / "marker").read_text()))
 
 
 async def test_task_that_never_releases_the_interpreter_lock_times_out(pool):

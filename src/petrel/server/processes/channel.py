@@ -178,23 +178,29 @@ class Channel:
 
     def _send_output(self) -> bool:
         """Return whether no output is left."""
-        while self._output:
-            content, descriptors = self._output[0]
-            numbers = array.array("i", [descriptor.fileno() for descriptor in descriptors])
-            ancillary = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, numbers)] if numbers else []
-            try:
+        try:
+            while self._output:
+                content, descriptors = self._output[0]
+                numbers = array.array("i", [descriptor.fileno() for descriptor in descriptors])
+                ancillary = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, numbers)] if numbers else []
                 sent_size = self._socket.sendmsg([content], ancillary)
-            except BlockingIOError:
-                return False
-            except OSError:
-                self.close()
-                break
-            self._output[0] = content[sent_size:], []
-            if sent_size == len(content):
-                self._output.popleft()
+                self._output[0] = content[sent_size:], []
+                if sent_size == len(content):
+                    self._output.popleft()
+        except BlockingIOError:
+            return False
+        except (OSError, MemoryError):  # The number of sent bytes may be unknown.
+            self.close()
         return True
 
     def _receive_bytes(self) -> None:
+        try:
+            self._receive_frames()
+        except Exception:
+            self.close()  # Bytes may be lost, or the two sides may disagree on their state.
+            raise
+
+    def _receive_frames(self) -> None:
         try:
             data, numbers, flags, _ = socket.recv_fds(
                 self._socket, RECEIVE_SIZE, MAX_DESCRIPTOR_COUNT
@@ -210,12 +216,8 @@ class Channel:
         self._input += data
         self.received_byte_count += len(data)
         while not self.is_closed and (frame := self._pop_frame()) is not None:
-            try:
-                handler, *args = _Unpickler(frame, self._input_descriptors).load()
-                handler(self, *args)
-            except Exception:
-                self.close()  # The two sides may no longer agree on their state.
-                raise
+            handler, *args = _Unpickler(frame, self._input_descriptors).load()
+            handler(self, *args)
 
     def _pop_frame(self) -> bytes | None:
         with suppress(struct.error):
