@@ -4,12 +4,12 @@ from collections import deque
 
 import numpy as np
 
-from petrel.aggregation.clipped_sums import unpack_votes
+from petrel.aggregation.vote_conversion import convert_to_codes
 from petrel.placement.geometry import Geometry
-from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, Codes, decode_codes
+from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
-from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, SliceSplitter, quantize_logits
+from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, SliceSplitter
 from petrel.protocol.votes import Probabilities, Rows, get_block_image_count
 
 # Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
@@ -107,7 +107,7 @@ class BodyReader:
         header, data, images = self._take_block()
         if header.has_votes:
             rows = header.decode_votes(data, images)
-            return decode_codes(_convert_to_codes(rows, len(images)))
+            return decode_codes(convert_to_codes(rows, len(images)))
         values = header.decode_values(data, images)
         if values.dtype == np.uint8:
             return decode_codes(values.view(np.uint8))
@@ -120,7 +120,7 @@ class BodyReader:
         if header.has_votes:
             rows = header.decode_votes(data, images)
             encoded = [
-                rows if vote_format == FOUR_BIT_FORMAT else _convert_to_codes(rows, image_count)
+                rows if vote_format == FOUR_BIT_FORMAT else convert_to_codes(rows, image_count)
             ]
         else:
             blocks = [header.decode_values(data, images)]
@@ -172,10 +172,3 @@ class BodyReader:
             parts.append(chunk[:size])
             size -= len(parts[-1])
         return b"".join(parts)
-
-
-def _convert_to_codes(rows: Rows, image_count: int) -> Codes:
-    """Return the 8-bit codes of one block of 4-bit votes."""
-    pairs, levels = FOUR_BIT_FORMAT.read_tile(rows)
-    tables = quantize_logits(levels, MIN_LOGIT, 1 / CODES_PER_LOGIT)
-    return unpack_votes(np.ascontiguousarray(pairs), tables, image_count)
