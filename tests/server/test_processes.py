@@ -119,8 +119,8 @@ class FailingSocket(socket.socket):
         return result
 
 
-@pytest.mark.parametrize("method_name", ["recvmsg", "sendmsg"])
-async def test_lack_of_memory_after_a_transfer_fails_the_call(method_name):
+@pytest.mark.parametrize(("method_name", "size"), [("recvmsg", 1), ("sendmsg", 2**22)])
+async def test_lack_of_memory_after_a_transfer_fails_the_call(method_name, size):
     own_end, other_end = socket.socketpair()
     connection = FailingSocket(fileno=other_end.detach())
     connection.failing_method = method_name
@@ -129,7 +129,7 @@ async def test_lack_of_memory_after_a_transfer_fails_the_call(method_name):
         closing(Channel(connection, Service())),
         pytest.raises(WorkerLostError),
     ):
-        await asyncio.wait_for(channel.call(Service.echo_value, bytes(2**22)), 10)
+        await asyncio.wait_for(channel.call(Service.echo_value, bytes(size)), 10)
 
 
 @pytest.fixture
