@@ -160,9 +160,12 @@ def test_healthy_sites_that_distill_raise_no_alert():
     assert list_alerts(teachers, labels) == []
 
 
-@pytest.mark.xfail(strict=True, reason="alerts cover only changes on over 1% of the images")
-def test_inversion_on_half_a_percent_of_the_images_raises_an_alert():
-    inverted = np.where((np.arange(len(LOGITS)) % 200 == 0)[:, None], -LOGITS, LOGITS)
+@pytest.mark.parametrize(
+    "interval",
+    [200, pytest.param(1000, marks=expect_failure("the distance ignores 32 sampled cells"))],
+)
+def test_inversion_on_few_images_raises_an_alert(interval):
+    inverted = np.where((np.arange(len(LOGITS)) % interval == 0)[:, None], -LOGITS, LOGITS)
     assert list_alerts([encode_logits(LOGITS)] * 4 + [encode_logits(inverted)])
 
 
@@ -175,14 +178,23 @@ def test_gradual_fall_of_the_positives_is_a_drift(changed_count):
     assert {kind for _, kind, _ in alerts} == {"drift"}
 
 
-@expect_failure("alerts only compare a version with earlier ones")
 def test_first_version_that_contradicts_the_reference_labels_raises_an_alert():
     truth = np.full(LOGITS.shape, np.nan)
     truth[:2000] = np.random.default_rng(2).random((2000, 2)) < expit(LOGITS[:2000])
-    assert list_alerts([encode_logits(-6 - LOGITS)] * 4, ReferenceLabels.from_array(truth))
+    labels = ReferenceLabels.from_array(truth)
+    alerts = list_alerts([encode_logits(-6 - LOGITS)] * 4, labels)
+    assert alerts == [(1, "falling_score", 0), (1, "falling_score", 1)]
+    assert list_alerts([encode_logits(OTHER_LOGITS)] * 4, labels) == []
 
 
-@expect_failure("the AUROC on 12 positives varies by more than the limit of falling_score")
+def test_large_loss_on_a_finding_with_few_positives_is_a_falling_score():
+    labels = np.full(LOGITS.shape, np.nan)
+    labels[:12], labels[-1988:] = 1, 0
+    good = encode_logits(LOGITS + 5 * (labels == 1))
+    alerts = list_alerts([good] * 4 + [encode_logits(LOGITS)], ReferenceLabels.from_array(labels))
+    assert {(5, "falling_score", 0), (5, "falling_score", 1)} <= set(alerts)
+
+
 def test_small_loss_on_findings_with_few_positives_is_no_falling_score():
     generator, shape = np.random.default_rng(0), (8000, 100)
     truth = 1.0 * (np.arange(shape[0]) < 4000)

@@ -6,6 +6,7 @@ The limits leave a margin above what healthy, distilling sites reach (journal/hi
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from statistics import NormalDist
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +19,7 @@ from petrel.protocol.history_messages import AlertKind, FindingSummary, TeacherA
 from petrel.protocol.messages import Manifest
 from petrel.protocol.noise_schedule import EARLY_VERSION_COUNT
 from petrel.protocol.proxy_set import CellMapping, match_keys
-from petrel.protocol.ranking import compute_ranking_scores
+from petrel.protocol.ranking import compute_auroc_change_error, compute_ranking_scores
 from petrel.protocol.reference_labels import ReferenceLabels
 
 SAMPLE_IMAGE_COUNT = 8192
@@ -26,8 +27,8 @@ MIN_COMPARED_COUNT = 100
 MIN_DEVIATION_CODES = 4
 """Rounding alone would reorder labels that vary less."""
 MOVE_QUANTILE = 0.99
-UNRELATED_MOVE = 2.576 * math.sqrt(2)
-"""That quantile of the absolute difference of two independent standard normal values."""
+MAX_IGNORED_MOVE_COUNT = 32
+"""On a large sample, `pattern` uses the higher quantile that leaves only this many cells."""
 MAX_NOISE_LEVEL = 0.035
 """Also assumed until a finding's level is measured."""
 MAX_DRIFT_ODDS_RATIO = 10
@@ -35,6 +36,10 @@ MAX_SHIFT = 0.3
 MAX_SCORE_FALL = 0.05
 SCORE_FALL_PER_LABEL = 0.4
 """With n labels of the rarer class, the AUROC may also fall by this over sqrt(n)."""
+FALL_DEVIATIONS = 3
+"""The standard errors by which a fall must exceed MAX_SCORE_FALL."""
+CHANCE_DEVIATIONS = 4.5
+"""The standard errors by which an AUROC must lie below 0.5 to contradict the reference labels."""
 
 
 class Distance(NamedTuple):
@@ -180,6 +185,10 @@ def assess_version(
         if reference and best is not None and scored is not None:
             positions, is_positive = reference.labels.select_finding(index)
             current, earlier = reference.codes[positions, index], best[positions, index]
+            # An inversion is reported once, so that `teacher accept` ends its alert.
+            was_inverted = _describe_inversion(scored[positions, index], is_positive)
+            is_known = was_inverted and (previous[:, index] != NAN_CODE).any()
+            inversion = None if is_known else _describe_inversion(current, is_positive)
             if score := _score_labels(current, is_positive):
                 pair = _score_shared_cells(current, scored[positions, index], is_positive)
                 shared, previous_score = pair or (score, score)
@@ -191,9 +200,8 @@ def assess_version(
                     average_precision_change=round(shared.precision - previous_score.precision, 4),
                 )
                 scored[positions, index] = current
-            best[positions, index], details["falling_score"] = _compare_scores(
-                current, earlier, is_positive
-            )
+            best[positions, index], fall = _compare_scores(current, earlier, is_positive)
+            details["falling_score"] = fall or inversion
         summaries.append(summary)
         alerts += _list_alerts(details, finding, manifest.version)
     successor = replace(
@@ -255,13 +263,16 @@ def compute_distance(left: Codes, right: Codes) -> Distance | None:
     pair = np.stack([left[is_published], right[is_published]])
     deviations = pair.std(axis=1, keepdims=True).clip(min=MIN_DEVIATION_CODES)
     scores = (pair - pair.mean(axis=1, keepdims=True)) / deviations
-    move = np.quantile(np.abs(scores[0] - scores[1]), MOVE_QUANTILE)
+    quantile = max(MOVE_QUANTILE, 1 - MAX_IGNORED_MOVE_COUNT / pair.shape[1])
+    move = np.quantile(np.abs(scores[0] - scores[1]), quantile)
+    # That quantile of the absolute difference of two independent standard normal values.
+    unrelated_move = NormalDist(0, math.sqrt(2)).inv_cdf((1 + quantile) / 2)
     probabilities = decode_codes(np.sort(pair, axis=1)).astype(np.float64)
     shift = np.quantile(np.abs(probabilities[0] - probabilities[1]), MOVE_QUANTILE)
     means = probabilities.mean(axis=1)
     odds = means / (1 - means)
     return Distance(
-        round(float(move / UNRELATED_MOVE) ** 2, 4),
+        round(float(move / unrelated_move) ** 2, 4),
         float(odds.max() / odds.min()),
         round(float(shift), 4),
     )
@@ -299,11 +310,27 @@ def _compare_scores(
     if pair is None or pair[0].auroc >= pair[1].auroc:
         return _fill_withheld(current, best), None
     score, best_score = pair
-    max_fall = max(MAX_SCORE_FALL, SCORE_FALL_PER_LABEL / math.sqrt(score.rarer_class_count))
+    is_shared = (current != NAN_CODE) & (best != NAN_CODE)
+    error = compute_auroc_change_error(current[is_shared], best[is_shared], is_positive[is_shared])
+    max_fall = max(
+        MAX_SCORE_FALL + FALL_DEVIATIONS * error,
+        SCORE_FALL_PER_LABEL / math.sqrt(score.rarer_class_count),
+    )
     detail = f"The AUROC on the reference labels fell from {best_score.auroc} to {score.auroc}."
     return _fill_withheld(
         best, current
     ), detail if best_score.auroc - score.auroc > max_fall else None
+
+
+def _describe_inversion(codes: Codes, is_positive: NDArray[np.bool_]) -> str | None:
+    """Return None unless the published labels rank clearly worse than random ones."""
+    if (score := _score_labels(codes, is_positive)) is None:
+        return None
+    count, rarer_count = np.count_nonzero(codes != NAN_CODE), score.rarer_class_count
+    error = math.sqrt((count + 1) / (12 * rarer_count * (count - rarer_count)))
+    if score.auroc >= 0.5 - CHANCE_DEVIATIONS * error:
+        return None
+    return f"The AUROC on the reference labels is {score.auroc}; random labels have 0.5."
 
 
 def _describe_excess(distance: Distance | None, limit: Distance, version: int) -> str | None:
