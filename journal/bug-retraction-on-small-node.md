@@ -5,11 +5,17 @@
 **How it showed.** The command ended with the first node's refusal, although the others had enough
 memory.
 
-**Cause.** The refusal was a conflict, after which clients do not fail over.
+**Cause.** A retraction held the latest state in memory while it decoded the restored one, so it
+needed 6 bytes per cell, or 10 on another proxy set. The node refused it without that much and 400 MiB
+besides its cache. The refusal was a conflict, after which clients do not fail over.
 
-**Fix.** With peers, it is 503. If every node is too small, the command still fails, names the
-minimum, and advises retracting version 1, which needs no such memory.
+**First fix.** With peers, the refusal was 503. The command still failed if every node was too small.
 
-**Cost.** That failure takes the client's retry time.
+**Fix.** The node drops its cached state, writes the restored one to a temporary file with checksums,
+and only then loads the latest state again. It builds the files section by section. That is one state
+at a time, as for a publication, so the refusal is gone. With 10 million cells, one run each, the node's
+process peaked at 137 MiB instead of 158 MiB, and at 143 MiB in a publication.
 
-**Test.** The last test of `tests/admin/test_replacements.py`.
+**Cost.** A temporary file of 2 bytes per cell, and one more decoding of the latest state.
+
+**Test.** The last test of `tests/admin/test_replacements.py` failed before the fix.

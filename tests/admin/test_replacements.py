@@ -5,12 +5,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from petrel.client.operator import OperatorClient
 from petrel.server.config import NodeDirectory
 from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_lost_privacy import NOISE, set_noise
-from tests.expected_failures import expect_failure
 
 
 @pytest.fixture(scope="module")
@@ -53,7 +51,6 @@ def reserve_memory_for_cache(cluster):
 
 
 @pytest.mark.slow
-@expect_failure("a retraction needs one node with memory for the whole restored state")
 def test_retraction_succeeds_if_every_node_has_little_memory(tmp_path):
     with start_small_network(tmp_path, 1) as network:
         for _ in range(2):
@@ -63,13 +60,3 @@ def test_retraction_succeeds_if_every_node_has_little_memory(tmp_path):
         run_operator_command(network, "teacher", "retract", 2, "--reason=test")
 
         assert network.operator.list_teachers(1)[0].find_retraction(2).restored_version == 1
-
-
-@pytest.mark.slow
-def test_retraction_fails_over_from_a_node_with_too_little_memory(network):
-    cluster, version = network.cluster, network.publish_round()
-    reserve_memory_for_cache(cluster)
-
-    with OperatorClient.from_credentials(cluster.admin_credentials_path) as operator:
-        operator.transport.endpoints.sort(key=lambda e: e.url != cluster.addresses[0].endpoint)
-        assert operator.retract_teachers(version, "test").version == version + 1

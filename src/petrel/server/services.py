@@ -181,7 +181,7 @@ class Services:
         publisher = Publisher(
             config, peers, store, workspaces, blobs, keyring, keys, scanner, get_time
         )
-        self.retractor = Retractor(archive, parents, blobs, keys, budget)
+        self.retractor = Retractor(archive, parents, blobs, keys)
         step_failures = StepFailures()
         self.health: NodeHealth = NodeHealth(
             peers,

@@ -80,6 +80,15 @@ class BlobDigests:
                 self._block_checksums += self._last_block.digest()
                 self._last_block.reset()
 
+    def read_range(self, descriptor: int, start: int, stop: int) -> bytes | None:
+        """Return those bytes of the stream's file, or None if they differ. Raises OSError."""
+        indices = range(start // BLOCK_SIZE, -(-min(stop, self.size) // BLOCK_SIZE))
+        blocks = [os.pread(descriptor, BLOCK_SIZE, index * BLOCK_SIZE) for index in indices]
+        if not all(map(self.matches_block, indices, blocks)):
+            return None
+        base = indices.start * BLOCK_SIZE
+        return b"".join(blocks)[start - base : stop - base]
+
     def matches_block(self, block_index: int, block: bytes) -> bool:
         expected = self._block_checksums[8 * block_index : 8 * block_index + 8]
         return xxhash.xxh3_64_digest(block) == (expected or self._last_block.digest())
@@ -105,6 +114,14 @@ class BlobWriter:
                 start, self._writeback_offset = self._writeback_offset, stop
                 os.posix_fadvise(self.file.fileno(), start, stop - start, os.POSIX_FADV_DONTNEED)
         self.digests.update(data)
+
+    def read_range(self, start: int, stop: int) -> bytes:
+        """Return verified bytes of what was appended. Raises ApiError."""
+        with translate_disk_errors():
+            self.file.flush()
+            if (content := self.digests.read_range(self.file.fileno(), start, stop)) is None:
+                raise UnavailableError("the disk has damaged a temporary file")
+        return content
 
 
 class BlobStore:
@@ -183,22 +200,22 @@ class BlobStore:
     def read_range(self, name: BlobName, start: int, stop: int) -> bytes:
         """Return verified bytes, fewer at the end of the blob; raise BlobMissingError."""
         digests = self._verified.get(name) or self.verify_blob(name)
-        indices = range(start // BLOCK_SIZE, -(-min(stop, digests.size) // BLOCK_SIZE))
         try:
             with open_descriptor(self._get_path(name), os.O_RDONLY) as descriptor:
-                blocks = [os.pread(descriptor, BLOCK_SIZE, index * BLOCK_SIZE) for index in indices]
+                content = digests.read_range(descriptor, start, stop)
         except OSError as error:
             raise_if_exhausted(error)
             raise self._report_missing(name) from error
-        if not all(map(digests.matches_block, indices, blocks)):
+        if content is None:
             raise self._report_missing(name)
-        base = indices.start * BLOCK_SIZE
-        return b"".join(blocks)[start - base : stop - base]
+        return content
 
     def list_blobs(self) -> set[BlobName]:
-        with translate_disk_errors():
-            names = [parse_blob_name(path.name) for path in self._directory.glob("*")]
-        return set(filter(None, names))
+        with translate_disk_errors(), suppress(FileNotFoundError, NotADirectoryError):
+            # A Path interns its name, and the table of interned strings never shrinks.
+            names = map(parse_blob_name, os.listdir(self._directory))  # noqa: PTH208
+            return set(filter(None, names))
+        return set()
 
     def delete_blob(self, name: BlobName) -> None:
         self._verified.pop(name, None)

@@ -1,5 +1,6 @@
 """The smoothing state that the next round builds on, decoded before that round closes."""
 
+import asyncio
 import hashlib
 from collections.abc import Mapping
 from contextlib import suppress
@@ -20,11 +21,11 @@ from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_state_name, get_teacher_blobs
 from petrel.server.blobs.teacher_codes import TeacherCodes
-from petrel.server.concurrency import SingleFlight, run_on_cpu
+from petrel.server.concurrency import SingleFlight, run_on_cpu, run_on_disk
 from petrel.server.node_load import NodeLoad
 from petrel.server.proxy_sets import ProxySets
 from petrel.server.publishing.teacher_slices import STATE_DTYPE, decode_state
-from petrel.storage.blob_store import BlobKind, BlobName
+from petrel.storage.blob_store import BlobKind, BlobName, BlobWriter
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,7 @@ class ParentStateCache:
         self._proxy_sets = proxy_sets
         self._states: dict[tuple[str | None, ...], ParentState] = {}
         self._loads = SingleFlight[tuple[str | None, ...], ParentState]()
+        self._preload_lock = asyncio.Lock()
 
     def get_next_proxy_set(self) -> ProxySet:
         """Return the set of the next round to be published."""
@@ -69,8 +71,9 @@ class ParentStateCache:
         if latest is not None and _get_key(latest, proxy_set) not in self._states:
             self._states.clear()
             await self._load.wait_for_downloads()
-            if latest == get_latest_teacher(self._store.snapshot):
-                await self.load_state(latest.manifest.version, proxy_set.number)
+            async with self._preload_lock:
+                if latest == get_latest_teacher(self._store.snapshot):
+                    await self.load_state(latest.manifest.version, proxy_set.number)
 
     async def load_state(self, version_number: int, proxy_set_number: int) -> ParentState:
         """Return the state of a version, or of none for 0, on a proxy set. Raises ApiError."""
@@ -87,7 +90,17 @@ class ParentStateCache:
             key, partial(self._read_state, version, proxy_set)
         )
 
-    async def restore_state(self, version: Version, proxy_set: ProxySet) -> State:
+    async def write_state(self, version: Version, proxy_set: ProxySet) -> BlobWriter:
+        """Return a temporary file with a restored state, which never shares memory with another."""
+        async with self._preload_lock:
+            self._states.clear()
+            cells = await self._restore_state(version, proxy_set)
+            self._states.clear()
+            writer = await run_on_disk(self._blobs.store.create_writer)
+            await run_on_disk(writer.append, cells.reshape(-1).view(np.uint8).data)
+        return writer
+
+    async def _restore_state(self, version: Version, proxy_set: ProxySet) -> State:
         """Return the state of any version that is not pruned, on `proxy_set`. Raises ApiError.
 
         Without its residuals, each center is taken to be the published code.

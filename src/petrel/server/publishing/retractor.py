@@ -1,22 +1,19 @@
 """Building the version that replaces retracted ones: an earlier state under a new number."""
 
-import math
 from datetime import datetime
-from functools import partial
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from petrel.aggregation.state import State, has_later_first_release
+from petrel.aggregation.state import has_later_first_release
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import high_water_marks, publication
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.membership import get_membership
-from petrel.metadata.records import ProxySet, Version
+from petrel.metadata.records import Version
 from petrel.placement.geometry import Geometry
 from petrel.protocol.accounting import describe_retraction_privacy
-from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, UnavailableError
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
@@ -26,15 +23,10 @@ from petrel.server.concurrency import run_on_cpu, run_with_fsync
 from petrel.server.methods import TeacherDigests
 from petrel.server.publishing.parent_state import ParentState, ParentStateCache
 from petrel.server.publishing.teacher_assembly import TeacherBuilder, describe_files
-from petrel.server.publishing.teacher_slices import encode_slice
-from petrel.server.resources import MEBIBYTE, ResourceBudget
-from petrel.storage.blob_store import BlobName
+from petrel.server.publishing.teacher_slices import STATE_DTYPE, encode_slice
+from petrel.storage.blob_store import BlobName, BlobWriter
 
 SECTION_CELL_COUNT = 2**18
-RUNTIME_BYTES = 400 * MEBIBYTE
-"""For the interpreter, its worker processes and etcd."""
-BYTES_PER_CELL, CONVERSION_BYTES_PER_CELL = 6, 4
-"""For two states and the files of one, and for the conversion of one to another proxy set."""
 
 
 class Retractor:
@@ -44,13 +36,11 @@ class Retractor:
         parents: ParentStateCache,
         blobs: ReplicatedBlobs,
         keys: ClusterKeys,
-        budget: ResourceBudget,
     ) -> None:
         self._archive = archive
         self._parents = parents
         self._blobs = blobs
         self._keys = keys
-        self._budget = budget
 
     async def build_replacement(
         self, snapshot: Snapshot, latest: Manifest, first_version: int, reason: str, now: datetime
@@ -58,16 +48,12 @@ class Retractor:
         """Return the signed child of `latest`, and the nodes that synced it. Raises ApiError."""
         restored = await self._find_restored_version(snapshot, latest, first_version)
         proxy_set = self._parents.get_next_proxy_set()
-        if restored is not None:
-            self._check_memory(snapshot, restored.manifest, proxy_set)
+        state_file = await self._parents.write_state(restored, proxy_set) if restored else None
         parent = await self._parents.load_state(latest.version, proxy_set.number)
-        if restored is None:
-            state = np.broadcast_to(np.uint16(0), parent.cells.shape)
-        else:
-            state = await self._parents.restore_state(restored, proxy_set)
-        digests, names = await self._write_files(state, parent, latest.round)
+        digests, names, repeats_first_releases = await self._write_files(
+            state_file, parent, latest.round
+        )
         acknowledgements = await self._blobs.distribute_blobs(names)
-        repeats_first_releases = await run_on_cpu(_repeats_first_releases, state, parent.cells)
         privacy = describe_retraction_privacy(latest.privacy, repeats_first_releases)
         restored_number = restored.manifest.version if restored else None
         retraction = Retraction(first_version, latest.version, restored_number, reason)
@@ -86,21 +72,6 @@ class Retractor:
         )
         document = msgspec.Raw(msgspec.json.encode(self._keys.sign_replacement(manifest)))
         return Version(document, digests.files["residuals"], restored_number), acknowledgements
-
-    def _check_memory(self, snapshot: Snapshot, restored: Manifest, proxy_set: ProxySet) -> None:
-        is_converted = restored.proxy_set != proxy_set.id
-        cell_bytes = math.prod(proxy_set.shape) * (
-            BYTES_PER_CELL + is_converted * CONVERSION_BYTES_PER_CELL
-        )
-        min_mib = (RUNTIME_BYTES + cell_bytes) // MEBIBYTE + 1
-        if min_mib > (mib := (self._budget.memory_bytes - self._budget.cache_bytes) // MEBIBYTE):
-            # Clients fail over to the other nodes, which may have more.
-            has_peers = get_membership(snapshot).node_count > 1
-            raise (UnavailableError if has_peers else ConflictError)(
-                f"restoring version {restored.version} needs {min_mib} MiB of memory besides "
-                f"cache_mib, and this node has {mib} MiB; restart it with more, or retract "
-                "version 1 to withhold every label"
-            )
 
     async def _find_restored_version(
         self, snapshot: Snapshot, latest: Manifest, first_version: int
@@ -129,28 +100,29 @@ class Retractor:
         return None
 
     async def _write_files(
-        self, state: State, parent: ParentState, round_number: int
-    ) -> tuple[TeacherDigests, list[BlobName]]:
-        image_count, finding_count = state.shape
+        self, state_file: BlobWriter | None, parent: ParentState, round_number: int
+    ) -> tuple[TeacherDigests, list[BlobName], bool]:
+        """Also return whether a cell's first release is undone. No `state_file` withholds all."""
+        image_count, finding_count = parent.cells.shape
         geometry = Geometry(image_count, finding_count, SECTION_CELL_COUNT // finding_count, 0)
-        store = self._blobs.store
+        store, row_size = self._blobs.store, finding_count * STATE_DTYPE.itemsize
         builder = await run_on_cpu(TeacherBuilder, geometry, parent, store)
 
-        def append_section(images: range) -> None:
-            rows = slice(images.start, images.stop)
-            builder.append_slices([encode_slice(state[rows], parent.cells[rows])])
+        def append_section(images: range) -> bool:
+            parent_state = parent.cells[images.start : images.stop]
+            state = np.zeros_like(parent_state)
+            if state_file is not None:
+                content = state_file.read_range(images.start * row_size, images.stop * row_size)
+                state = np.frombuffer(content, STATE_DTYPE).reshape(parent_state.shape)
+            builder.append_slices([encode_slice(state, parent_state)])
+            return has_later_first_release(state, parent_state)
 
+        repeats_first_releases = False
         for index in range(geometry.shard_count):
-            await run_on_cpu(partial(append_section, geometry.get_image_range(index)))
+            images = geometry.get_image_range(index)
+            repeats_first_releases |= await run_on_cpu(append_section, images)
         names = [
             await run_with_fsync(store.commit, writer, kind, round_number)
             for kind, writer in builder.writers.items()
         ]
-        return builder.get_digests(), names
-
-
-def _repeats_first_releases(state: State, parent_state: State) -> bool:
-    """Compare by sections, because the comparison needs 6 bytes per cell."""
-    count = state.size // SECTION_CELL_COUNT + 1
-    sections = (np.array_split(cells, count) for cells in (state, parent_state))
-    return any(map(has_later_first_release, *sections))
+        return builder.get_digests(), names, repeats_first_releases
