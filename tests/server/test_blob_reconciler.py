@@ -1,5 +1,6 @@
 """Scanning and scrubbing on a node that reaches no peer, with a real blob store."""
 
+import asyncio
 import gc
 import tracemalloc
 from types import SimpleNamespace
@@ -11,13 +12,13 @@ from petrel.etcd.transaction import Transaction
 from petrel.metadata import records
 from petrel.metadata.publication import ROUNDS_PER_ARCHIVE_PAGE, get_page_index
 from petrel.placement.membership import create_first_membership
+from petrel.protocol.errors import UnavailableError
 from petrel.server.blobs import reconciler
 from petrel.server.blobs.archive import CACHED_PAGE_COUNT, Archive
 from petrel.server.blobs.reconciler import BlobReconciler
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.epoch import StorageEpoch
 from petrel.storage.blob_store import BlobName, BlobStore
-from tests.expected_failures import expect_failure
 from tests.server.isolated_node import create_isolated_peers, run_metadata_store
 
 
@@ -69,7 +70,9 @@ async def test_unrecoverable_blob_does_not_stop_the_scrub_of_the_others(node, tm
     assert node.reconciler.repair_backlog == 1
 
 
-async def test_scans_decode_only_changed_pages_and_still_apply_the_retention(node, monkeypatch):
+async def test_scans_decode_only_changed_pages_and_still_apply_the_retention(
+    node, tmp_path, monkeypatch
+):
     read_rounds, sha256 = [], "0" * 64
 
     async def read_page(archive, pointer):
@@ -92,20 +95,49 @@ async def test_scans_decode_only_changed_pages_and_still_apply_the_retention(nod
         pointer = records.ArchivePointer(number, number, sha256)
         await put_record(records.ARCHIVE, get_page_index(number), pointer)
 
-    async def list_round_numbers(kind):
-        names = await node.reconciler.list_referenced_blobs(await node.store.read_snapshot())
-        return sorted(name.round_number for name in names if name.kind == kind)
+    def create_files(number):
+        for kind in ("index", "receipts", "codes"):
+            (tmp_path / "blobs" / str(BlobName(kind, number, sha256))).touch()
+
+    async def scan_blobs():
+        """Return the last rounds of the decoded pages."""
+        read_rounds.clear()
+        await node.reconciler.reconcile_blobs()
+        return sorted(set(read_rounds))
+
+    def list_round_numbers(kind):
+        return sorted(n.round_number for n in node.blob_store.list_blobs() if n.kind == kind)
 
     monkeypatch.setattr(Archive, "read_page", read_page)
+    monkeypatch.setattr(reconciler, "MIN_SCAN_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(reconciler, "SCAN_INTERVAL_SECONDS_PER_BLOB", 0)
     numbers = [1 + index * ROUNDS_PER_ARCHIVE_PAGE for index in range(2 * CACHED_PAGE_COUNT)]
     for number in numbers:
         await put_pointer(number)
-    assert await list_round_numbers("codes") == numbers
-    await put_pointer(numbers[-1] + 1)
+        create_files(number)
+    assert await scan_blobs() == numbers
+    assert await scan_blobs() == []
+    assert list_round_numbers("codes") == numbers
+
+    await put_pointer(last_number := numbers[-1] + 1)
+    create_files(last_number)
     await put_record(records.FIRST_KEPT_VERSION, "", numbers[2])
-    assert await list_round_numbers("codes") == [*numbers[2:-1], numbers[-1] + 1]
-    assert await list_round_numbers("receipts") == [*numbers[:-1], numbers[-1] + 1]
-    assert read_rounds == [*numbers, numbers[-1] + 1]
+    assert await scan_blobs() == [*numbers[:3], last_number]
+    assert list_round_numbers("codes") == [*numbers[2:-1], last_number]
+    assert list_round_numbers("receipts") == [*numbers[:-1], last_number]
+    assert node.reconciler.repair_backlog == 0
+
+    node.blob_store.delete_blob(BlobName("receipts", numbers[4], sha256))
+    assert await scan_blobs() == [numbers[4]]
+    assert node.reconciler.repair_backlog == 1
+
+    async def fail_to_read(archive, pointer):
+        raise UnavailableError("the page is unavailable")
+
+    monkeypatch.setattr(Archive, "read_page", fail_to_read)
+    names = node.blob_store.list_blobs()
+    await scan_blobs()
+    assert (node.blob_store.list_blobs(), node.reconciler.repair_backlog) == (names, 1)
 
 
 @pytest.mark.parametrize(("seconds_per_blob", "expected_seconds"), [(1, 60), (100, 200)])
@@ -130,11 +162,12 @@ async def test_periodic_scan_finds_a_deleted_blob(
 async def test_undeletable_blob_stops_neither_other_deletions_nor_the_scan(
     node, tmp_path, monkeypatch
 ):
-    async def list_no_blobs(_):
-        return []
+    async def read_page(archive, pointer):
+        return records.ArchivePage(records.FORMAT_VERSION, [], [])
 
-    monkeypatch.setattr(node.reconciler, "list_referenced_blobs", list_no_blobs)
-    pointer = records.ArchivePointer(9, 9, "0" * 64)
+    monkeypatch.setattr(Archive, "read_page", read_page)
+    page_name = node.blob_store.write_blob("index", 9, b"page")
+    pointer = records.ArchivePointer(9, 9, page_name.sha256)
     await node.store.run_transaction(Transaction.put, records.ARCHIVE, 0, pointer)
     for number in range(1, 10):
         node.blob_store.write_blob("statistics", number, b"content")
@@ -142,12 +175,11 @@ async def test_undeletable_blob_stops_neither_other_deletions_nor_the_scan(
     (tmp_path / "blobs" / str(undeletable)).mkdir()
 
     await node.reconciler.reconcile_blobs()
-    assert node.blob_store.list_blobs() == {undeletable}
+    assert node.blob_store.list_blobs() == {undeletable, page_name}
     assert node.reconciler.repair_backlog == 0
 
 
-@expect_failure("the reconciler keeps the name of every archived blob in memory")
-async def test_memory_does_not_grow_with_the_archive(node, monkeypatch):
+async def test_memory_does_not_grow_with_the_archive(node, tmp_path, monkeypatch):
     async def read_page(archive, pointer):
         archived = [
             SimpleNamespace(round=SimpleNamespace(number=number), receipts_sha256=f"{number:064x}")
@@ -163,10 +195,16 @@ async def test_memory_does_not_grow_with_the_archive(node, monkeypatch):
         pointer, index = records.ArchivePointer(number, number, "0" * 64), get_page_index(number)
         await node.store.run_transaction(Transaction.put, records.ARCHIVE, index, pointer)
     snapshot = await node.store.read_snapshot()
+    other = IsolatedNode(tmp_path, node.store).reconciler
+    for name in await other.list_referenced_blobs(snapshot):
+        (tmp_path / "blobs" / str(name)).touch()
+    await other.reconcile_blobs()  # It fills the interpreter's own caches.
 
     tracemalloc.start()
     try:
+        await node.reconciler.reconcile_blobs()
         await node.reconciler.list_referenced_blobs(snapshot)
+        await asyncio.sleep(0)  # The event loop still holds the result that woke this task.
         gc.collect()
         retained_bytes, _ = tracemalloc.get_traced_memory()
     finally:

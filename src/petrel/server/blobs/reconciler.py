@@ -21,6 +21,7 @@ from petrel.metadata.publication import (
 from petrel.metadata.records import ArchivePointer, Version
 from petrel.protocol.errors import ApiError
 from petrel.server.blobs.archive import Archive, get_page_name, get_receipts_name, list_pointers
+from petrel.server.blobs.checksums import Checksums, compute_checksums, find_differing_pages
 from petrel.server.blobs.key_index import get_run_name
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
 from petrel.server.blobs.teacher_blobs import get_state_name, list_stored_blobs
@@ -47,12 +48,11 @@ def list_version_blobs(version: Version) -> list[BlobName]:
     return list(filter(None, [*list_stored_blobs(version), get_state_name(version)]))
 
 
-class PageBlobs(NamedTuple):
-    """The blobs that one archive page refers to."""
+class PageSummary(NamedTuple):
+    """`checksums` covers the blobs that an archive page refers to while `inputs` are unchanged."""
 
-    pointer: ArchivePointer
-    receipts: list[BlobName]
-    by_version: dict[int, list[BlobName]]
+    inputs: object
+    checksums: Checksums
 
 
 class BlobReconciler:
@@ -67,15 +67,15 @@ class BlobReconciler:
         self._blobs = blobs
         self._archive = archive
         self._epoch = epoch
-        self._referenced: dict[BlobName, None] = {}
+        self._scanned_snapshot: Snapshot | None = None
         self._corrupt: set[BlobName] = set()
         """Blobs that a scrub could neither verify nor replace."""
         self._undeletable: set[BlobName] = set()
         self._reconciled_state: object = None
         self._next_scan_at = 0.0
         self._skipped_version = self._scanned_version = 0
-        self._page_blobs: dict[int, PageBlobs] = {}
-        """By page index. Without it, each scan would decode the whole archive."""
+        self._summaries: dict[int, PageSummary] = {}
+        """By page index. A scan decodes a page only if the files of its rounds differ from it."""
 
     @property
     def has_repairs(self) -> bool:
@@ -117,17 +117,34 @@ class BlobReconciler:
         if state == self._reconciled_state and not is_scan_due and not self.has_repairs:
             return
         snapshot = await self._store.read_snapshot()
-        self._referenced = dict.fromkeys(await self.list_referenced_blobs(snapshot))
+        page_checksums = await self._summarize_pages(snapshot)
+        live_names = _list_live_blobs(snapshot)
         try:
             present = await run_on_disk(self._blobs.store.list_blobs)
         except ApiError:
             self.repair_backlog = max(self.repair_backlog, 1)
             raise
-        await self._delete_dispensable(snapshot, present.difference(self._referenced))
-        self._corrupt.intersection_update(self._referenced)
+        corrupt, unread_count = set(self._corrupt), 0
+        indices = find_differing_pages(present, [compute_checksums(live_names), *page_checksums])
+        indices.update(compute_checksums(corrupt))
+        referenced = dict[BlobName, None]()
+        for index in sorted(indices, reverse=True):
+            try:
+                referenced |= dict.fromkeys(await self._list_blobs(snapshot, {index}))
+            except ApiError:
+                indices.remove(index)  # Without its page, no blob is known to be dispensable.
+                unread_count += 1
+
+        def select_listed(names: set[BlobName]) -> set[BlobName]:
+            return {name for name in names if get_page_index(name.round_number) in indices}
+
+        self._scanned_snapshot = snapshot
+        await self._delete_dispensable(snapshot, select_listed(present).difference(referenced))
+        self._corrupt -= select_listed(corrupt).difference(referenced)
         intact = present - self._corrupt
-        missing = [name for name in self._referenced if name not in intact]
-        self.repair_backlog, self._scanned_version = len(missing), get_latest_version(snapshot)
+        missing = [name for name in referenced if name not in intact]
+        self.repair_backlog = len(missing) + unread_count
+        self._scanned_version = get_latest_version(snapshot)
         for name in missing:
             with suppress(ApiError):
                 await self._blobs.scrub_blob(name)
@@ -136,7 +153,7 @@ class BlobReconciler:
         if self.repair_backlog == 0:
             self._reconciled_state = state
             self._next_scan_at = time.monotonic() + max(
-                MIN_SCAN_INTERVAL_SECONDS, SCAN_INTERVAL_SECONDS_PER_BLOB * len(self._referenced)
+                MIN_SCAN_INTERVAL_SECONDS, SCAN_INTERVAL_SECONDS_PER_BLOB * len(present)
             )
 
     async def _delete_dispensable(self, snapshot: Snapshot, unreferenced: set[BlobName]) -> None:
@@ -171,8 +188,26 @@ class BlobReconciler:
 
     async def scrub_blobs(self) -> None:
         """Verify every referenced blob once, newest first, at a limited rate."""
-        for name in self._referenced:
-            if name in self._referenced:
+        if self._scanned_snapshot is None:
+            return
+        indices = set(compute_checksums(_list_live_blobs(self._scanned_snapshot)))
+        indices.update(*await self._summarize_pages(self._scanned_snapshot))
+        for index in sorted(indices, reverse=True):
+            try:
+                await self._scrub_rounds(self._scanned_snapshot, index)
+            except ApiError:
+                if pointer := self._scanned_snapshot.get(records.ARCHIVE, index):
+                    self._corrupt.add(get_page_name(pointer))
+
+    async def _scrub_rounds(self, snapshot: Snapshot, index: int) -> None:
+        """Scrub the blobs of the rounds in page `index`. Raises ApiError without the page."""
+        referenced = names = await self._list_blobs(snapshot, {index})
+        for name in names:
+            # A later scan may have deleted the blob.
+            while self._scanned_snapshot is not None and snapshot is not self._scanned_snapshot:
+                snapshot = self._scanned_snapshot
+                referenced = await self._list_blobs(snapshot, {index})
+            if name in referenced:
                 try:
                     await self._blobs.scrub_blob(name)
                 except ApiError:
@@ -181,38 +216,61 @@ class BlobReconciler:
             await asyncio.sleep(max(MIN_SCRUB_PAUSE_SECONDS, size / SCRUB_BYTES_PER_SECOND))
 
     async def list_referenced_blobs(self, snapshot: Snapshot) -> list[BlobName]:
-        """Return the blobs that `snapshot` refers to, newest first."""
-        first_kept_version = get_first_kept_version(snapshot)
-        names = [
-            BlobName("statistics", int(number), sha256)
-            for number, sha256 in snapshot.get_all(records.STATISTICS).items()
-        ]
-        names += map(get_run_name, snapshot.get(records.KEY_INDEX) or [])
-        names += map(get_history_name, snapshot.get_all(HISTORY_FILES).values())
-        for proxy_set in snapshot.get_all(records.PROXY_SETS).values():
-            names += list_proxy_set_blobs(proxy_set)
-        for version in list_versions(snapshot):
-            if version.manifest.version >= first_kept_version:
-                names += list_version_blobs(version)
+        """Return the blobs that `snapshot` refers to, newest first. It decodes every page."""
+        return await self._list_blobs(snapshot, None)
+
+    async def _list_blobs(self, snapshot: Snapshot, indices: set[int] | None) -> list[BlobName]:
+        """Return the referenced blobs of the rounds in the pages `indices`, or of all rounds."""
+        names = _list_live_blobs(snapshot)
         for pointer in list_pointers(snapshot):
-            page = await self._read_page_blobs(pointer)
-            names += [get_page_name(pointer), *page.receipts]
-            for number, version_names in page.by_version.items():
-                if number >= first_kept_version:
-                    names += version_names
-        if lost_names := snapshot.get_all(records.LOST_FILES):
-            names = [name for name in names if str(name) not in lost_names]
+            if indices is None or indices & (await self._summarize_page(snapshot, pointer)).keys():
+                names += await self._list_page_blobs(snapshot, pointer)
+        if indices is not None:
+            names = [name for name in names if get_page_index(name.round_number) in indices]
         return sorted(names, key=lambda name: -name.round_number)
 
-    async def _read_page_blobs(self, pointer: ArchivePointer) -> PageBlobs:
-        if self._blobs.is_lost(get_page_name(pointer)):
-            return PageBlobs(pointer, [], {})
+    async def _summarize_pages(self, snapshot: Snapshot) -> list[Checksums]:
+        return [await self._summarize_page(snapshot, each) for each in list_pointers(snapshot)]
+
+    async def _summarize_page(self, snapshot: Snapshot, pointer: ArchivePointer) -> Checksums:
         index = get_page_index(pointer.last_round)
-        if (cached := self._page_blobs.get(index)) is None or cached.pointer != pointer:
-            page = await self._archive.read_page(pointer)
-            cached = self._page_blobs[index] = PageBlobs(
-                pointer,
-                [get_receipts_name(archived) for archived in page.rounds],
-                {version.manifest.version: list_stored_blobs(version) for version in page.versions},
-            )
-        return cached
+        previous = snapshot.get(records.ARCHIVE, index - 1) if index else None
+        # A retention that moves outside of the page's versions does not change its blobs.
+        first_version = min(get_first_kept_version(snapshot), pointer.last_version + 1)
+        first_version = max(first_version, previous.last_version if previous else 0)
+        inputs = pointer, first_version, hash(frozenset(snapshot.get_all(records.LOST_FILES)))
+        if (summary := self._summaries.get(index)) is None or summary.inputs != inputs:
+            checksums = compute_checksums(await self._list_page_blobs(snapshot, pointer))
+            summary = self._summaries[index] = PageSummary(inputs, checksums)
+        return summary.checksums
+
+    async def _list_page_blobs(self, snapshot: Snapshot, pointer: ArchivePointer) -> list[BlobName]:
+        page = await self._archive.read_page(pointer)
+        names = [get_page_name(pointer), *map(get_receipts_name, page.rounds)]
+        first_kept_version = get_first_kept_version(snapshot)
+        for version in page.versions:
+            if version.manifest.version >= first_kept_version:
+                names += list_stored_blobs(version)
+        return _omit_lost_blobs(snapshot, names)
+
+
+def _list_live_blobs(snapshot: Snapshot) -> list[BlobName]:
+    """Return the blobs that the records in etcd refer to, apart from the archive's pages."""
+    names = [
+        BlobName("statistics", int(number), sha256)
+        for number, sha256 in snapshot.get_all(records.STATISTICS).items()
+    ]
+    names += map(get_run_name, snapshot.get(records.KEY_INDEX) or [])
+    names += map(get_history_name, snapshot.get_all(HISTORY_FILES).values())
+    for proxy_set in snapshot.get_all(records.PROXY_SETS).values():
+        names += list_proxy_set_blobs(proxy_set)
+    for version in list_versions(snapshot):
+        if version.manifest.version >= get_first_kept_version(snapshot):
+            names += list_version_blobs(version)
+    return _omit_lost_blobs(snapshot, names)
+
+
+def _omit_lost_blobs(snapshot: Snapshot, names: list[BlobName]) -> list[BlobName]:
+    if lost_names := snapshot.get_all(records.LOST_FILES):
+        return [name for name in names if str(name) not in lost_names]
+    return names
