@@ -13,4 +13,5 @@ that a site abandoned, which earn nothing. A node that answers but does not serv
 
 **Cost:** After such a fault, a round can close up to 60 s later.
 
-**Test:** `tests/faults/test_lost_time.py`.
+**Test:** `tests/faults/test_lost_time.py`. Its two tests with `hung_etcd` in their names cover a gateway
+whose own etcd hangs, with and without an attempt.

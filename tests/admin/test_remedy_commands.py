@@ -13,7 +13,7 @@ from petrel.protocol.signatures import sign_document
 from tests.admin import operator_support as support
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
-from tests.admin.small_network import SHAPE, start_small_network
+from tests.admin.small_network import NAMES, SHAPE, start_small_network
 from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_proxy_set_recovery import update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
@@ -151,6 +151,20 @@ def test_acceptance_of_the_proxy_set_ends_the_notice_of_outdated_sites(new_netwo
     assert not find_problem(network, "outdated_sites")
     network.publish_round()
     assert network.operator.list_teachers(1)[0].coverage == [1, 1]
+
+
+def test_enrolment_ends_the_gap_of_a_small_roster(new_network, tmp_path):
+    network, operator = new_network, new_network.operator
+    operator.approve_findings([*NAMES[3:], "absent"], ["finding-00"])
+    assert find_problem(network, "roster:roster")
+    names = [f"added-{index}" for index in range(3)]
+    follow_remedy(network, "roster:roster", "site add", *names, "--output-directory", tmp_path)
+    assert not find_problem(network, "roster:roster")
+    for seed, name in enumerate(names, 100):
+        predictions = support.create_predictions(SHAPE, seed)
+        support.upload_predictions(read_credentials(tmp_path / f"{name}.toml"), predictions)
+    network.publish_round()
+    assert all(operator.list_teachers(1)[0].coverage)
 
 
 def test_site_commands_explain_ignored_votes(new_network, tmp_path):

@@ -143,8 +143,8 @@ def test_site_that_is_suspended_after_screening_does_not_count(network):
     wait_until(lambda: not operator.get_round(number).awaits_screening)
     operator.suspend_sites(NAMES[:1])
     operator.resume_rounds()
-    assert "`petrel site resume`" in wait_past_deadline(network, number).remedy
-    operator.resume_sites(NAMES[:1])
+    assert ["site", "resume"] in list_commands(wait_past_deadline(network, number).remedy)
+    run_petrel(network, "site", "resume", NAMES[0])
     assert all(wait_for_coverage(network, number))
 
 

@@ -1,12 +1,15 @@
 """Time that the cluster costs a site is given back, and a faulty node holds up no other."""
 
+import itertools
 import json
 import resource
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -14,8 +17,16 @@ from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
-from tests.admin.operator_support import create_predictions, wait_until
-from tests.admin.small_network import SHAPE, start_small_network
+from petrel.server.methods import Empty
+from petrel.server.scheduling.monitor import ScheduleMonitor
+from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import (
+    SMALL_NETWORK_SETTINGS,
+    create_predictions,
+    scrape_metrics,
+    wait_until,
+)
+from tests.admin.small_network import SHAPE, SmallNetwork, start_small_network
 from tests.faults.test_round_deadlines import encode_body
 from tests.faults.testbed.tracer import tamper_with_syncs
 
@@ -118,6 +129,63 @@ def test_close_waits_for_the_retry_of_a_lost_attempt(network, fault):
     wait_until(lambda: datetime.now(UTC) > operator.get_round(number).deadline + margin)
     assert network.upload_round([MIN_UPLOADS])[0].round == number
     wait_until(lambda: operator.get_round(number).teacher_version)
+
+
+def test_close_waits_for_the_retry_of_an_attempt_whose_gateway_has_a_hung_etcd(network):
+    operator, current = network.operator, begin_round(network, 25)
+    number, [etcd] = current.round, find_processes(network, [2], "etcd")
+    network.upload_round(range(MIN_UPLOADS - 1))
+    # The node would restart its etcd after 30 s.
+    wait_until(lambda: datetime.now(UTC) > current.deadline - timedelta(seconds=8))
+    send_upload(network, MIN_UPLOADS, 2, number, is_complete=False)
+    etcd.suspend()
+    try:
+        wait_until(partial(try_upload, network, MIN_UPLOADS - 1, number))
+        margin = timedelta(seconds=7)  # Longer than the wait for a request without an attempt.
+        wait_until(lambda: datetime.now(UTC) > operator.get_round(number).deadline + margin)
+        assert send_upload(network, MIN_UPLOADS, 0, number).status == 201
+    finally:
+        with suppress(psutil.NoSuchProcess):
+            etcd.resume()
+    wait_until(lambda: operator.get_round(number).teacher_version)
+
+
+async def test_wait_of_a_request_for_a_hung_etcd_is_reported_as_a_delay():
+    """Such a request has no attempt, because its token is not checked yet."""
+
+    async def measure_activity():
+        return SimpleNamespace(max_wait_seconds=None, oldest_body_at=None)
+
+    monitor = ScheduleMonitor(None, measure_activity, lambda: True, lambda: 4)
+    report = await monitor.create_report(Empty())
+    assert (report.serving_seconds, report.upload_delay_seconds) == (None, 4)
+
+
+@pytest.mark.isolated
+def test_coordinator_without_inodes_leaves_the_scans_to_another_node(tmp_path):
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    settings = SMALL_NETWORK_SETTINGS | {"aggregation.enable_audit": True}
+    cluster = LocalCluster(tmp_path / "cluster", 3, *SHAPE, settings)
+    (directory := cluster.get_data_directory(0)).mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "nr_inodes=500", "none", directory], check=True)
+
+    def count_scans(outcome):
+        key = ("petrel_collusion_scans_total", outcome)
+        return sum(scrape_metrics(cluster, index)[key] for index in range(3))
+
+    def use_free_inodes():
+        with suppress(OSError):
+            while True:
+                (directory / f"filler-{next(numbers)}").touch()
+        return list_fault_details(network)
+
+    with cluster:
+        network, numbers = SmallNetwork(tmp_path, cluster), itertools.count()
+        assert "no free inode" in wait_until(use_free_inodes)[0]
+        for round_count in (1, 2):
+            network.publish_round()
+            wait_until(lambda n=round_count: count_scans("completed") + count_scans("skipped") >= n)
+        assert count_scans("skipped") == 0
 
 
 def test_coordinator_without_descriptors_is_replaced_and_named(network):
