@@ -11,7 +11,6 @@ import psutil
 import pytest
 import urllib3
 
-from petrel.protocol.errors import ApiError
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.operator_support import wait_until
 
@@ -103,13 +102,13 @@ def test_retraction_stays_within_its_minimum(tmp_path, monkeypatch):
     assert get_peak_bytes() < memory_bytes
 
 
-def test_retraction_that_would_exceed_the_limit_names_its_minimum(tmp_path, monkeypatch):
+def test_node_with_little_memory_restores_a_version(tmp_path, monkeypatch):
     shape = 100_000, 10
     with start_node(tmp_path, monkeypatch, 404 * 2**20, shape, **TWO_SITES) as (cluster, _):
         sites = cluster.add_sites(["first", "second"])
         for number in (1, 2):
             publish_round(cluster, sites, shape, number)
 
-        with pytest.raises(ApiError, match=r"needs 406 MiB .* has 404 MiB"):
-            cluster.operator.retract_teachers(2, "test")
-        assert cluster.operator.retract_teachers(1, "test").version == 3
+        replacement = cluster.operator.retract_teachers(2, "test")
+        assert replacement.find_retraction(2).restored_version == 1
+        assert cluster.operator.retract_teachers(1, "test").version == 4
