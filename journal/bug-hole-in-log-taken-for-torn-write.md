@@ -12,12 +12,22 @@ truncated the commits behind it. etcd's database still had them, and the log tha
 after the hole, so the log is damaged. We rejected a comparison with the database's applied index: etcd
 can apply an entry before it syncs it, so a power cut would make a single node refuse its log.
 
-**What remains.** A hole in the last write or two looks exactly like an interrupted write. A hole of over
-1 MiB is not recognized either. A model that tested the fix confirmed the first: the node serves with every
-receipt, and a later growth stops the cluster. `test_zeroed_last_write_is_damage` is expected to fail.
-Refusing such a node would lose more. The untried fix is to make etcd send its database to new members.
+**Second fix.** A hole in the last write or two looks exactly like an interrupted write, and refusing such
+a node would lose more. A model that tested the first fix confirmed that the node serves with every
+receipt, and that a later growth stops the cluster. A power cut between etcd's applying and syncing an
+entry leaves the same state. The only voter now compares its log with its database's applied index
+before a start. If the database is ahead and the log has no snapshot, etcd first runs once with
+`--snapshot-count=1`. A member that starts from a snapshot has no earlier entries to send, so it sends
+its database to every new member.
 
-**Cost.** One more MiB is read for each segment at a start.
+The applied index is found by a search for its key, without parsing the database. A false match only
+costs a snapshot. We rejected a snapshot at every first restart, which would slow each of them.
 
-**Test.** `test_log_tail_matches_etcd_and_tells_torn_writes_from_damage` in `metadata/test_wal.py`.
-The finder's script passes.
+**What remains.** A log that was damaged and then continued under an earlier release shows no gap. It
+is harmless from its first snapshot on, which etcd takes after 10,000 entries, and a restart.
+
+**Cost.** One more MiB is read for each segment at a start, and the only voter reads its database once.
+
+**Test.** `test_log_tail_matches_etcd_and_tells_torn_writes_from_damage` and
+`test_new_member_gets_the_writes_that_only_the_database_has` in `metadata/test_wal.py`.
+The finder's script passed after the first fix.

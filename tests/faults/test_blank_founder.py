@@ -4,40 +4,8 @@ import asyncio
 
 import pytest
 
-from petrel.etcd.supervisor import wal
-from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
 from tests.faults.testbed.commands import run_command
-from tests.metadata.member_cluster import MemberCluster, create_registry
-
-
-class GrowingCluster(MemberCluster):
-    """Node 0 founds the cluster alone."""
-
-    def __init__(self, path):
-        super().__init__(path, 2)
-        self.indices = range(1)
-        self.get_token_path(1).unlink()
-
-    def create_registry(self, index):
-        return create_registry(self.nodes[:1], self.get_etcd_path(index))
-
-    async def start_with_list_of(self, index, source_index):
-        """Real nodes pass their lists on through the peer port."""
-        await self.create_registry(index).adopt_list(self.registries[source_index].node_list)
-        self.start(index)
-
-    async def add_second_node(self):
-        node_list = self.registries[0].node_list.add_node(self.nodes[1])
-        async with self.open_admin(0) as admin:
-            assert await admin.swap_record((0, 0), ReplacementRecord(), node_list)
-        await self.registries[0].adopt_list(node_list)
-        await self.start_with_list_of(1, 0)
-        await self.wait_until_serving(1)
-        await self.registries[0].adopt_list(self.registries[1].node_list)
-
-    def count_copied_bytes(self):
-        paths = wal.list_segments(self.get_etcd_path(0) / "member" / "wal")
-        return sum(len(path.read_bytes()[: 2**22].rstrip(b"\0")) for path in paths)
+from tests.metadata.member_cluster import GrowingCluster
 
 
 @pytest.mark.isolated

@@ -11,8 +11,9 @@ import msgspec
 import psutil
 
 from petrel.etcd.client import EtcdClient, EtcdError, encode_key
-from petrel.etcd.supervisor import MemberSupervisor
+from petrel.etcd.supervisor import MemberSupervisor, wal
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
+from petrel.etcd.supervisor.replacement_rules import ReplacementRecord
 from petrel.protocol.errors import UnavailableError
 from petrel.provisioning.certificates import Authority
 from petrel.provisioning.node_addresses import plan_addresses
@@ -241,6 +242,36 @@ class MemberCluster:
                 return transmit(reply, method.reply_type)
         except TimeoutError:
             raise UnavailableError(f"node {target} did not answer") from None
+
+
+class GrowingCluster(MemberCluster):
+    """Node 0 founds the cluster alone."""
+
+    def __init__(self, path):
+        super().__init__(path, 2)
+        self.indices = range(1)
+        self.get_token_path(1).unlink()
+
+    def create_registry(self, index):
+        return create_registry(self.nodes[:1], self.get_etcd_path(index))
+
+    async def start_with_list_of(self, index, source_index):
+        """Real nodes pass their lists on through the peer port."""
+        await self.create_registry(index).adopt_list(self.registries[source_index].node_list)
+        self.start(index)
+
+    async def add_second_node(self):
+        node_list = self.registries[0].node_list.add_node(self.nodes[1])
+        async with self.open_admin(0) as admin:
+            assert await admin.swap_record((0, 0), ReplacementRecord(), node_list)
+        await self.registries[0].adopt_list(node_list)
+        await self.start_with_list_of(1, 0)
+        await self.wait_until_serving(1)
+        await self.registries[0].adopt_list(self.registries[1].node_list)
+
+    def count_copied_bytes(self):
+        paths = wal.list_segments(self.get_etcd_path(0) / "member" / "wal")
+        return sum(len(path.read_bytes()[: 2**22].rstrip(b"\0")) for path in paths)
 
 
 def transmit(message, message_type):

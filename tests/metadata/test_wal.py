@@ -5,8 +5,7 @@ import pytest
 
 from petrel.etcd.supervisor import wal
 from petrel.etcd.supervisor.cluster_ids import draw_cluster_id, write_cluster_id
-from petrel.etcd.supervisor.member_directory import MemberDirectory
-from tests.metadata.member_cluster import MemberCluster
+from tests.metadata.member_cluster import GrowingCluster, MemberCluster
 
 
 async def test_log_tail_matches_etcd_and_tells_torn_writes_from_damage(tmp_path):
@@ -76,15 +75,22 @@ def test_drawn_cluster_id_keeps_the_length_and_the_crc(bit_count):
     assert bit_count < 49 or len({cluster_id, *new_ids}) == 21
 
 
-@pytest.mark.xfail(strict=True, reason="a hole in the last write looks like an interrupted write")
-async def test_zeroed_last_write_is_damage(tmp_path):
-    async with MemberCluster(tmp_path, 1) as cluster:
+@pytest.mark.slow
+@pytest.mark.parametrize("lost_bytes", [2048, 12_000])
+async def test_new_member_gets_the_writes_that_only_the_database_has(tmp_path, lost_bytes):
+    async with GrowingCluster(tmp_path) as cluster:
         await cluster.write_receipts(0, 5, size=3000)
+        # A hash commits the database.
+        await cluster.clients[0].call("maintenance/hash", {})
         await cluster.kill(0)
-        directory = MemberDirectory(cluster.get_etcd_path(0), cluster.get_token_path(0))
-        tail = directory.read_log_tail()
+        tail = wal.read_log_tail(cluster.get_etcd_path(0) / "member" / "wal")
         with tail.path.open("r+b") as file:
-            file.seek(tail.end_offset - 2048)
-            file.write(bytes(2048))
-        with pytest.raises(wal.CorruptLogError):
-            directory.read_log_tail()
+            file.seek(tail.end_offset - lost_bytes)
+            file.write(bytes(lost_bytes))
+        cluster.start(0)
+        await cluster.check_receipts()
+
+        await cluster.add_second_node()
+
+        await cluster.write_receipts(1)
+        await cluster.check_receipts()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import structlog
 
-from petrel.etcd.supervisor import branches, timelines, wal
+from petrel.etcd.supervisor import branches, log_gaps, timelines, wal
 from petrel.etcd.supervisor.disk_stamp import DiskStamp
 from petrel.etcd.supervisor.etcd_process import COPYING_MEMBER_ARGUMENTS, EtcdOptions, EtcdProcess
 from petrel.etcd.supervisor.member_directory import MemberDirectory, VoterMarker
@@ -223,7 +223,25 @@ class LocalMember:
             return
         if tail.state.current_term < min_term:
             await asyncio.to_thread(wal.raise_term, tail, min_term)
-        await self._start_process()
+        if await self._close_log_gap(tail):
+            await self._start_process()
+
+    async def _close_log_gap(self, tail: wal.LogTail) -> bool:
+        """Take a snapshot if the log needs one. Return False if etcd has failed to."""
+        path = self.directory.path / "member"
+        if len(self._options.registry.node_list.voters) > 1 or not await asyncio.to_thread(
+            log_gaps.needs_snapshot, path, tail.state.last_index
+        ):
+            return True
+        logger.warning("etcd log incomplete", last_index=tail.state.last_index)
+        process = await self._spawn_process(log_gaps.SNAPSHOT_ARGUMENTS)
+        try:
+            has_snapshot = await log_gaps.wait_for_snapshot(path, process)
+        finally:
+            await process.kill()
+        if not has_snapshot:
+            self.process = process  # The supervisor reports and classifies its exit.
+        return has_snapshot
 
     def _is_barrier_valid(self, generation: int) -> bool:
         is_startable = not self.is_running and not self.is_excluded
@@ -269,17 +287,21 @@ class LocalMember:
         assert not self.is_running
         if self._is_closed:
             return
+        self.is_copying = is_copying
+        extra_arguments = COPYING_MEMBER_ARGUMENTS if is_copying else []
+        self.process = await self._spawn_process(extra_arguments, is_new_cluster)
+        self.gate = self.gate.record_start()
+        logger.info("etcd started", process_id=self.process.process_id)
+
+    async def _spawn_process(
+        self, extra_arguments: list[str], is_new_cluster: bool = False
+    ) -> EtcdProcess:
         node_list = self._options.registry.node_list
         founders = sorted(node_list.voters) if is_new_cluster else []
         peer_urls = [node_list.addresses[index].etcd_peer_url for index in founders]
         arguments = await asyncio.to_thread(
             self._options.format_arguments, self.directory.path, peer_urls, is_new_cluster
         )
-        self.is_copying = is_copying
-        if is_copying:
-            arguments += COPYING_MEMBER_ARGUMENTS
-        self.process = await EtcdProcess.start(
-            self._binary, arguments, self._lock_descriptor, len(node_list.voters)
+        return await EtcdProcess.start(
+            self._binary, arguments + extra_arguments, self._lock_descriptor, len(node_list.voters)
         )
-        self.gate = self.gate.record_start()
-        logger.info("etcd started", process_id=self.process.process_id)
