@@ -7,13 +7,16 @@ import pytest
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.credentials import write_credentials
+from petrel.protocol.signatures import sign_document
 from petrel.server.http.operator.problems.rounds import _describe_pause
 from tests.admin.disk_copies import copy_disks, roll_back_disks
 from tests.admin.operator_support import run_command
 from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
+from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_proxy_set_recovery import set_labels, update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_IDS
+from tests.admin.test_remedy_commands import find_problem, follow_remedy
 from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
@@ -211,11 +214,67 @@ def test_declined_retraction_blocks_no_later_confirmation(network):
     run_operator_command(network, *CONFIRM)
 
 
-@expect_failure("only the confirmation reads a presented retraction")
+def retire_signing_key(network):
+    rotate_keys(network)
+    abandon_open_round(network)
+
+
 def test_lost_retraction_is_reported_after_the_confirmation(network):
     create_backup(network)
     lost = network.operator.retract_teachers(2, "test")
     restore_backup(network)
+    network.publish_round()
     present_manifest(network, lost)
 
     assert "retracted version 2" in str(network.operator.get_status().problems)
+    assert network.operator.get_status().pause.needs_confirmation
+    assert "retracted version 2" in run_operator_command(network, *CONFIRM, exit_code=1)
+    follow_remedy(network, "lost_retraction", "teacher retract")
+    run_operator_command(network, *CONFIRM)
+    present_manifest(network, lost)
+    assert not find_problem(network, "lost_retraction") and network.publish_round()
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_lost_retraction_under_a_retired_key_is_reported_without_a_pause(network, is_resumed):
+    create_backup(network)
+    lost = network.operator.retract_teachers(2, "test")
+    restore_backup(network, should_resume=is_resumed)
+    retire_signing_key(network)
+    present_manifest(network, lost)
+
+    assert "may be forged" in str(find_problem(network, "lost_retraction"))
+    assert (network.operator.get_status().pause is None) == is_resumed
+    assert "retracted version 2" in run_operator_command(network, *CONFIRM, exit_code=1)
+    follow_remedy(network, "lost_retraction", "teacher retract")
+    present_manifest(network, lost)
+    assert not find_problem(network, "lost_retraction")
+    run_operator_command(network, *CONFIRM)
+
+
+def test_declined_forgery_hides_no_retraction_of_a_current_key(network):
+    retire_signing_key(network)
+    network.publish_round()
+    create_backup(network)
+    lost = network.operator.retract_teachers(2, "test")
+    restore_backup(network)
+    forged = sign_document(lost, list_key_pairs(network)[0].private_key)
+    present_manifest(network, forged)
+
+    follow_remedy(network, "lost_retraction", "round resume")
+
+    present_manifest(network, forged)
+    assert not find_problem(network, "lost_retraction")
+    present_manifest(network, lost)
+    assert network.operator.get_status().pause.needs_confirmation
+
+
+def test_narrower_kept_retraction_does_not_replace_a_lost_one(network):
+    network.operator.retract_teachers(2, "narrower")
+    network.publish_round()
+    create_backup(network)
+    lost = network.operator.retract_teachers(2, "wider")
+    restore_backup(network, should_resume=False)
+    present_manifest(network, lost)
+
+    assert "retracted version 2" in run_operator_command(network, *CONFIRM, exit_code=1)

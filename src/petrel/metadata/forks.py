@@ -15,13 +15,9 @@ from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import high_water_marks, records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.high_water_marks import find_lost_history
-from petrel.metadata.lost_changes import (
-    describe_lost_change,
-    describe_outdated_round,
-    is_recovery_unconfirmed,
-    record_lost_retraction,
-)
+from petrel.metadata.lost_changes import describe_lost_proxy_set, describe_outdated_round
 from petrel.metadata.lost_privacy import cover_earlier_rollback, revise_rho
+from petrel.metadata.lost_retractions import record_lost_retraction
 from petrel.metadata.privacy_spending import MIN_ROUND_SECONDS, SpendingBound, bound_spending
 from petrel.metadata.publication import get_latest_teacher, get_latest_version
 from petrel.metadata.records import Round
@@ -67,8 +63,7 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
         # The estimate was too low if the lost history lowered its noise.
         if (rho := revise_rho(lost, fork.manifest)) > lost.rho:
             transaction.put(records.LOST_HISTORIES, get_name(lost), replace(lost, rho=rho))
-        if is_recovery_unconfirmed(transaction.snapshot):
-            record_lost_retraction(transaction, fork.manifest, lost)
+        record_lost_retraction(transaction, fork, lost)
         return True
     merged = fork
     if recorded := transaction.get(records.FORK):
@@ -287,9 +282,8 @@ def acknowledge_fork(
         else:
             kept_rounds.append(round_)
     # A retraction can be repeated only after the acknowledgement.
-    if fork.manifest:
-        record_lost_retraction(transaction, fork.manifest, lost)
-    cause = describe_lost_change(snapshot, report)
+    record_lost_retraction(transaction, replace(fork, is_confirmed=True, detected_at=now), lost)
+    cause = describe_lost_proxy_set(snapshot, fork.manifest)
     if cause := cause or describe_outdated_round(snapshot, kept_rounds):
         transaction.put(records.PAUSE, "", Pause(actor, now, cause, needs_confirmation=True))
     details = {"latest_version": get_latest_version(snapshot), **asdict(lost)}

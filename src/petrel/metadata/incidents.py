@@ -8,11 +8,14 @@ from petrel.metadata.audit_log import record_action
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.lost_changes import (
     CONFIRMATION_REQUEST,
-    describe_lost_retraction,
     describe_outdated_round,
     describe_withdrawn_images,
     is_recovery_unconfirmed,
-    needs_repetition,
+)
+from petrel.metadata.lost_retractions import (
+    LOST_RETRACTIONS,
+    decline_lost_retractions,
+    delete_repeated_retractions,
 )
 from petrel.metadata.publication import append_version, require_current_copies
 from petrel.metadata.records import Version
@@ -41,15 +44,17 @@ def confirm_recovery(
     transaction: Transaction, publish_suspended: bool, actor: str, now: datetime
 ) -> None:
     """End a pause, on the operator's word that the lost changes are repeated. Raises CONFLICT."""
+    if publish_suspended:
+        decline_lost_retractions(transaction, actor, now)
+    elif retractions := transaction.get_all(LOST_RETRACTIONS).values():
+        earliest = min(retractions, key=lambda each: each.first_version)
+        doubt = "" if earliest.is_confirmed else ", unless a retired key has leaked"
+        raise ConflictError(
+            f"{earliest.format_cause()}{doubt}. Repeat that with `{earliest.format_command()}` "
+            "before you resume, or keep its labels with --publish-suspended."
+        )
     if transaction.get(records.PAUSE) is None:
         return
-    retraction = transaction.get(records.LOST_RETRACTION)
-    if not publish_suspended and retraction and needs_repetition(transaction.snapshot, retraction):
-        raise ConflictError(
-            f"{describe_lost_retraction(retraction)}. Repeat that with `petrel teacher retract "
-            f"{retraction.first_version} --reason=REASON` before you resume, or keep its labels "
-            "with --publish-suspended."
-        )
     transaction.require_no_puts(records.PROXY_SETS)
     rounds = list_rounds(transaction.snapshot)
     if not publish_suspended and (cause := describe_outdated_round(transaction.snapshot, rounds)):
@@ -57,8 +62,6 @@ def confirm_recovery(
             f"{cause}. Discard it with `petrel round abandon` before you resume, or accept it with "
             "--publish-suspended."
         )
-    if retraction:
-        transaction.delete(records.LOST_RETRACTION, "")
     _end_pause(transaction, publish_suspended, actor, now)
 
 
@@ -134,6 +137,7 @@ def publish_replacement(
     for round_ in list_backlog(transaction.snapshot)[:1]:
         transaction.delete(records.STATISTICS, round_.number)
     retraction = manifest.retractions[-1]
+    delete_repeated_retractions(transaction, retraction)
     record_action(
         transaction,
         now,

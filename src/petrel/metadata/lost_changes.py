@@ -1,14 +1,9 @@
 """Signs that an operator has yet to repeat changes which a restore or a rollback has undone."""
 
-from msgspec.structs import replace
-
-from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.high_water_marks import find_lost_history
-from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import get_finding_keys, get_settings
-from petrel.protocol.admin_messages import ForkReport, LostHistory
-from petrel.protocol.messages import Manifest, Retraction
+from petrel.protocol.messages import Manifest
 from petrel.protocol.privacy_settings import list_weakened_settings
 
 CONFIRMATION_REQUEST = (
@@ -72,52 +67,9 @@ def _has_withdrawn_votes(snapshot: Snapshot, round_: records.Round, site: record
     )
 
 
-def describe_lost_change(snapshot: Snapshot, report: ForkReport) -> str | None:
-    """Describe a retraction or a proxy set that the fork's manifest has, and the cluster lacks."""
-    if (seen := report.fork.manifest) is None:
-        return None
-    if retraction := _find_lost_retraction(snapshot, seen, report.lost_history):
-        return describe_lost_retraction(retraction)
+def describe_lost_proxy_set(snapshot: Snapshot, seen: Manifest | None) -> str | None:
+    """Describe the proxy set of `seen`, a manifest of a lost history, if the cluster lacks it."""
     known_ids = {each.id for each in snapshot.get_all(records.PROXY_SETS).values()}
-    if known_ids and seen.proxy_set not in known_ids:
+    if seen and known_ids and seen.proxy_set not in known_ids:
         return "The lost history updated the proxy set"
     return None
-
-
-def describe_lost_retraction(retraction: Retraction) -> str:
-    return f"The lost history retracted version {retraction.first_version}"
-
-
-def record_lost_retraction(transaction: Transaction, seen: Manifest, lost: LostHistory) -> None:
-    """Record what `seen`, a manifest of `lost`, retracts and the cluster does not. Idempotent."""
-    retraction = _find_lost_retraction(transaction.snapshot, seen, lost)
-    if retraction and retraction != transaction.get(records.LOST_RETRACTION):
-        transaction.require_unchanged(records.PAUSE)
-        transaction.put(records.LOST_RETRACTION, "", retraction)
-
-
-def needs_repetition(snapshot: Snapshot, retraction: Retraction) -> bool:
-    """Whether no retraction of the cluster covers the versions of `retraction`."""
-    latest = get_latest_teacher(snapshot)
-    return latest is not None and not any(
-        own.first_version <= retraction.first_version
-        and retraction.last_version <= own.last_version
-        for own in latest.manifest.retractions
-    )
-
-
-def _find_lost_retraction(
-    snapshot: Snapshot, seen: Manifest, lost: LostHistory
-) -> Retraction | None:
-    """Merge the unrepeated retractions of `seen` and LOST_RETRACTION, limited to kept versions."""
-    candidates = list(snapshot.get_all(records.LOST_RETRACTION).values())
-    for retraction in seen.retractions:
-        last_version = min(retraction.last_version, lost.first_version - 1)
-        while earlier := find_lost_history(snapshot, last_version):
-            last_version = earlier.first_version - 1
-        if retraction.first_version <= last_version:
-            candidates.append(replace(retraction, last_version=last_version))
-    if not (missing := [each for each in candidates if needs_repetition(snapshot, each)]):
-        return None
-    earliest = min(missing, key=lambda each: each.first_version)
-    return replace(earliest, last_version=max(each.last_version for each in missing))

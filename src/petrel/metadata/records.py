@@ -10,7 +10,7 @@ from msgspec import Raw, Struct, field
 from petrel.etcd.transaction import Table
 from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import Fork, KeyGeneration, LostHistory, Pause
-from petrel.protocol.messages import Manifest, Retraction, RoundState
+from petrel.protocol.messages import Manifest, RoundState
 from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.settings import Settings
 
@@ -366,8 +366,6 @@ LATEST_VERSION = Table("latest-version", int)
 FIRST_KEPT_VERSION = Table("first-kept-version", int)
 """The files of earlier versions are pruned. It never decreases or passes the latest version."""
 PAUSE = Table("pause", Pause)
-LOST_RETRACTION = Table("lost-retraction", Retraction)
-"""The kept versions that a lost history retracted. It is deleted with PAUSE."""
 FORK = Table("fork", Fork)
 """Evidence of a lost history. Nothing is published until an operator acknowledges it."""
 UNCONFIRMED_FORK = Table("unconfirmed-fork", Fork)

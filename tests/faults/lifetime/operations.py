@@ -1,5 +1,6 @@
 """An operator's procedures on a local cluster under load. Each waits for a new version."""
 
+import re
 import shutil
 import time
 from contextlib import contextmanager
@@ -68,6 +69,10 @@ class Operations:
 
         def has_later_version():
             self.sites.check_threads()
+            if self.record.recoveries:
+                pause = self.operator.get_status().pause
+                if pause and pause.needs_confirmation:
+                    self._confirm_recovery()
             return all(each and is_later(each[-1]) for each in self.record.teachers.values())
 
         wait_until(has_later_version)
@@ -155,7 +160,7 @@ class Operations:
         recovery.resolved_at = time.time()
         run_command(self.cluster.admin_credentials_path, "status", "--wait", 120)
         while_paused()
-        self.run_command("round", "resume", "--confirm-repeated")
+        self._confirm_recovery()
         self._wait_until_settled(recovery)
 
     def roll_back_disks(self, copy: Copy):
@@ -193,6 +198,17 @@ class Operations:
                 for number in {u.receipt.round for u in record.uploads if u.site_index == index}:
                     record.final_receipts[index, number] = client.get_receipt(number)
         print(f"{len(record.uploads)} uploads, {len(record.reads)} reads, {len(versions)} versions")
+
+    def _confirm_recovery(self):
+        """Repeat each lost retraction that the sites present, which they may do at any time."""
+        while True:
+            try:
+                self.run_command("round", "resume", "--confirm-repeated")
+                return
+            except AssertionError as error:
+                if not (match := re.search(r"petrel teacher retract (\d+)", str(error))):
+                    raise
+                self.retract_versions(int(match[1]))
 
     def _read_newest_key_pair(self):
         return read_secrets(self.cluster.get_node_directory(self.node_indices[0])).pairs[-1]

@@ -18,6 +18,7 @@ from petrel.metadata.forks import (
     record_unconfirmed_evidence,
 )
 from petrel.metadata.high_water_marks import find_lost_history, is_in_lost_page
+from petrel.metadata.lost_retractions import record_lost_retraction
 from petrel.metadata.rounds import RoundRule, get_newest_round
 from petrel.protocol.admin_messages import Fork
 from petrel.protocol.errors import ApiError, ErrorCode, InvalidInputError
@@ -73,10 +74,12 @@ class SeenVersionHandlers:
         fork = Fork(manifest, caller.name, self.get_time())
         if signer is None or states[signer] == "retired":
             # This is no proof, so it must not raise the privacy loss of a known lost history.
-            if find_lost_history(snapshot, manifest.version):
+            unconfirmed = replace(fork, is_confirmed=False)
+            if lost := find_lost_history(snapshot, manifest.version):
+                if signer is not None:
+                    await self.store.run_transaction(record_lost_retraction, unconfirmed, lost)
                 return SeenVersion(manifest.version, is_lost=True)
             if signer is not None:
-                unconfirmed = replace(fork, is_confirmed=False)
                 await self.store.run_transaction(
                     record_unconfirmed_evidence, unconfirmed, self.rule
                 )

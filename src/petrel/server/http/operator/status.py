@@ -29,6 +29,7 @@ from petrel.server.http.operator.enrolments import EnrolmentReader
 from petrel.server.http.operator.nodes import list_pending_steps
 from petrel.server.http.operator.problems import list_problems
 from petrel.server.http.operator.problems.backups import find_backup_problems
+from petrel.server.http.operator.problems.retractions import find_retraction_problems
 from petrel.server.http.operator.publications import PublicationReader
 from petrel.server.http.round_delays import find_remedy
 from petrel.server.node_reports import NodeReporter
@@ -86,8 +87,8 @@ class StatusHandlers:
         )
         oldest_close_time = backlog[0].closed_at if backlog else None
         categories = await self._find_last_categories(publication.sites if publication else {})
-        backup_problems = find_backup_problems(snapshot, now)
-        problems = list_problems(status, enrolment, categories, oldest_close_time, backup_problems)
+        other_problems = [*find_retraction_problems(snapshot), *find_backup_problems(snapshot, now)]
+        problems = list_problems(status, enrolment, categories, oldest_close_time, other_problems)
         return replace(status, problems=problems)
 
     @operator_route("GET", "rounds/{round}")
