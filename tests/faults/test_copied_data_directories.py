@@ -6,11 +6,14 @@ import ssl
 import pytest
 import urllib3
 
+from petrel.etcd.supervisor import wal
+from petrel.etcd.supervisor.disk_stamp import WITNESS_FILE, DiskStamp
+from petrel.protocol.errors import ConflictError
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.disk_copies import copy_disks, declare_lost, roll_back_disks
 from tests.admin.operator_support import run_command, wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network
-from tests.metadata.member_cluster import copy_sparse_file
+from tests.metadata.member_cluster import MemberCluster, copy_sparse_file
 
 
 def restart_nodes(cluster, change_directory):
@@ -136,3 +139,32 @@ def test_declared_loss_of_a_quorum_reuses_no_version(network):
     assert cluster.operator.get_status().fork is not None
     run_command(cluster.admin_credentials_path, "teacher", "acknowledge-fork", "--yes")
     assert network.publish_round().version > 3
+
+
+async def test_declaration_of_one_of_two_copies_is_reported_as_not_enough(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(2)
+        await cluster.write_receipts(0)
+        old_end = wal.read_log_tail(cluster.get_etcd_path(2) / "member" / "wal").state[:2]
+
+        def is_witness_ahead(index):
+            witness_path = cluster.get_token_path(index).with_name(WITNESS_FILE)
+            return DiskStamp(witness_path, witness_path).position > old_end
+
+        await cluster.wait_until(lambda: is_witness_ahead(0) and is_witness_ahead(1))
+        await cluster.kill(0, 1)
+        for index in range(2):
+            cluster.back_up_disk(index)
+            cluster.restore_disk(index)
+        cluster.start(0, 1, 2)
+        for index in range(3):
+            await cluster.wait_for_status(index, "[0, 1] are copies")
+        supervisor = cluster.supervisors[2]
+
+        supervisor.declare_lost([0])
+
+        with pytest.raises(ConflictError, match=r"not enough.*\[1\] are copies"):
+            await supervisor.require_possible_recovery()
+        supervisor.declare_lost([1])
+        await supervisor.require_possible_recovery()
+        await cluster.check_receipts()

@@ -21,7 +21,7 @@ from petrel.etcd.supervisor.messages import (
     SupervisorPeers,
     SupervisorStatus,
 )
-from petrel.etcd.supervisor.rollback_rules import may_be_rollback
+from petrel.etcd.supervisor.rollback_rules import has_quorum_without, may_be_rollback
 from petrel.etcd.supervisor.start_rules import (
     LogState,
     RecoveryPlan,
@@ -70,9 +70,11 @@ def get_blocking_reason(
     vote_count = log_count + len(lost_nodes.intersection(empty_nodes)) if log_count else 0
     quorum_size = get_quorum_size(len(voters))
     if vote_count >= quorum_size and not unreachable_nodes:
-        has_current_log = any(s.has_log and not s.is_outdated for s in statuses.values())
+        current_nodes = {i for i, s in statuses.items() if s.has_log and not s.is_outdated}
         undeclared_nodes = {i for i, s in statuses.items() if s.is_outdated} - lost_nodes
-        if undeclared_nodes and not has_current_log:
+        # Without a declaration, only the logs show whether a current one covers the copies.
+        is_rollback = lost_nodes - current_nodes and has_quorum_without(node_list, current_nodes)
+        if undeclared_nodes and (is_rollback or not current_nodes):
             return _describe_outdated_nodes(undeclared_nodes)
         return None
     if vote_count >= quorum_size:

@@ -26,5 +26,10 @@ def may_be_rollback(
     is_covered = all(each and highest_end and each <= highest_end for each in positions)
     if is_covered and lost_nodes <= log_ends.keys():
         return False
+    return has_quorum_without(node_list, log_ends.keys())
+
+
+def has_quorum_without(node_list: NodeList, node_indices: Set[int]) -> bool:
+    """Return whether a commit can have been made without any of `node_indices`."""
     voter_sets = node_list.voters, node_list.voters - {node_list.pending_node}
-    return any(len(each - log_ends.keys()) >= get_quorum_size(len(each)) for each in voter_sets)
+    return any(len(each - node_indices) >= get_quorum_size(len(each)) for each in voter_sets)

@@ -1,0 +1,15 @@
+# `declare-lost` succeeded although the recovery waited for further copies
+
+**Found by** a model that read the fix of [old disks](bug-old-disks-start-a-branch.md).
+
+**Symptom.** Two of three data directories were copies, and the third had missed writes. After a
+declaration of one copy, the command exited with 0, and the cluster kept waiting for the other.
+
+**Cause.** The command's check knew only the case in which no node has a current log.
+
+**Fix.** It also applies the recovery's own rule: once a node without a current log is declared, and a
+quorum has none, every copy must be declared. The error names the remaining ones.
+
+**Cost.** None.
+
+**Test.** The last test of `faults/test_copied_data_directories.py`.
