@@ -48,6 +48,8 @@ class LocalMember:
         self.last_report_time = float("-inf")
         # The successive recoveries that named this member, and after which it did not keep running.
         self.failed_start_count = 0
+        # The recoveries that named it since its last commit. It may run, but reach no other member.
+        self.uncommitted_start_count = 0
         self.recovery_count = 0
         self.lost_nodes: set[int] = set()
         self.refusal: MemberStatus | None = None
@@ -85,7 +87,7 @@ class LocalMember:
         self.corruption_reason = cause
 
     def end_outage(self) -> None:
-        self.recovery_count = self.failed_start_count = 0
+        self.recovery_count = self.failed_start_count = self.uncommitted_start_count = 0
         self.lost_nodes.clear()
         self.refusal = None
 
@@ -143,7 +145,7 @@ class LocalMember:
         """Record that `process` has applied a commit as the member `member_id`."""
         async with self._lock:
             if process is self.process and not process.has_exited:
-                self.failed_start_count = 0
+                self.failed_start_count = self.uncommitted_start_count = 0
                 await asyncio.to_thread(self.stamp.mark_current)
                 await asyncio.to_thread(self.directory.record_first_commit, member_id)
 
@@ -165,7 +167,7 @@ class LocalMember:
                 tail.cluster_id if tail else 0,
                 self.has_outdated_log(),
                 self.stamp.witnessed_position,
-                self.failed_start_count,
+                self.failed_start_count + self.uncommitted_start_count,
             )
 
     async def confirm_recovery(self, request: ConfirmRecovery) -> bool:
@@ -195,6 +197,7 @@ class LocalMember:
             if (tail.state if tail else None) != expected_log or self.is_excluded:
                 return False
             self.failed_start_count += 1
+            self.uncommitted_start_count += 1
             await self._store_history(request.history)
             if tail is not None:
                 tail = replace(tail, commit_index=max(tail.commit_index, request.commit_index))

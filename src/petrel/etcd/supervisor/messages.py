@@ -49,6 +49,7 @@ class RecoveryReport(msgspec.Struct):
     is_outdated: bool
     witnessed_position: tuple[int, int] | None
     failed_start_count: int
+    """Each start without a commit counts once, and twice if the member did not keep running."""
 
 
 class ConfirmRecovery(msgspec.Struct):
