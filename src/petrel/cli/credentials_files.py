@@ -13,6 +13,7 @@ import msgspec
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.files.atomic_writes import replace_private_file
+from petrel.files.directories import create_directory
 from petrel.protocol.admin_messages import check_name
 from petrel.protocol.credentials import (
     Credentials,
@@ -70,7 +71,7 @@ def issue_credentials(
         pending_path.unlink(missing_ok=True)
 
     try:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(directory)
         with ThreadPoolExecutor(CONCURRENT_SYNC_COUNT) as pool:
             tokens = list(pool.map(stage_token, names, paths, pending_paths))
             try:

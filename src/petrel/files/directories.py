@@ -23,9 +23,9 @@ def sync_directory(path: Path) -> None:
         os.fsync(descriptor)
 
 
-def create_directory(path: Path) -> None:
+def create_directory(path: Path, mode: int = 0o700) -> None:
     """Create `path` and its missing parents durably."""
     if not path.is_dir():
-        create_directory(path.parent)
-        path.mkdir(mode=0o700, exist_ok=True)
+        create_directory(path.parent, mode)
+        path.mkdir(mode=mode, exist_ok=True)
         sync_directory(path.parent)

@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from petrel.files.atomic_writes import replace_private_file, write_private_file
-from petrel.files.directories import sync_directory
+from petrel.files.directories import create_directory, sync_directory
 from petrel.protocol.cluster_key import AUTHORITY_DIRECTORY, KEY_FILE
 from petrel.protocol.credentials import (
     Credentials,
@@ -159,7 +159,7 @@ def create_cluster_directory(
     if len(proxy_set.image_id_file) <= MAX_NODE_IMAGE_ID_BYTES:
         common_files[config.IMAGE_IDS_FILE] = proxy_set.image_id_file
     try:
-        path.mkdir(parents=True, exist_ok=True)
+        create_directory(path, mode=0o777)
         with tempfile.TemporaryDirectory(prefix=".init-", dir=path) as staging_directory:
             staging_path = Path(staging_directory)
             for node_index, address in enumerate(addresses):
