@@ -8,6 +8,7 @@ from datetime import timedelta
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import history, publication, rounds
+from petrel.metadata.lost_changes import is_recovery_unconfirmed
 from petrel.metadata.retention import find_first_kept_version
 from petrel.metadata.round_ordinals import get_round_ordinal
 from petrel.rpc.peers import Peers
@@ -48,6 +49,7 @@ class Coordinator:
         self._versions = versions
         self._sites = sites
         self._failures = failures
+        self._applied_retention_days: float | None = None
 
     @property
     def is_active(self) -> bool:
@@ -94,6 +96,16 @@ class Coordinator:
                 versions = [await self._codes.drop_codes(snapshot, each) for each in archivable]
                 await self._archive.archive_round(snapshot, round_, versions)
                 await self._apply_retention(await self._store.read_snapshot())
+
+    async def apply_changed_retention(self) -> None:
+        """Full disks stop the rounds, and with them the archivals that apply the retention."""
+        days = rounds.get_settings(self._store.snapshot).storage.teacher_retention_days
+        if self.is_active and days != self._applied_retention_days:
+            snapshot = await self._store.read_snapshot()
+            # A revived token must not prune by way of the setting.
+            if not is_recovery_unconfirmed(snapshot):
+                await self._apply_retention(snapshot)
+                self._applied_retention_days = days
 
     async def _apply_retention(self, snapshot: Snapshot) -> None:
         settings = rounds.get_settings(snapshot)

@@ -336,6 +336,7 @@ def list_steps(services: Services) -> list[Loop]:
             pause_seconds=0.5,
             is_optional=True,
         ),
+        Loop(coordinator.apply_changed_retention, [SETTINGS], is_optional=True),
         Loop(changes.store_node_list, [NODE_LIST]),
         Loop(create_endpoint_handlers(services).store_list, [NODE_LIST, KEYS], is_optional=True),
         Loop(
