@@ -5,11 +5,17 @@ import random
 import ssl
 import sys
 import time
+from base64 import b64decode
 from pathlib import Path
 
 import urllib3
 
+from petrel.etcd.client import encode_prefix
+from petrel.etcd.supervisor.messages import CALL_ETCD, EtcdCall
 from petrel.protocol.credentials import read_credentials
+from petrel.provisioning.cluster_directory import get_node_path
+from petrel.rpc.client import call_once
+from petrel.server.config import NodeDirectory
 from tests.faults.clients.progress import PROGRESS_TIMEOUT_SECONDS
 from tests.faults.deployment import enrol_sites, initialize_cluster
 from tests.faults.recorded_run import RecordedRun, Report
@@ -37,6 +43,14 @@ class LocalRun(RecordedRun):
     @property
     def fault_tolerance(self) -> int:
         return (len(self.nodes) - 1) // 2
+
+    async def read_etcd_values(self, prefix: str) -> list[bytes]:
+        """Read through the first node, with a quorum. Raises ApiError."""
+        node = self.nodes[0]
+        directory = NodeDirectory(get_node_path(self.cluster_directory, node.index))
+        call = EtcdCall("kv/range", encode_prefix(prefix))
+        response = await call_once(node.address, directory.peer_certificates, CALL_ETCD, call)
+        return [b64decode(entry.get("value", "")) for entry in response.get("kvs", [])]
 
 
 def run_scenario(

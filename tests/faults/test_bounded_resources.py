@@ -2,16 +2,11 @@
 
 import asyncio
 import statistics
-from base64 import b64decode
 from contextlib import suppress
 
 import pytest
 
-from petrel.etcd.client import encode_prefix
-from petrel.etcd.supervisor.messages import CALL_ETCD, EtcdCall
 from petrel.protocol.errors import ApiError
-from petrel.rpc.client import call_once
-from petrel.server.config import NodeDirectory
 from tests.faults.clients import hostile_traffic
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.clients.workload import Workload
@@ -65,13 +60,10 @@ async def describe_leftovers(run) -> str | None:
         paths = node.disk.list_files("fragments")
         if paths := [path for path in paths if int(path.parent.name) <= ROUND_COUNT]:
             return f"fragments of finished rounds remain: {paths[:5]}"
-    certificates = NodeDirectory(run.output_directory / "cluster" / "node-0").peer_certificates
-    call = EtcdCall("kv/range", encode_prefix("/"))
     try:
-        response = await call_once(run.nodes[0].address, certificates, CALL_ETCD, call)
+        sizes = [len(value) for value in await run.read_etcd_values("/")]
     except ApiError as error:
         return str(error)
-    sizes = [len(b64decode(entry.get("value", ""))) for entry in response["kvs"]]
     print(description := f"etcd has {len(sizes)} keys, whose values have {sum(sizes)} bytes")
     return description if len(sizes) > MAX_KEY_COUNT or sum(sizes) > MAX_VALUE_BYTES else None
 

@@ -6,6 +6,8 @@ import os
 from collections import Counter
 from contextlib import ExitStack, asynccontextmanager, suppress
 
+from petrel.metadata.history import HISTORY_FILES
+from petrel.protocol.errors import ApiError
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
 from tests.faults.injectors.context import Injection
@@ -28,9 +30,22 @@ def count_blob_copies(run: LocalRun) -> tuple[Counter, list]:
     return intact_counts, corrupt_paths
 
 
+async def omit_unrecorded_history_files(run: LocalRun, names: list[str]) -> list[str]:
+    """Omit the history files that etcd does not refer to. If etcd does not answer, omit none."""
+    try:
+        values = await run.read_etcd_values(HISTORY_FILES.prefix)
+    except ApiError:
+        return names
+    digests = tuple(json.loads(value)["sha256"] for value in values)
+    return [name for name in names if not name.startswith("history-") or name.endswith(digests)]
+
+
 @asynccontextmanager
 async def require_repair(run: LocalRun):
-    """Afterwards, no repair is pending, and each blob that was durable is durable or deleted."""
+    """Afterwards, no repair is pending, and each blob that was durable is durable or deleted.
+
+    A history file without a record is exempt: nothing reads it, and it stays until an archival.
+    """
     durable_names = [
         n for n, count in count_blob_copies(run)[0].items() if count > run.fault_tolerance
     ]
@@ -39,6 +54,7 @@ async def require_repair(run: LocalRun):
     async def get_problem():
         intact_counts, corrupt_paths = count_blob_copies(run)
         names = [n for n in durable_names if 0 < intact_counts[n] <= run.fault_tolerance]
+        names = names and await omit_unrecorded_history_files(run, names)
         if names or corrupt_paths:
             return f"blobs with too few copies: {names[:5]}; corrupt: {corrupt_paths[:5]}"
         status = await run.recorder.read_as_operator(0, "/v1/admin/status")
