@@ -165,7 +165,7 @@ class BlobReconciler:
             if self._blobs.is_lost(name):
                 continue  # It may be the only copy.
             round_ = snapshot.get(records.ROUNDS, name.round_number)
-            # The scan before version 1 leaves statistics that are never recorded.
+            # A scan before a publication leaves statistics that are never recorded.
             is_unused = name.kind == "statistics" and round_ is not None and round_.is_finished
             if is_unused or name.round_number <= last_archived_round:
                 try:

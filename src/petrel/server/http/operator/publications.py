@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from petrel.aggregation.collusion_scan.scan import MIN_GROUP_SIZE
 from petrel.aggregation.statistics import Group
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
@@ -52,7 +53,7 @@ class PublicationReader:
         round_ = snapshot.get_all(records.ROUNDS)[str(number)]
         keys = get_finding_keys(snapshot, round_)
         pairs = {(i, keys.index(group.finding_key)) for group in groups for i in group.site_indices}
-        if round_.state == "published":
+        if round_.state == "published" and max(closure.fault_budgets) >= MIN_GROUP_SIZE:
             # Only the statistics record the scan that precedes a first release.
             try:
                 statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)

@@ -103,11 +103,19 @@ class StatusHandlers:
         report = await self._describe_round(snapshot, round_)
         if (closure := snapshot.get(records.CLOSURES, round)) is None:
             return report
+        try:
+            exclusions = await self.publications.list_exclusions(snapshot, round, closure)
+        except ApiError:
+            # Archiving the round deletes its statistics.
+            if (await self.store.read_snapshot()).get(records.ROUNDS, round) is not None:
+                raise
+            archived_report: RoundReport = await self.get_round(round)
+            return archived_report
         inputs = messages.RoundInputsReport(
             round_.settings.aggregation,
             list_uploader_indices(snapshot, round),
             closure.fault_budgets,
-            await self.publications.list_exclusions(snapshot, round, closure),
+            exclusions,
             round_.parent_state_sha256,
         )
         return replace(report, inputs=inputs)
