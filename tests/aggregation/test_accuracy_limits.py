@@ -73,7 +73,6 @@ def test_small_offset_of_faulty_sites_keeps_the_mean_label_near_the_prevalence()
 
 
 @pytest.mark.slow
-@expect_failure("converged sites must tolerate a shared error, and memorizing sites accumulate it")
 def test_hidden_push_moves_the_mean_label_by_at_most_half_of_the_prevalence():
     level = measure_closed_loop("memorized/hidden", "level", site_count=100, round_count=300)
 

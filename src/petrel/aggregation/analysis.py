@@ -94,11 +94,11 @@ def analyze_finding(
         # An honest group may lack a feature of the teacher. If it had less influence than on a
         # median of the unrounded votes, distillation would narrow the teacher to that feature.
         is_converged = calibrated.scatter <= CONVERGENCE_DEVIATIONS[0]
-        max_family_size = 0 if is_converged else inputs.fault_budgets[0]
         factors, is_in_family = weighting.compute_group_weights(
-            residuals, priors, inputs.group_sizes[0], max_family_size, order
+            residuals, priors, inputs.group_sizes[0], inputs.fault_budgets[0], order
         )
         if is_converged:
+            is_in_family &= factors < weighting.MAX_CONVERGED_FAMILY_FACTOR
             factors = factors.clip(min=calibrated.scatter / max(calibration.deviation, 1))
         sites["group"][is_in_family] = Group.FAMILY
         categories[is_in_family & (factors < 1 / 2)] = Category.CORRELATED_GROUP

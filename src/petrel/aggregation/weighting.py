@@ -21,6 +21,9 @@ from petrel.protocol.codes import NAN_CODE, Codes
 FULL_GROUP_SHARE = 0.8
 MIN_GROUP_CAP = 0.4
 """Where groups hold over a fifth of the sites, a lower cap would restore the colluders too."""
+MAX_CONVERGED_FAMILY_FACTOR = 1 / 8
+"""Among converged sites, only a family with a lower factor is limited. Without that limit, sites
+that memorize the teacher accumulate its shared error."""
 WIDE_RADIUS_WIDTHS = 3
 UNIFORM_IMPORTANCE = 2
 """Added to every image, in mean importances. Colluders need over 3% of the images to pass as a
