@@ -113,7 +113,7 @@ The limit is now 0.015 after a finding's first release, because only a limit bou
 
 ## Privacy
 
-The passes and their sensitivities are unchanged, and so is epsilon. The readers of a missed upload reach an R² of 0.05, 0.03 and 0.08 at 40, 200 and 600 sites, against 0.07, 0.03 and 0.00 under version 3; the last standard error is 0.06. The worst single site at 600 rose from 0.25 to 0.7, and the cause was not isolated. On synthetic converged sites, where the gain is highest, a regression on the features reaches 0.07, 0.05 and 0.02, over 16 seeds each.
+The passes and their sensitivities are unchanged, and so is epsilon. The readers of a missed upload reach an R² of 0.05, 0.03 and 0.08 at 40, 200 and 600 sites, against 0.07, 0.03 and 0.00 under version 3; the last standard error is 0.06. The worst single site at 600 rose from 0.25 to 0.7, because [a family's limit switches on and off](limits-of-the-rule.md#the-worst-site-of-600). On synthetic converged sites, where the gain is highest, a regression on the features reaches 0.07, 0.05 and 0.02, over 16 seeds each.
 
 ## What failed
 

@@ -211,7 +211,7 @@ Rejected by reasoning alone:
 
 - **Decoys that belong to the absent site** survive other absences. But each departure then costs about four more sites for ever, and colluders can mute honest sites by staying away.
 - **An offset that cancels the departure's step** hides it for any window. It keeps the departed site's votes in every later teacher, a poisoner's too.
-- **A gate that holds a finding until its consensus has moved by ten sites' worth** batches the events, and is the only untried design that the argument above does not cover. It also holds a change on few images and an attack's shift, and the fault budget's 6 sites can open it.
+- **A gate that holds a finding until its consensus has moved by ten sites' worth** batches the events, and is the only design that the argument above does not cover. It [failed when tried](limits-of-the-rule.md#a-gate-for-departures). It also holds a change on few images and an attack's shift, and the fault budget's 6 sites can open it.
 
 A run of the real rule at 100,000 images, with the noise scaled to match, gave the span reader only 0.17 ± 0.06. The deadband's rounding does not scale with the noise, and is the likely cause. The figures for 200 and 600 sites were measured that way, but are not too low: at 1,000,000 images, the linear model gives the filter and span readers at most 0.05 ± 0.03 and 0.03 ± 0.02 over 256 versions. At 200 sites, 1,024 versions give 0.12 ± 0.06.
 
