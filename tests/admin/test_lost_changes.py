@@ -90,8 +90,30 @@ def test_acknowledgement_pauses_if_a_lost_change_has_not_taken_effect_again(netw
     run_operator_command(network, "round", "resume", exit_code=1)
 
 
-@expect_failure("only the lost history records the revocation")
-@pytest.mark.parametrize("is_rollback", [False, True])
+def test_restore_keeps_replaced_and_revoked_tokens_invalid(network, tmp_path):
+    run_operator_command(network, "operator", "add", "second", "--output-directory", tmp_path)
+    create_backup(network)
+    run_operator_command(network, "site", "rotate", "site-6", "--output-directory", tmp_path / "a")
+    run_operator_command(network, "operator", "revoke", "second")
+    network.operator.revoke_sites(["site-7"])
+
+    result = restore_backup(network, should_resume=False)
+
+    assert result["invalid_tokens"] == ["second", "site-6", "site-7"]
+    assert result["valid_operator_tokens"] == ["admin"]
+    run_command(tmp_path / "second.toml", "site", "list", exit_code=1)
+    with network.create_client(6) as client, pytest.raises(ProblemError, match="token"):
+        client.get_latest_teacher()
+    run_operator_command(network, "site", "revoke", "site-7")
+    run_operator_command(network, "site", "rotate", "site-6", "--output-directory", tmp_path / "b")
+    run_operator_command(network, *CONFIRM)
+    assert network.publish_round(range(6))
+
+
+@pytest.mark.parametrize(
+    "is_rollback",
+    [False, pytest.param(True, marks=expect_failure("only the lost disks record the revocation"))],
+)
 def test_revoked_token_reads_no_teacher_after_a_recovery(network, is_rollback):
     create_backup(network)
     copy_disks(network.cluster)

@@ -132,9 +132,15 @@ def _describe_index(index: BackupIndex) -> tuple[dict[str, Any], str]:
 def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
     lost, created_at = restore.plan.lost, restore.plan.backup_created_at
     aggregation = restore.bound.aggregation
-    operators = sorted(holder.name for holder in get_operators(restore.snapshot).values())
+    holders = get_operators(restore.snapshot).items()
+    operators = sorted(
+        each.name for digest, each in holders if digest not in restore.deleted_tokens
+    )
+    tokens = restore.snapshot.get_all(records.TOKENS)
+    invalid_names = sorted(tokens[digest].name for digest in restore.deleted_tokens)
     sites = restore.snapshot.get_all(records.SITES)
-    site_names = sorted(name for name, site in sites.items() if not site.is_revoked)
+    valid_digests = tokens.keys() - restore.deleted_tokens
+    site_names = sorted(name for name, site in sites.items() if site.token_sha256 in valid_digests)
     document = {
         "backup_created_at": created_at,
         "next_round": lost.last_round + 1,
@@ -144,6 +150,7 @@ def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
         "lost_files": restore.salvage.losses,
         "valid_operator_tokens": operators,
         "valid_site_tokens": site_names,
+        "invalid_tokens": invalid_names,
     }
     return document, _describe_losses(restore.salvage.losses) + (
         f"The first start needs all of the nodes {', '.join(map(str, restore.node_indices))}.\n"
@@ -154,7 +161,8 @@ def _describe_restore(restore: Restore) -> tuple[dict[str, Any], str]:
         f"{aggregation.clip_radius_logits:g}.\n"
         f"Whatever was done after {format_time(created_at)} is undone:\n"
         f"  - The tokens of that time work again: those of {len(site_names):,} sites, and of "
-        f"{', '.join(operators)}.\n"
+        f"{', '.join(operators) or 'no operator, so run `petrel operator recover`'}.\n"
+        f"    The cluster directory keeps these invalid: {', '.join(invalid_names) or 'none'}.\n"
         "    Repeat every revocation and rotation since. Newer tokens do not work;\n"
         "    `petrel site add --reuse-credentials` enrols a newer site again with its token.\n"
         "  - Enrolments, rosters, suspensions, settings, reference labels and the proxy set are\n"

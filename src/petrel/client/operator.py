@@ -1,6 +1,7 @@
 """The client of the operator API."""
 
 import hashlib
+import logging
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -25,7 +26,7 @@ from petrel.protocol.cluster_key import (
     find_cluster_key,
 )
 from petrel.protocol.credentials import Credentials, generate_token, hash_token, read_credentials
-from petrel.protocol.errors import ErrorCode, InvalidInputError
+from petrel.protocol.errors import ErrorCode, InvalidInputError, PetrelError
 from petrel.protocol.history_messages import SiteHistories, VersionHistory, VersionSummary
 from petrel.protocol.messages import Manifest, ProxySetInfo, RoundInfo
 from petrel.protocol.node_messages import MembershipReport, NewNode, NodeRemoval
@@ -38,6 +39,7 @@ from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange, ProxySetUpdate, StoredImageIds
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
+from petrel.protocol.revoked_tokens import record_revoked_tokens
 from petrel.protocol.signing_keys import SigningKey
 
 T = TypeVar("T")
@@ -45,6 +47,8 @@ MAX_ROSTER_BYTES_PER_REQUEST = 1_000_000
 """The rest of a body's 1 MiB is for the names and tokens."""
 PROBE_CHALLENGE = "none"
 """No cluster has this challenge, so a request that needs the key is refused with the real one."""
+
+logger = logging.getLogger(__name__)
 
 
 class OperatorClient:
@@ -199,7 +203,9 @@ class OperatorClient:
 
     def revoke_sites(self, names: Sequence[str]) -> list[SiteDetails]:
         requests = [messages.SiteSelection(batch) for batch in _split_batches(names)]
-        return self._change_sites("sites/revoke", requests)
+        sites = self._change_sites("sites/revoke", requests)
+        self._copy_revoked_tokens()
+        return sites
 
     def suspend_sites(self, names: Sequence[str]) -> list[SiteDetails]:
         """Ignore the sites' votes in every round that closes from now on."""
@@ -216,6 +222,7 @@ class OperatorClient:
         credentials = replace(self.create_credentials(name, token), successor_keys=successor_keys)
         request = messages.TokenRotation(name, hash_token(credentials.token))
         [site] = self._change_sites("sites/rotate", [request])
+        self._copy_revoked_tokens()
         return replace(credentials, preferred_endpoint_index=site.index)
 
     def approve_findings(
@@ -255,7 +262,9 @@ class OperatorClient:
 
     def revoke_operator(self, name: str) -> list[messages.OperatorDetails]:
         request = messages.OperatorRevocation(name)
-        return self._post("operators/revoke", request, list[messages.OperatorDetails])
+        operators = self._post("operators/revoke", request, list[messages.OperatorDetails])
+        self._copy_revoked_tokens()
+        return operators
 
     def recover_operator(self, *, keep_other_tokens: bool = False) -> list[str]:
         """Make this client's token the only operator's; return the revoked names. Needs the key.
@@ -264,7 +273,9 @@ class OperatorClient:
         """
         query = "" if keep_other_tokens else "?revoke_other_tokens=true"
         path = f"/v1/operator-recovery/{hash_token(self.credentials.token)}{query}"
-        return self._send_signed(path, None, list[str])
+        names = self._send_signed(path, None, list[str])
+        self._copy_revoked_tokens()
+        return names
 
     def list_key_generations(self) -> list[messages.KeyGeneration]:
         return self._get("keys", list[messages.KeyGeneration])
@@ -421,6 +432,19 @@ class OperatorClient:
             if error.code is not ErrorCode.NOT_FOUND:  # Release 0.1.0 cannot rotate keys.
                 raise
             return []
+
+    def _copy_revoked_tokens(self) -> None:
+        """Record them in the cluster directory. A failure must not hide a committed revocation."""
+        if key := self._cluster_key:
+            try:
+                digests = self._get("revoked-tokens", list[messages.Sha256])
+                record_revoked_tokens(key.cluster_path, digests)
+            except (OSError, PetrelError) as error:
+                logger.warning(
+                    "The revoked tokens are not recorded in %s, so a restore can revive them: %s",
+                    key.cluster_path,
+                    error,
+                )
 
     def _change_sites(self, path: str, requests: Sequence[messages.Request]) -> list[SiteDetails]:
         replies = [self._post(path, request, list[SiteDetails]) for request in requests]

@@ -16,12 +16,14 @@ from petrel.metadata import high_water_marks, records, restoration
 from petrel.metadata.privacy_spending import SpendingBound, bound_spending
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.restoration import ExportedMetadata, RestorePlan
+from petrel.metadata.revoked_tokens import repeat_token_deletions
 from petrel.metadata.rounds import get_settings
 from petrel.placement.membership import create_first_membership
 from petrel.protocol.accounting import get_prepaid_rho
 from petrel.protocol.admin_messages import HighWaterMarks, KeyGeneration
 from petrel.protocol.errors import IncompatibleError
 from petrel.protocol.privacy_events import PrivacyEvent, read_privacy_events
+from petrel.protocol.revoked_tokens import read_revoked_tokens
 from petrel.protocol.settings import flatten_settings
 from petrel.provisioning import cluster_directory, key_files, node_changes, recoveries
 from petrel.provisioning.damaged_backups import (
@@ -50,6 +52,8 @@ class Restore:
     lost_round_count: int
     plan: RestorePlan
     node_indices: list[int]
+    deleted_tokens: set[str]
+    """The SHA-256 of each token of the backup that was revoked or replaced since."""
 
     def write_nodes(self, on_progress: FileProgress) -> None:
         """Can be repeated until a node starts. Raises PetrelError."""
@@ -147,6 +151,11 @@ def prepare_restore(
     damaged = set(backup.list_damaged_files(metadata.files, on_progress))
     intact = [name for name in metadata.files if name not in damaged]
     changes = Transaction(snapshot)
+    try:
+        repeat_token_deletions(changes, read_revoked_tokens(cluster_path))
+    except OSError as error:
+        raise ConfigError(f"cannot read the revoked tokens of {cluster_path}: {error}") from error
+    deleted_tokens = set(changes.get_writes(records.TOKENS))
     salvage = salvage_backup(
         backup,
         cluster_path,
@@ -169,6 +178,7 @@ def prepare_restore(
         count,
         restoration.plan_restore(metadata, changes, lost, generations, now),
         list(node_paths),
+        deleted_tokens,
     )
 
 

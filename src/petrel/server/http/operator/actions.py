@@ -10,6 +10,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import operator_requests
 from petrel.metadata.authorization import authorize_read, authorize_writes
+from petrel.metadata.revoked_tokens import record_token_deletions
 from petrel.protocol.cluster_key import PROOF_HEADER
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER
@@ -96,6 +97,7 @@ class OperatorActions:
                 elif caller.sent_after is not None and not (is_revocation or needs_key):
                     sent_count = self.count_history.get_count(caller.sent_after)
                     operator_requests.check_late_arrival(snapshot, action, sent_count)
+            record_token_deletions(transaction)
             operator_requests.record_commit(transaction, action)
             return result
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import keys, migrations, operator_recovery, records
+from petrel.metadata import keys, migrations, operator_recovery, records, revoked_tokens
 from petrel.protocol.admin_messages import KeyGeneration, KeyStaging, Sha256
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.signing_keys import SigningKey
@@ -50,6 +50,11 @@ class CredentialHandlers:
             caller, keys.rotate_keys, body, key_reason="the cluster's keys would change"
         )
         return await self.list_generations()
+
+    @operator_route("GET", "revoked-tokens")
+    async def list_revoked_tokens(self) -> list[Sha256]:
+        """The SHA-256 of every revoked or replaced token, for the cluster directory."""
+        return revoked_tokens.list_revoked_tokens(await self.store.read_snapshot())
 
     # A request without a token can have no body.
     @route(
