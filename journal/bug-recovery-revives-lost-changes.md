@@ -15,8 +15,16 @@ That refuses while an unpublished round has withdrawn images, or an upload from 
 token. An acknowledgement sets the same pause for such a round, and if the site's manifest has a
 retraction or a proxy set that the cluster lacks. Otherwise it resumes, as the manual promises.
 
-**What remains:** the cluster cannot know a lost change that no witness has, so it relies on the
-operator's word. Until a revocation is repeated, that token can download and upload.
+**Second fix.** The cluster directory survives a restore, so it can witness revocations. The cluster
+lists the hash of every deleted token, each revocation or rotation with the cluster key copies that list
+into `revoked-tokens/`, and a restore deletes those tokens from the backup's records. We rejected
+recording names and times, which would depend on clocks. A failed copy only logs a warning, because it
+follows a committed revocation. It costs one route, one request for each such command, and about 70
+bytes in etcd for each deleted token.
+
+**What remains:** a token works again if the directory lacks its revocation, or after a rollback of whole
+machines. Those nodes have every byte of a healthy cluster that never revoked it, and they do not read
+the cluster directory. The acknowledgement of a fork could apply the list; that is untried.
 
 **Cost.** Programs that call `round resume` or `resume_rounds` after a restore must add the option,
 or call `confirm_recovery`. `Pause` has one more field, and the API one more route.

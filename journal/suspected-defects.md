@@ -24,3 +24,15 @@ These are the means of 100 rounds on the node that grew most, in one passing run
 The workers level off. The three nodes still grew by 8 to 16 kB a round at the end, so **no plateau is shown.** etcd had 820 keys when the traffic stopped and under 100 once idle, so a backlog of the loaded machine may explain part of the growth. Three runs that were meant to reach thousands of rounds were stopped, because they made only 0.5 to 1.3 rounds a second.
 
 A later run of one node with 3 sites reached round 1,024. Its least resident memory in each 128 rounds was 90.8, 99.2, 101.9, 103.9, 105.9, 106.1, 107.1 and 108.1 MiB, so it still grew by about 6 kB a round. `tracemalloc` attributed most of the early growth to bounded caches, chiefly four archive pages. One part was unbounded: `BlobReconciler` kept the name of every archived blob, at an estimated 1 kB a round. [The fix](bug-memory-grows-with-archive.md) has a longer run.
+
+## Leads on restores and recoveries
+
+A model examined these. Only the first two rows are runs.
+
+| Suspicion | Result |
+|---|---|
+| New seeds of `faults/test_recovery_sequences.py` find defects | Seeds 200, 201, 203 and 204 passed. In 202 and 205 the cluster rightly refused the confirmation for a lost retraction, which the test's operator did not repeat. It now does, and both pass |
+| A node on a full XFS disk exits with a line that is not JSON | With an existing data directory, the node kept running and logged only JSON. With a new one it exits with `Error: cannot use the data directory`, like every command that cannot start |
+| A restore activates a key that was only staged | It does. The lost history may have used that key, so the earlier one may be retired. Every node gets the key, and SDK sites verify its endorsement |
+| A restore leaves new bootstrap tokens | As `cluster init` does, and each node deletes its own at its first commit. With an empty disk a restored node lacks the restore's plan, and cannot create a cluster. Copying every prepared `data` again is a rollback of whole machines |
+| A founder's short copy of the log passes the branch check | A copy has no `voter.json` until it has applied another leader's new commit, and without that file no recovery reads it |

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from petrel.client.errors import HistoryForkError, ProblemError
+from petrel.client.errors import HistoryForkError, NotSavedError, ProblemError
 from petrel.protocol.backups import BackupIndex
 from petrel.server.config import read_secrets
 from petrel.simulation.local_cluster import ClusterStartError
@@ -61,6 +61,9 @@ def test_runbook_continues_past_the_lost_history(tmp_path):
         assert client.get_receipt(unpublished.round).round_state == "abandoned"
         with pytest.raises(HistoryForkError):
             client.get_latest_teacher()
+        with pytest.raises(NotSavedError, match="token"):
+            network.upload_round([7])
+        network.credentials[7] = network.operator.rotate_site_token("site-7")
         [number] = {receipt.round for receipt in network.upload_round()}
         run_shell_block("incidents.md#Backups", 2, tmp_path)
         network.close_round(number)

@@ -3,7 +3,7 @@
 import pytest
 
 from petrel.client.errors import ProblemError
-from tests.admin.operator_support import wait_until
+from tests.admin.operator_support import wait_for_histories, wait_until
 from tests.admin.small_network import start_small_network
 
 
@@ -13,6 +13,9 @@ def test_new_retention_prunes_while_no_round_finishes(tmp_path):
         for _ in range(3):
             network.publish_round()
         network.operator.pause_rounds()
+        # An archival would also apply the retention.
+        wait_for_histories(network.cluster)
+        wait_until(lambda: network.operator.get_round(2).enrolled_count is None)
 
         def is_pruned(version):
             try:
