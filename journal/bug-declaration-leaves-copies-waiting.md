@@ -12,4 +12,5 @@ quorum has none, every copy must be declared. The error names the remaining ones
 
 **Cost.** None.
 
-**Test.** The last test of `faults/test_copied_data_directories.py`.
+**Test.** `test_declaration_of_one_of_two_copies_is_reported_as_not_enough` in
+`faults/test_copied_data_directories.py`.

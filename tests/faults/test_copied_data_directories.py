@@ -7,7 +7,7 @@ import pytest
 import urllib3
 
 from petrel.etcd.supervisor import wal
-from petrel.etcd.supervisor.disk_stamp import WITNESS_FILE, DiskStamp
+from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
 from petrel.protocol.errors import ConflictError
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.disk_copies import copy_disks, declare_lost, roll_back_disks
@@ -168,3 +168,39 @@ async def test_declaration_of_one_of_two_copies_is_reported_as_not_enough(tmp_pa
         supervisor.declare_lost([1])
         await supervisor.require_possible_recovery()
         await cluster.check_receipts()
+
+
+async def test_copy_from_before_an_upgrade_is_current_once_the_earlier_release_has_run(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        stamp_path = cluster.get_etcd_path(0) / STAMP_FILE
+        witness_path = cluster.get_token_path(0).with_name(WITNESS_FILE)
+
+        async def restart_and_write():
+            cluster.start(0)
+            await cluster.check_receipts()
+            await cluster.write_receipts(0, count=2)
+            await cluster.kill(0)
+
+        async def run_without_stamps():
+            """Release 0.3.0 neither reads nor writes them."""
+            hidden_path = witness_path.rename(tmp_path / "witness")
+            await restart_and_write()
+            stamp_path.unlink()
+            hidden_path.replace(witness_path)
+
+        await cluster.kill(0)
+        await run_without_stamps()
+        witness_path.unlink()
+        cluster.back_up_disk(0)
+        receipts = dict(cluster.receipts)
+        for _ in range(2):
+            await restart_and_write()
+        cluster.restore_disk(0)
+        cluster.receipts = receipts
+        cluster.start(0)
+        await cluster.wait_for_status(0, "are copies")
+        await cluster.kill(0)
+
+        await run_without_stamps()
+
+        await restart_and_write()

@@ -22,13 +22,15 @@ STAMP_FILE = "stamp"
 WITNESS_FILE = "data-stamp"
 STAMP_INTERVAL_SECONDS = 2.0
 FS_IOC_GETVERSION = 0x80087601
-STAMP_FIELDS = struct.Struct("<QQQQ")
+STAMP_FIELDS = struct.Struct("<QQQQQ")
 
 
 class Stamp(NamedTuple):
     counter: int = 0
     position: tuple[int, int] = (0, 0)
     is_copy: bool = False
+    unstamped_timeline: int = 0
+    """The highest timeline number with which the node found its data directory without a stamp."""
 
 
 class DiskStamp:
@@ -38,9 +40,14 @@ class DiskStamp:
     from before the copy returned, or None if no original witness has it.
     """
 
-    def __init__(self, path: Path, witness_path: Path) -> None:
+    def __init__(self, path: Path, witness_path: Path, timeline_number: int = 0) -> None:
+        """`timeline_number` is the newest one of the data directory."""
         stamp, witness = _read_stamp(path), _read_stamp(witness_path)
-        self.is_outdated = stamp.is_copy or stamp.counter < witness.counter
+        # Releases before 0.4.0 write no stamp. After a return to one, a copy from before the
+        # upgrade has had a further recovery, and is the current directory again.
+        is_continued = not path.exists() and timeline_number > witness.unstamped_timeline
+        self.is_outdated = not is_continued and (stamp.is_copy or stamp.counter < witness.counter)
+        self._unstamped_timeline = timeline_number if is_continued else witness.unstamped_timeline
         self.position = max(stamp, witness).position
         is_original = witness.counter >= stamp.counter and not witness.is_copy
         self.witnessed_position = witness.position if is_original else None
@@ -53,12 +60,13 @@ class DiskStamp:
         self.is_outdated = False
         with self._lock, suppress(OSError):
             self._counter += 1
+            stamp = Stamp(self._counter, self.position, unstamped_timeline=self._unstamped_timeline)
             for path in self._paths:
-                _write_stamp(path, self._counter, self.position)
+                _write_stamp(path, stamp)
 
 
-def _encode_stamp(counter: int, position: tuple[int, int], generation: int) -> bytes:
-    fields = STAMP_FIELDS.pack(counter, *position, generation)
+def _encode_stamp(stamp: Stamp, generation: int) -> bytes:
+    fields = STAMP_FIELDS.pack(stamp.counter, *stamp.position, stamp.unstamped_timeline, generation)
     return fields + zlib.crc32(fields).to_bytes(4, "little")
 
 
@@ -66,22 +74,24 @@ def _read_stamp(path: Path) -> Stamp:
     """A missing or damaged file has the counter 0."""
     try:
         with path.open("rb") as file:
-            counter, term, index, generation = STAMP_FIELDS.unpack_from(content := file.read())
-            if content.startswith(_encode_stamp(counter, (term, index), generation)):
-                is_copy = generation != _read_inode_generation(file.fileno())
-                return Stamp(counter, (term, index), is_copy)
+            content = file.read()
+            counter, term, index, timeline, generation = STAMP_FIELDS.unpack_from(content)
+            is_copy = generation != _read_inode_generation(file.fileno())
+            stamp = Stamp(counter, (term, index), is_copy, timeline)
+            if content.startswith(_encode_stamp(stamp, generation)):
+                return stamp
     except (OSError, struct.error) as error:
         if is_resource_error(error):
             raise
     return Stamp()
 
 
-def _write_stamp(path: Path, counter: int, position: tuple[int, int]) -> None:
+def _write_stamp(path: Path, stamp: Stamp) -> None:
     """Overwrite one sector, which keeps the inode and needs no free space."""
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
     try:
         is_new = os.fstat(descriptor).st_size == 0
-        os.write(descriptor, _encode_stamp(counter, position, _read_inode_generation(descriptor)))
+        os.write(descriptor, _encode_stamp(stamp, _read_inode_generation(descriptor)))
         os.fsync(descriptor)
     finally:
         os.close(descriptor)

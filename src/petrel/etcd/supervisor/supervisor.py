@@ -214,7 +214,8 @@ class MemberSupervisor:
                 self._options.cluster_id,
                 self._peers.node_index,
             )
-            stamp = DiskStamp(self._directory.path / STAMP_FILE, self._witness_path)
+            timeline = max(self._directory.read_history(), default=0)
+            stamp = DiskStamp(self._directory.path / STAMP_FILE, self._witness_path, timeline)
             member = LocalMember(self._options, self._directory, stamp, binary, lock_descriptor)
             address = self._peers.registry.node_list.addresses[self._peers.node_index]
             self._client = EtcdClient(address.etcd_client_url, self._ssl_context)

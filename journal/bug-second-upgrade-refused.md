@@ -1,0 +1,20 @@
+# After a return to 0.3.0, the next upgrade did not start
+
+**Found by** a model that tested the operator's tools.
+
+**Symptom.** A cluster was upgraded, returned to its copies, and ran on 0.3.0. After the next upgrade,
+every node called its current data directory a copy, and advised returning to the abandoned one.
+
+**Cause.** The first upgrade left its witness in the node directory, and 0.3.0 writes no stamp.
+
+**Fix.** The witness records the timeline with which the node found its directory without a stamp. A
+directory without a stamp and with a later timeline has had a recovery under an earlier release, and is
+current. We rejected trusting every directory without a stamp, which would miss a rollback to the
+upgrade's copies under the new release.
+
+**What remains.** A `backup restore` by 0.3.0 starts the timelines again, so the manual says to delete
+`data-stamp` before it.
+
+**Cost.** One more field in both files. A copy whose stamp was deleted by hand can pass as current.
+
+**Test.** The last test of `faults/test_copied_data_directories.py`.
