@@ -2,9 +2,10 @@
 
 import time
 from collections.abc import Awaitable, Callable
-from datetime import datetime
+from datetime import UTC, datetime
 from pathlib import Path
 
+import structlog
 from msgspec.structs import replace
 
 from petrel.etcd.quota import QuotaMonitor
@@ -38,6 +39,8 @@ UPLOADING_STATUS_INTERVAL_SECONDS = 0.5
 IDLE_STATUS_INTERVAL_SECONDS = 2.0
 FULL_DISK_REASON = "The node's disk is full; free space on it, or enlarge it."
 
+logger = structlog.get_logger()
+
 
 class NodeHealth:
     def __init__(
@@ -52,6 +55,7 @@ class NodeHealth:
         fragments: LocalFragments,
         step_failures: StepFailures,
         data_path: Path,
+        peer_certificate_expiry: datetime,
         get_membership: Callable[[], Membership],
         count_waiting_uploads: Callable[[], int],
         join_cluster: Callable[[], Awaitable[None]],
@@ -67,6 +71,9 @@ class NodeHealth:
         self._fragments = fragments
         self._step_failures = step_failures
         self._data_path = data_path
+        self._peer_certificate_expiry = peer_certificate_expiry
+        if reason := self._describe_expired_certificate():
+            logger.error("peer certificate expired", reason=reason)
         self._count_waiting_uploads = count_waiting_uploads
         self._join_cluster = join_cluster
         self._quorum_error: str | None = "The node is starting."
@@ -96,6 +103,8 @@ class NodeHealth:
     def get_unready_reason(self) -> str | None:
         """Return why sites should use another node, or None if this one is ready."""
         if reason := self._quota.alarm_reason or self._get_outage_reason():
+            # The other reasons blame the peers, and can advise declaring their disks lost.
+            reason = self._describe_expired_certificate() or reason
             return f"{FULL_DISK_REASON} {reason}" if self.is_disk_full else reason
         if not migrations.is_current(self._store.snapshot):
             return "The cluster is migrating its stored data after an upgrade."
@@ -144,6 +153,15 @@ class NodeHealth:
     def accepts_uploads(self) -> bool:
         """Full disks are no outage: only a close and its publication would free them."""
         return self.get_unready_reason() is None and not is_backlog_full(self._store.snapshot)
+
+    def _describe_expired_certificate(self) -> str | None:
+        if datetime.now(UTC) <= self._peer_certificate_expiry:
+            return None
+        return (
+            f"The node's peer.crt expired at {self._peer_certificate_expiry:%Y-%m-%d %H:%M} UTC, "
+            "so its peers and its etcd refuse it. Check the clock, or run `petrel cluster "
+            "renew-certificates`, copy the certificates to the nodes, and restart all expired ones."
+        )
 
     def _get_outage_reason(self) -> str | None:
         if not self._supervisor.is_serving:

@@ -11,6 +11,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.supervisor import MemberSupervisor
 from petrel.metadata import records
 from petrel.placement.membership import Membership
+from petrel.rpc.addresses import get_expiry
 from petrel.rpc.node_list import NodeRegistry
 from petrel.rpc.peers import Peers
 from petrel.server.blobs.archive import Archive
@@ -194,6 +195,7 @@ class Services:
             fragments,
             step_failures,
             data_path,
+            get_expiry(directory.peer_certificates.certificate_path.read_bytes()),
             self.get_membership,
             self.gateway.count_waiting_uploads,
             lambda: join_cluster(

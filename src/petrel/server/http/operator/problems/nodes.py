@@ -174,12 +174,18 @@ def _find_expiring_certificates(
     limit = now + CERTIFICATE_WARNING_PERIOD
     if expiring := [(node, expiry) for node, expiry in expiries if expiry and expiry < limit]:
         remaining = min(expiry for _, expiry in expiring) - now
+        title, restart = f"expires in {format_duration(remaining)}", "one node at a time"
+        if has_expired := remaining < timedelta(0):
+            title, restart = (
+                "has expired",
+                "those nodes together; a renewed one refuses them",
+            )
         yield ClusterProblem(
             "certificate",
-            "warning",
-            f"A certificate expires in {format_duration(remaining)}",
+            "critical" if has_expired else "warning",
+            f"A certificate {title}",
             [f"Node {node.index}: {expiry:%Y-%m-%d}." for node, expiry in expiring],
-            "Renew them, copy them to the nodes, and restart one node at a time.",
+            f"Renew them, copy them to the nodes, and restart {restart}.",
             ["petrel cluster renew-certificates CLUSTER_DIRECTORY"],
         )
 
