@@ -29,19 +29,19 @@ def encode_logits(logits):
     return encode_by_finding(expit(logits)).T
 
 
-def assess_versions(teachers, labels=None):
+def assess_versions(teachers, labels=None, upgrade_version=0, retracted_version=None):
     baseline = None
     for version, codes in enumerate(teachers, 1):
         manifest = SimpleNamespace(
             version=version,
             parent_version=version - 1,
             proxy_set="",
-            algorithm_version=3,
+            algorithm_version=3 if version < upgrade_version else 5,
             image_count=len(codes),
             findings=list(range(codes.shape[1])),
             coverage=[1] * codes.shape[1],
             provisional_coverage=[],
-            find_retraction=lambda _: None,
+            find_retraction=lambda n, latest=version: latest > n == retracted_version or None,
         )
         baseline = baseline or create_baseline(manifest, b"seed")
         reference = labels and Reference("id", labels, codes[labels.image_indices])
@@ -51,9 +51,11 @@ def assess_versions(teachers, labels=None):
         yield assessment
 
 
-def list_alerts(teachers, labels=None):
+def list_alerts(teachers, labels=None, **events):
     """Return the version, the kind and the finding of each alert that the codes raise."""
-    alerts = (alert for each in assess_versions(teachers, labels) for alert in each.alerts)
+    alerts = (
+        alert for each in assess_versions(teachers, labels, **events) for alert in each.alerts
+    )
     return [(alert.version, alert.kind, alert.finding) for alert in alerts]
 
 
@@ -114,6 +116,50 @@ def test_withholding_the_easiest_labels_is_no_falling_score():
     assert list_alerts([good] * 3 + [partial, good], labels) == []
     worse = encode_logits(LOGITS + OTHER_LOGITS)
     assert (5, "falling_score", 0) in list_alerts([good] * 3 + [partial, worse], labels)
+
+
+def create_reference_labels():
+    truth = np.full(LOGITS.shape, np.nan)
+    truth[:2000] = LOGITS[:2000] > -2
+    return ReferenceLabels.from_array(truth)
+
+
+def encode_rotated_logits(angle):
+    return encode_logits(np.cos(angle) * (LOGITS + 3) + np.sin(angle) * (OTHER_LOGITS + 3) - 3)
+
+
+def test_first_version_of_a_new_rule_is_compared_with_the_earlier_ones():
+    teachers = map(encode_rotated_logits, [0] * 5 + [0.8] * 4)
+    alerts = list_alerts(teachers, create_reference_labels(), upgrade_version=6)
+    kinds = [(version, kind) for version, kind, finding in alerts if finding == 0]
+    assert kinds == [
+        (6, "sudden_change"),
+        *((version, "falling_score") for version in range(6, 10)),
+    ]
+
+
+def test_baseline_follows_the_first_versions_of_a_new_rule():
+    assessments = assess_versions([encode_logits(LOGITS)] * 10, upgrade_version=6)
+    baselines = [assessment.baseline for assessment in assessments]
+    assert [baseline.version for baseline in baselines] == [1, 2, 3, 3, 3, 6, 7, 8, 8, 8]
+    assert baselines[-1].get_first_score_version() == 3
+
+
+@pytest.mark.parametrize(
+    ("angles", "has_fall"),
+    [([0, 0, 0, 0.35, 0.35, 0.35, 0.6], True), ([0.6] * 4 + [0, 0.6], False)],
+)
+def test_retraction_discards_only_a_best_score_that_it_covers(angles, has_fall):
+    teachers = map(encode_rotated_logits, angles)
+    alerts = list_alerts(teachers, create_reference_labels(), retracted_version=5)
+    versions = {version for version, kind, _ in alerts if kind == "falling_score"}
+    assert versions == ({7} if has_fall else set())
+
+
+def test_accepted_version_has_the_best_score_so_far():
+    *_, last = assess_versions(map(encode_rotated_logits, [0] * 3 + [1]), create_reference_labels())
+    accepted_codes = last.baseline.accept_previous().best_reference_codes
+    assert accepted_codes == encode_rotated_logits(1)[:2000].tobytes()
 
 
 def combine_rounds(site_count, settings, round_count, create_logits):

@@ -95,6 +95,12 @@ class Baseline(Struct, frozen=True):
     """Of the version numbers that restores and forks have skipped since `version`."""
     reference_indices: bytes = b""
     """The images of the reference codes. Release 0.3.0 did not record them."""
+    best_versions: dict[str, int] = {}
+    """By finding: the version of `best_reference_codes`, if it is known."""
+    first_score_version: int = 0
+    """The earlier baseline since which the best scores count, after a change of the rule; or 0."""
+    remaining_restart_count: int = 0
+    """Of the versions with a label that the baseline still follows after a change of the rule."""
 
     def get_image_indices(self) -> NDArray[np.int64]:
         return np.frombuffer(self.image_indices, "<i8")
@@ -106,8 +112,14 @@ class Baseline(Struct, frozen=True):
             codes=self.previous_codes,
             noise_levels={},
             skipped_number_count=0,
-            best_reference_codes=b"",
+            best_reference_codes=self.previous_reference_codes,
+            best_versions={},
+            first_score_version=0,
+            remaining_restart_count=0,
         )
+
+    def get_first_score_version(self) -> int:
+        return self.first_score_version or self.version
 
 
 @dataclass(frozen=True)
@@ -147,7 +159,10 @@ def assess_version(
     """`codes` is the version's sample. The result has the baseline of the next version."""
     previous = _load_codes(baseline.previous_codes, codes)
     is_restored = is_replacement(manifest)
+    has_same_rule = baseline.algorithm_version == manifest.algorithm_version
+    has_labels = bool((codes != NAN_CODE).any())
     baseline = _discard_outdated(baseline, manifest, reference)
+    best_versions = dict(baseline.best_versions)
     base = _fill_withheld(_load_codes(baseline.codes, codes), codes)
     noise_levels = dict(baseline.noise_levels)
     best = _load_codes(baseline.best_reference_codes, reference.codes).copy() if reference else None
@@ -187,7 +202,7 @@ def assess_version(
             current, earlier = reference.codes[positions, index], best[positions, index]
             # An inversion is reported once, so that `teacher accept` ends its alert.
             was_inverted = _describe_inversion(scored[positions, index], is_positive)
-            is_known = was_inverted and (previous[:, index] != NAN_CODE).any()
+            is_known = was_inverted and has_same_rule and (previous[:, index] != NAN_CODE).any()
             inversion = None if is_known else _describe_inversion(current, is_positive)
             if score := _score_labels(current, is_positive):
                 pair = _score_shared_cells(current, scored[positions, index], is_positive)
@@ -201,6 +216,8 @@ def assess_version(
                 )
                 scored[positions, index] = current
             best[positions, index], fall = _compare_scores(current, earlier, is_positive)
+            if score and ((best[positions, index] == current) | (current == NAN_CODE)).all():
+                best_versions[finding] = manifest.version
             details["falling_score"] = fall or inversion
         summaries.append(summary)
         alerts += _list_alerts(details, finding, manifest.version)
@@ -209,7 +226,9 @@ def assess_version(
         codes=base.tobytes(),
         previous_version=manifest.version,
         previous_codes=(codes if is_restored else _fill_withheld(codes, previous)).tobytes(),
-        version_count=baseline.version_count + bool((codes != NAN_CODE).any()),
+        version_count=baseline.version_count + has_labels,
+        remaining_restart_count=max(0, baseline.remaining_restart_count - has_labels),
+        best_versions=best_versions,
         noise_levels=noise_levels,
         reference_indices=reference.labels.image_indices.astype("<i8").tobytes()
         if reference
@@ -223,9 +242,21 @@ def assess_version(
 def _discard_outdated(
     baseline: Baseline, manifest: Manifest, reference: Reference | None
 ) -> Baseline:
-    """The first versions correct the first release, so the baseline follows them."""
+    """The first versions correct the first release, so the baseline follows them.
+
+    It also follows those of a new rule. The previous labels and the best scores remain valid then.
+    """
+    first_score_version = baseline.get_first_score_version()
+    if baseline.algorithm_version != manifest.algorithm_version:
+        baseline = replace(
+            baseline,
+            algorithm_version=manifest.algorithm_version,
+            noise_levels={},
+            first_score_version=first_score_version,
+            remaining_restart_count=EARLY_VERSION_COUNT,
+        )
     is_early = baseline.version_count < EARLY_VERSION_COUNT
-    if is_early or manifest.find_retraction(baseline.version):
+    if is_early or baseline.remaining_restart_count or manifest.find_retraction(baseline.version):
         baseline = replace(baseline, version=manifest.version, codes=b"", skipped_number_count=0)
     elif manifest.parent_version and manifest.parent_version >= baseline.version:
         count = baseline.skipped_number_count + manifest.version - manifest.parent_version - 1
@@ -240,8 +271,14 @@ def _discard_outdated(
                 baseline, baseline.previous_reference_codes, reference
             ),
         )
-    if is_early or is_replacement(manifest):
-        baseline = replace(baseline, best_reference_codes=b"")
+    if is_early or manifest.find_retraction(first_score_version):
+        return replace(baseline, best_reference_codes=b"", best_versions={}, first_score_version=0)
+    if reference:
+        versions = (baseline.best_versions.get(f, first_score_version) for f in manifest.findings)
+        is_retracted = [manifest.find_retraction(version) is not None for version in versions]
+        best = _load_codes(baseline.best_reference_codes, reference.codes).copy()
+        best[:, is_retracted] = NAN_CODE
+        baseline = replace(baseline, best_reference_codes=best.tobytes())
     return baseline
 
 

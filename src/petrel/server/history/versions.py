@@ -108,7 +108,9 @@ class VersionRecorder:
             alerts = {k: a for k, a in alerts.items() if not manifest.find_retraction(a.version)}
             if manifest.algorithm_version == ALGORITHM_VERSION:  # The limits are for this rule.
                 for alert in (a for a in raised if (a.kind, a.finding) not in alerts):
-                    new_alerts.append(await self._date_alert(snapshot, alert, manifest, summaries))
+                    new_alerts.append(
+                        await self._date_alert(snapshot, alert, manifest, baseline, summaries)
+                    )
                     alerts[alert.kind, alert.finding] = new_alerts[-1]
         changes = {
             file: await self.files.write_file(snapshot, file, content, manifests[-1].version)
@@ -120,9 +122,7 @@ class VersionRecorder:
             logger.warning("teacher alert", **msgspec.structs.asdict(alert))
 
     async def _adapt_baseline(self, baseline: Baseline | None, manifest: Manifest) -> Baseline:
-        """Return a baseline with the proxy set and the combining rule of `manifest`."""
-        if baseline and baseline.algorithm_version != manifest.algorithm_version:
-            baseline = None
+        """Return a baseline with the proxy set of `manifest`."""
         if baseline and baseline.proxy_set == manifest.proxy_set:
             return baseline
         seed = self.keyring.compute_digest("history-sample", manifest.proxy_set)
@@ -144,6 +144,7 @@ class VersionRecorder:
         snapshot: Snapshot,
         alert: TeacherAlert,
         manifest: Manifest,
+        baseline: Baseline,
         page: list[VersionSummary],
     ) -> TeacherAlert:
         """Move the alert of `manifest`, with which `page` ends, to where its change began."""
@@ -151,7 +152,8 @@ class VersionRecorder:
             return alert
         # A retraction restores the version before the onset, which needs its files.
         first_version = max(
-            page[-1].baseline_version or 0, publication.get_first_kept_version(snapshot)
+            baseline.version if alert.kind == "drift" else baseline.get_first_score_version(),
+            publication.get_first_kept_version(snapshot),
         )
         if (count := min(page[0].version - first_version, MAX_ONSET_VERSION_COUNT)) > 0:
             page = (await self.read_history(snapshot, count, page[0].version)).versions + page
