@@ -126,6 +126,26 @@ def test_replay_follows_votes_on_another_proxy_set_than_that_of_the_round(tmp_pa
     np.testing.assert_array_equal(labels, aggregator.combine_round(replayed))
 
 
+@pytest.mark.slow
+def test_replay_follows_a_released_sdk_that_omits_a_finding(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
+        predictions[0][:, 1] = np.nan
+        network.upload_round(SITE_INDICES[1:], lambda index, _: predictions[index])
+        body = build_votes_body(predictions[0].astype(np.float16).T, vote_version=1)
+        with network.create_client() as client:
+            set_id = client.get_proxy_set().id
+            put_body(client, 1, set_id, body, {"Content-Type": get_media_type(body)})
+            labels = client.get_teacher(network.close_round(1), include_provisional=True).labels
+        secret = bytes.fromhex(read_secrets(network.cluster.get_node_directory(0)).cluster_secret)
+
+    aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
+    aggregator.vote_versions[0] = 1
+    assert np.isfinite(labels).any()
+    replayed = aggregator.combine_round(predictions, include_provisional=True)
+    np.testing.assert_array_equal(labels, replayed)
+
+
 @pytest.mark.parametrize("fault_budgets", [[1], [1, -1], [1, 10], [1, 0.5], 1])
 def test_invalid_fault_budgets_are_refused(fault_budgets):
     with pytest.raises(ValueError, match="expected a list of 2 integers from 0 to 9"):

@@ -67,9 +67,12 @@ class BodyHeader:
         """Return one block's rows [finding, byte]; raise ApiError for an invalid range."""
         shape = (votes.get_row_size(len(images)), len(self.finding_indices))
         rows = np.empty((self.shape[1], shape[0]), np.uint8)
-        if len(self.finding_indices) < len(rows):
-            rows[:] = votes.build_abstained_row(len(images))
-        rows[self.finding_indices] = np.frombuffer(data, np.uint8).reshape(shape).T
+        sent_rows = np.frombuffer(data, np.uint8).reshape(shape).T
+        if len(sent_rows) < len(rows):
+            # The vote digest must not depend on whether the sender omitted its abstained rows.
+            _, _, is_version_2 = votes.decode_ranges(votes.get_ranges(sent_rows))
+            rows[:] = votes.build_abstained_row(len(images), 2 if is_version_2.all() else 1)
+        rows[self.finding_indices] = sent_rows
         _, stops, _ = votes.decode_ranges(votes.get_ranges(rows))
         if (is_invalid := stops > votes.MAX_POSITION).any():
             raise ApiError(

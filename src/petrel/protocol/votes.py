@@ -128,10 +128,11 @@ def encode_blocks(
     ]
 
 
-def build_abstained_row(image_count: int) -> Rows:
+def build_abstained_row(image_count: int, version: int = VOTE_VERSION) -> Rows:
     """Return what `encode_block` gives for a row of NaN."""
     row = np.full(get_row_size(image_count), ABSTENTION << 4 | ABSTENTION, np.uint8)
-    row[:RANGE_SIZE] = _mark_version_2(np.array(DEFAULT_RANGE)).view(np.uint8)
+    range_ = np.array(DEFAULT_RANGE, "<u2")
+    row[:RANGE_SIZE] = (range_ if version == 1 else _mark_version_2(range_)).view(np.uint8)
     row[-1] >>= image_count % 2 * 4
     return row
 
