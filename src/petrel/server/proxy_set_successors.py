@@ -9,8 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.aggregation.keys import get_pool_size
+from petrel.etcd.transaction import Snapshot
 from petrel.metadata.proxy_sets import select_used_sets
+from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import ProxySet, Round
+from petrel.metadata.rounds import get_expected_sites, get_newest_round
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.errors import ConflictError, InvalidInputError
 from petrel.protocol.proxy_set import MAX_FINDING_COUNT, CellMapping, Indices, match_keys
@@ -18,6 +21,7 @@ from petrel.protocol.proxy_set_updates import ProxySetChange
 from petrel.protocol.votes import list_range_images
 from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.concurrency import run_on_cpu
+from petrel.server.proxy_set_growth import check_growth
 from petrel.server.proxy_sets import KEY_DTYPE, ProxySets, get_image_ids_name
 from petrel.storage.blob_store import BlobName
 from petrel.tables.options import TableError
@@ -73,6 +77,21 @@ class SuccessorPlanner:
             _describe_change, newest, record, mapping, was_range_image, settings
         )
         return Successor(record, key_file, change)
+
+    async def check_accepted_sets(self, snapshot: Snapshot, successor: Successor) -> None:
+        """Raise ApiError if kept images would lose their labels until the sites accept the set."""
+        latest, record = get_latest_teacher(snapshot), successor.record
+        if latest is None or record.id == self.proxy_sets.get_current_set().id:
+            return
+        names = get_expected_sites(snapshot, get_newest_round(snapshot).number)
+        numbers = {name: self.proxy_sets.get_accepted_set(name).number for name in names}
+        keys, counts = np.frombuffer(successor.image_key_file, KEY_DTYPE), {}
+        for number in set(numbers.values()):
+            accepted = self.proxy_sets.get_set(number)
+            accepted_keys = await self._read_keys(accepted, get_image_ids_name(accepted))
+            counts[number] = int((await run_on_cpu(np.isin, keys, accepted_keys)).sum())
+        kept_counts = {name: counts[number] for name, number in numbers.items()}
+        check_growth(snapshot, record.image_count, kept_counts)
 
     async def supply_lost_image_ids(self, name: BlobName) -> None:
         """Let the stored blob replace each equal one that a restore has lost. Raises ApiError."""

@@ -151,13 +151,15 @@ class ProxySetUpdateHandlers:
         origin = await self._find_label_origin(snapshot)
         if origin.label_set_id or snapshot.get(records.NEXT_REFERENCE_LABELS):
             require_cluster_key(caller, snapshot, "the answer depends on the reference labels")
-        successor = await SuccessorPlanner(self.proxy_sets, self.blobs).plan_successor(
+        planner = SuccessorPlanner(self.proxy_sets, self.blobs)
+        successor = await planner.plan_successor(
             new_id,
             name,
             body.findings,
             get_newest_round(snapshot),
             get_settings(snapshot).aggregation,
         )
+        await planner.check_accepted_sets(snapshot, successor)
         previous = snapshot.get(records.NEXT_REFERENCE_LABELS)
         label_set, encrypted = await self._convert_labels(snapshot, origin, successor)
         counts = [each.image_count if each else 0 for each in (previous, label_set)]

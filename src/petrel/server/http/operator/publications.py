@@ -1,5 +1,7 @@
 """The site categories and coverage gaps of the latest version, computed once per version."""
 
+from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,7 +13,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
 from petrel.metadata.publication import get_latest_teacher
-from petrel.metadata.records import Closure
+from petrel.metadata.records import Closure, ProxySet
 from petrel.metadata.round_ordinals import get_round_number, get_round_ordinal
 from petrel.metadata.rounds import get_finding_keys, get_sites_revision
 from petrel.protocol.admin_messages import FindingReport, LimitedGroupReport
@@ -91,6 +93,19 @@ class PublicationReader:
             findings.append(replace(finding, limited_groups=found + finding.limited_groups))
         return Publication(publication.manifest, findings, publication.sites)
 
+    async def _load_earlier_sets(
+        self, proxy_set: ProxySet, site_names: Iterable[str]
+    ) -> dict[str, reports.AcceptedSet]:
+        """Omit a site if a restore has lost the keys of its set."""
+        numbers = {name: self._proxy_sets.get_accepted_set(name).number for name in site_names}
+        sets = {}
+        for number in {number for number in numbers.values() if number < proxy_set.number}:
+            accepted = self._proxy_sets.get_set(number)
+            with suppress(LostFileError):
+                rows = (await self._proxy_sets.load_mapping(accepted, proxy_set)).rows
+                sets[number] = reports.AcceptedSet(accepted.findings, float((rows >= 0).mean()))
+        return {name: sets[number] for name, number in numbers.items() if number in sets}
+
     async def _describe_version(self, snapshot: Snapshot, manifest: Manifest) -> Publication:
         number = manifest.round
         round_, closure = (
@@ -101,20 +116,15 @@ class PublicationReader:
         categories = await read_site_categories(snapshot, number, self._blobs, self._keyring)
         if not categories:
             return Publication(manifest, [], {})
-        findings = self._proxy_sets.get_set(round_.proxy_set_number).findings
-        outdated_findings = {
-            name: accepted.findings
-            for name in categories
-            if (accepted := self._proxy_sets.get_accepted_set(name)).number
-            < round_.proxy_set_number
-        }
+        proxy_set = self._proxy_sets.get_set(round_.proxy_set_number)
+        earlier_sets = await self._load_earlier_sets(proxy_set, categories)
         statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
         rows = zip(
             list_uploader_indices(snapshot, number), statistics.get_categories(), strict=True
         )
         refined = reports.refine_categories(snapshot, number, categories, dict(rows))
         described = reports.describe_published_findings(
-            round_, findings, manifest, closure, refined, outdated_findings
+            round_, proxy_set.findings, manifest, closure, refined, earlier_sets
         )
         counts = statistics.is_in_limited_family.sum(axis=0)
         for index in np.flatnonzero(counts):

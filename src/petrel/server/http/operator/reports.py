@@ -6,6 +6,7 @@ is a category per finding.
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ from petrel.metadata.rounds import (
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 from petrel.protocol.messages import Manifest
 from petrel.server.http.operator.gaps import GAP_REMEDIES, SUSPENDED_WITHOUT_VOTES, describe_finding
+from petrel.server.proxy_set_growth import MAX_GROWTH_FACTOR
 from petrel.server.publishing.site_categories import (
     ABSTAINED,
     COUNTED_CATEGORIES,
@@ -35,6 +37,18 @@ from petrel.server.publishing.site_categories import (
     NOT_APPROVED,
     SUSPENDED,
 )
+
+
+class AcceptedSet(NamedTuple):
+    """A site's earlier proxy set. `image_share` is the share of the round's images that it has."""
+
+    findings: Collection[str]
+    image_share: float
+
+    def explains_abstentions(self, finding: str, category: str) -> bool:
+        if category == ABSTAINED:
+            return finding not in self.findings or MAX_GROWTH_FACTOR * self.image_share < 1
+        return category in COUNTED_CATEGORIES and finding in self.findings and self.image_share < 1
 
 
 def describe_sites(snapshot: Snapshot, findings: Sequence[str]) -> dict[str, SiteDetails]:
@@ -139,30 +153,30 @@ def describe_published_findings(
     manifest: Manifest,
     closure: Closure,
     categories: dict[str, list[str]],
-    outdated_findings: Mapping[str, Collection[str]],
+    earlier_sets: Mapping[str, AcceptedSet],
 ) -> list[FindingReport]:
     """`findings` are the round's. After a retraction, `manifest` may have a later proxy set.
 
-    `outdated_findings` has, for each site on an earlier proxy set, the findings of that set.
+    `earlier_sets` has the sites that have not accepted the round's set, by name.
     """
     reports = []
     for index, finding in enumerate(findings):
         counts = Counter(row[index] for row in categories.values())
-        outdated_count = sum(
-            categories[name][index] in (COUNTED_CATEGORIES if finding in known else [ABSTAINED])
-            for name, known in outdated_findings.items()
+        outdated_counts = Counter(
+            categories[name][index]
+            for name, accepted in earlier_sets.items()
+            if accepted.explains_abstentions(finding, categories[name][index])
         )
+        outdated_count = outdated_counts.total()
         coverage = manifest.coverage[manifest.findings.index(finding)]
         budget = closure.fault_budgets[index]
-        is_added = any(finding not in known for known in outdated_findings.values())
         report = describe_finding(finding, coverage, counts, budget, round_)
         if report.gap_reason and manifest.find_retraction(manifest.parent_version or 0):
             # This round's votes do not explain the coverage of a restored version.
             detail = "The retraction restored a version that lacks these labels."
             report = _replace_gap(report, "retraction", detail)
         elif report.gap_reason == "abstentions" and outdated_count:
-            eligible_count = sum(counts[category] for category in COUNTED_CATEGORIES)
-            current_count = eligible_count - (0 if is_added else outdated_count)
+            current_count = sum(counts[c] - outdated_counts[c] for c in COUNTED_CATEGORIES)
             if current_count < report.quorum <= current_count + outdated_count:
                 detail = (
                     f"The quorum is {report.quorum}; {outdated_count} sites are on an earlier "
