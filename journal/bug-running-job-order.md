@@ -12,7 +12,7 @@ The [first guard](bug-stale-order-in-outage.md) allowed any set that the client 
 
 ## Fix
 
-The client remembers one set: the last from `get_proxy_set()` or its own acceptance, or else that of its first teacher.
+The client remembers one set: the last from `get_proxy_set()` or its own acceptance, or else [the first that it returned](bug-order-guard-bypassed.md).
 
 ## Cost
 

@@ -120,6 +120,49 @@ def test_damaged_latest_checkpoint_is_loaded_from_best(network, site):
     assert site.list_predictions()[-1]["versions"] == [version]
 
 
+def run_until_prediction(site):
+    (site.directory / "kill-predict").touch()
+    site.start_agent("--rounds=1")
+    assert site.process.wait(120) == -signal.SIGKILL
+
+
+@pytest.mark.slow
+def test_damaged_earlier_checkpoint_does_not_stop_a_new_evaluation(network, site):
+    versions = [train_for_one_round(network, site) for _ in range(2)]
+    write_file(site.agent_directory / "checkpoints" / "1" / "model.json", "[")
+    # The damaged checkpoint's outdated score is now the highest.
+    write_file(site.directory / "offset", "-10")
+    run_until_prediction(site)
+    assert site.read_json("best/model.json") == versions
+    assert site.read_json("report.json")["best_score"] == -10
+
+
+@pytest.mark.slow
+def test_damaged_target_of_a_rollback_leaves_best_and_can_be_deleted(network, site):
+    versions = [train_for_one_round(network, site) for _ in range(2)]
+    path = write_file(site.agent_directory / "checkpoints" / "1" / "model.json", "[")
+    network.operator.retract_teachers(versions[1], "poisoned")
+    site.start_agent()
+    wait_until(lambda: "delete it" in (site.read_json("health.json").get("error") or ""))
+    site.process.kill()
+    site.process.wait()
+    assert (site.agent_directory / "best" / "model.json").read_text() == "[]"
+
+    shutil.rmtree(path.parent)
+    run_until_prediction(site)
+    assert site.list_predictions()[-1]["versions"] == []
+
+
+@pytest.mark.slow
+def test_retraction_that_the_agent_applied_also_ends_the_cached_teacher(network, site):
+    version = train_for_one_round(network, site)
+    arguments = ("download", "--cached", "--output=teacher.npy")
+    assert site.shell.run_petrel(*arguments).returncode == 0
+    network.operator.retract_teachers(version, "poisoned")
+    run_until_prediction(site)
+    assert site.shell.run_petrel(*arguments).returncode == 1
+
+
 @pytest.mark.slow
 def test_departed_site_fails_its_check_and_its_finite_run(network, site):
     number = network.operator.get_current_round().round

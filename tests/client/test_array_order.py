@@ -58,6 +58,28 @@ def test_array_of_a_running_job_is_refused_after_an_acceptance_elsewhere(ordered
         client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
 
 
+@pytest.mark.parametrize("call", ["get_proxy_set", "get_teacher", "get_newest_proxy_set"])
+def test_order_of_a_selected_set_or_version_is_guarded_too(ordered, call):
+    ordered.abandon_round()
+    version = ordered.network.publish_round()
+    site, template = enrol_site(ordered)
+    arguments = {"get_proxy_set": [template.id], "get_teacher": [version]}.get(call, [])
+    with ordered.create_client(site) as client:
+        scores = ordered.create_scores(getattr(client, call)(*arguments), 0)
+        ordered.call_client(site, 1, "accept_proxy_set", ordered.update_proxy_set())
+        with pytest.raises(PredictionError, match="has since accepted"):
+            client.upload_predictions(scores)
+        client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
+
+
+def test_job_that_polls_the_newest_set_still_uploads_in_the_accepted_order(ordered):
+    site, template = enrol_site(ordered)
+    ordered.update_proxy_set()
+    with ordered.create_client(site) as client:
+        client.get_newest_proxy_set()
+        assert client.upload_predictions(ordered.create_scores(template, 0)).site == site.name
+
+
 def test_scheduled_site_keeps_the_order_of_its_template(ordered):
     site, template = enrol_site(ordered, first_round=ordered.get_round_number() + 1)
     ordered.update_proxy_set()

@@ -5,6 +5,7 @@ import os
 import signal
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -186,6 +187,41 @@ def test_each_site_of_a_shared_state_directory_is_warned_once(ordered, site, cli
             caplog.clear()
             each.get_latest_teacher()
             assert (f"version {version} is retracted" in caplog.text) == is_warned
+
+
+@pytest.mark.parametrize("has_other_unresolved_upload", [False, True])
+def test_interrupt_before_the_last_chunk_is_not_saved(
+    ordered, site, tmp_path, has_other_unresolved_upload
+):
+    routed = ordered.interceptor.route(site)
+    shell = SiteShell(tmp_path, routed)
+    with Client(routed, state_directory=tmp_path / "state") as client:
+        np.save(tmp_path / "scores.npy", ordered.create_scores(client.get_proxy_set(), 1))
+        if has_other_unresolved_upload:
+            upload_without_answer(ordered, client)
+
+    def interrupt_upload(exchange):
+        if exchange.path != "/v1/rounds/current":
+            return exchange.relay()
+        process.send_signal(signal.SIGINT)
+        return process.wait()
+
+    with ordered.intercept_requests(interrupt_upload):
+        process = shell.start_petrel("upload", "scores.npy")
+        result = wait_for_process(process)
+    assert result.returncode == 1 and "Not saved: interrupted" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["labels", "is_provisional", "codes"])
+def test_arrays_of_a_teacher_are_read_only(client, name):
+    with pytest.raises(ValueError, match="read-only"):
+        getattr(client.get_latest_teacher(), name)[0] = 1
+
+
+def test_verified_receipt_has_no_unsigned_field(ordered, client):
+    receipt = client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
+    edited = msgspec.structs.replace(receipt, round_state="abandoned", teacher_version=99)
+    assert client.verify_receipt(msgspec.json.encode(edited)) == receipt
 
 
 def test_interrupted_download_keeps_the_cached_teacher(ordered, site, client):

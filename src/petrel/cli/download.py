@@ -145,7 +145,8 @@ def _write_mask(
 def _read_cached_teacher(client: Client, include_provisional: bool) -> Teacher:
     if (teacher := client.get_cached_teacher(include_provisional=include_provisional)) is None:
         raise click.ClickException(
-            "the state directory has no teacher, or only a retracted one; download without --cached"
+            "the state directory has no teacher, or only a retracted or lost one; download "
+            "without --cached"
         )
     return teacher
 

@@ -21,7 +21,7 @@ from petrel.cli.receipt import format_receipt
 from petrel.client.errors import NotSavedError, OutcomeUnknownError
 from petrel.client.site import Client
 from petrel.client.state import StateDirectory
-from petrel.client.upload_records import EARLIER_RUN_ADVICE, has_unresolved_upload
+from petrel.client.upload_records import EARLIER_RUN_ADVICE, NOT_SAVED_NOTE, has_unresolved_upload
 from petrel.protocol.errors import PetrelError
 from petrel.protocol.messages import Receipt
 
@@ -45,7 +45,11 @@ def report_failure(command: Command) -> Command:
             if has_unresolved_upload(StateDirectory(arguments["state_directory"]), None):
                 _exit_with_outcome("unknown", f"{detail}. {EARLIER_RUN_ADVICE}", as_json)
             _exit_with_outcome("not_saved", detail, as_json)
-        except KeyboardInterrupt:
+        except KeyboardInterrupt as interrupt:
+            state = StateDirectory(arguments["state_directory"])
+            is_not_saved = NOT_SAVED_NOTE in getattr(interrupt, "__notes__", ())
+            if is_not_saved or not has_unresolved_upload(state, None):
+                _exit_with_outcome("not_saved", "interrupted", as_json)
             _exit_with_outcome("unknown", "interrupted; run the same command again", as_json)
 
     return run

@@ -1,5 +1,6 @@
 """HTTPS requests to one node, directly or through the proxy that the environment names."""
 
+import re
 import socket
 import ssl
 import sys
@@ -29,6 +30,7 @@ MAX_IDLE_SECONDS = 25
 """Middleboxes drop idle connections without a reset, so older ones are not reused."""
 UNKNOWN_ROUTE_DETAILS = ("404: Not Found", "405: Method Not Allowed")
 """What the nodes of every release answer for a path or a method that they lack."""
+PERMANENT_TUNNEL_ERROR = re.compile("Tunnel connection failed: 40[^8]")
 MAX_PROBLEM_BYTES = 2**20
 
 RECEIVE_BUFFER_BYTES = 2**22
@@ -220,9 +222,8 @@ class Endpoint:
                 owner, address, proxy = "the proxy's", self.proxy_url, None
             detail = describe_certificate_error(cause, address, proxy)
             return TransportError(f"{route}: {owner} TLS certificate {detail}", is_permanent=True)
-        return TransportError(
-            f"{route}: {cause}", is_permanent="Tunnel connection failed: 40" in str(cause)
-        )
+        is_permanent = PERMANENT_TUNNEL_ERROR.search(str(cause)) is not None
+        return TransportError(f"{route}: {cause}", is_permanent=is_permanent)
 
 
 def _get_wrapped_error(error: BaseException) -> BaseException | None:

@@ -1,6 +1,7 @@
 """Checking that the newest version that this site saw is neither lost nor retracted."""
 
 import logging
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -8,7 +9,7 @@ import msgspec
 from petrel.client.errors import HistoryForkError, ProblemError, StateError, TransportError
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
-from petrel.protocol.errors import ErrorCode
+from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction, SeenVersion
 
 logger = logging.getLogger(__name__)
@@ -28,12 +29,23 @@ class HistoryChecker:
         self._site_name = transport.credentials.name or transport.credentials.token
         self._lost_signature: str | None = None
 
-    def warn_of_retraction(self, cluster_id: str) -> None:
-        """Warn if the newest manifest seen retracts the last teacher that this site received."""
+    def _warn_of_unusable_versions(self, cluster_id: str) -> None:
+        """Warn if a teacher that this site received is known to be lost or retracted."""
         newest = self._state.read_newest_manifest(cluster_id)
-        version = self._state.read_delivered_version(cluster_id, self._site_name)
-        if not (newest and version):
+        delivered = self._state.read_delivered_manifest(cluster_id, self._site_name)
+        if not (newest and delivered):
             return
+        version = delivered.version
+        if self._state.is_recorded_as_lost(delivered):
+            logger.warning(
+                "The cluster has lost teacher version %d, which this site received, and possibly "
+                "earlier ones. Discard what was trained on them.",
+                version,
+            )
+        # A retraction after a restore ends at the backup's last version, before a lost `version`.
+        for each in newest.retractions:
+            if each.last_version < version and each not in delivered.retractions:
+                logger.warning("%s", describe_retraction(each.last_version, each))
         try:
             with self._transport.override_retry_seconds(0):
                 if retraction := self.find_retraction(newest, version):
@@ -59,11 +71,22 @@ class HistoryChecker:
 
     def record_delivery(self, manifest: Manifest) -> None:
         """Call it before a teacher is returned to the site, which may then train on it."""
-        self.warn_of_retraction(manifest.cluster_id)
+        self._warn_of_unusable_versions(manifest.cluster_id)
         try:
-            self._state.record_delivered_version(manifest, self._site_name)
+            self._state.record_delivered_manifest(manifest, self._site_name)
         except StateError as error:
             logger.warning("Cannot record the use of version %d: %s", manifest.version, error)
+
+    def record_latest(self, latest: Manifest, document: bytes) -> None:
+        """Apply the cluster's answer to the cached teacher, also if it cannot be recorded."""
+        try:
+            if self.get_lost_version(latest.cluster_id, latest, retry_seconds=0) is None:
+                self._state.record_manifest(latest, document)
+        except PetrelError as error:
+            logger.info("Cannot record version %d: %s", latest.version, error)
+            with suppress(StateError):
+                if latest.find_retraction(self._state.read_cached_version(latest.cluster_id)):
+                    self._state.delete_download(latest.cluster_id)
 
     def get_lost_version(
         self, cluster_id: str, latest: Manifest | None, retry_seconds: float | None = None
@@ -81,10 +104,6 @@ class HistoryChecker:
         if seen.signature != self._lost_signature:
             if not self.present_newest(cluster_id, retry_seconds):
                 return None
-            # No later manifest can retract a lost version, so it must not stay cached beside one.
-            cached = self._state.read_downloaded_manifest(cluster_id)
-            if cached == seen or self.present_manifest(msgspec.json.encode(cached), retry_seconds):
-                self._state.delete_download(cluster_id)
             self._lost_signature = seen.signature
         return None if latest and latest.version > seen.version else seen.version
 
@@ -92,9 +111,44 @@ class HistoryChecker:
         """Return whether the newest version seen is acknowledged as lost; see get_lost_version."""
         if (document := self._state.read_newest_document(cluster_id)) is None:
             return False
-        return self.present_manifest(bytes(document), retry_seconds)
+        if is_lost := self._present_manifest(bytes(document), retry_seconds):
+            self._discard_lost_versions(msgspec.json.decode(document, type=Manifest), retry_seconds)
+        return is_lost
 
-    def present_manifest(self, document: bytes, retry_seconds: float | None = None) -> bool:
+    def is_version_lost(self, manifest: Manifest) -> bool:
+        """Raises HistoryForkError. A failure of the state directory does not hide the answer."""
+        if is_lost := self._present_manifest(msgspec.json.encode(manifest)):
+            try:
+                self._discard_lost_versions(manifest, retry_seconds=0)
+            except PetrelError as error:
+                logger.warning("Cannot check the cached teacher for a lost version: %s", error)
+        return is_lost
+
+    def _discard_lost_versions(self, lost: Manifest, retry_seconds: float | None) -> None:
+        """No later manifest names a lost version, so check each stored one once `lost` is known."""
+        answers = {lost.signature: True}
+
+        def is_lost(manifest: Manifest) -> bool:
+            if manifest.signature not in answers:
+                document = msgspec.json.encode(manifest)
+                answers[manifest.signature] = self._state.is_recorded_as_lost(
+                    manifest
+                ) or self._present_manifest(document, retry_seconds)
+            return answers[manifest.signature]
+
+        lost_manifests = [lost]
+        cached = self._state.read_downloaded_manifest(lost.cluster_id)
+        if cached and self._state.read_cached_version(lost.cluster_id) and is_lost(cached):
+            self._state.delete_download(lost.cluster_id)
+            lost_manifests.append(cached)
+        lost_manifests += filter(is_lost, self._state.list_delivered_manifests(lost.cluster_id))
+        try:
+            for manifest in lost_manifests:
+                self._state.record_lost_version(manifest)
+        except StateError as error:
+            logger.warning("Cannot record the loss of version %d: %s", lost.version, error)
+
+    def _present_manifest(self, document: bytes, retry_seconds: float | None = None) -> bool:
         """Return whether the version is acknowledged as lost. Raises HistoryForkError."""
         send = partial(
             self._transport.send_once,

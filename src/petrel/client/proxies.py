@@ -19,6 +19,9 @@ def get_proxy_url(url: Url) -> Url | None:
     exceptions = proxies.get("no", "").replace(",", " ").split()
     if not proxy or proxy_bypass(url.netloc or "") or any(_matches(url, e) for e in exceptions):
         return None
+    if "\\" in proxy:
+        # The parser ends the host at a backslash, so DOMAIN\user would select the host DOMAIN.
+        raise CredentialsError("HTTPS_PROXY contains a backslash; write it as %5C")
     try:
         proxy_url = urllib3.util.parse_url(proxy if "://" in proxy else f"http://{proxy}")
     except urllib3.exceptions.LocationParseError:

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
-import msgspec
+from msgspec.structs import replace
 
 from petrel.client.download import ProgressCallback, ignore_progress
 from petrel.client.enrolment import EnrolmentReader
@@ -111,7 +111,9 @@ class Client:
         needs the cluster, because another of the site's machines may have accepted a set.
         """
         if proxy_set_id is not None:
-            return self._enrolments.load_set(proxy_set_id)
+            proxy_set = self._enrolments.load_set(proxy_set_id)
+            self._submitter.record_first_set(proxy_set.id)
+            return proxy_set
         enrolment = self._enrolments.confirm_enrolment()
         for warning in enrolment.list_warnings():
             logger.warning("%s", warning)
@@ -121,7 +123,10 @@ class Client:
 
     def get_newest_proxy_set(self) -> ProxySet:
         """Return the set of the next round, which the site may not have accepted yet."""
-        return self._enrolments.export_newest_set()
+        newest = self._enrolments.export_newest_set()
+        if not self._submitter.exported_set_ids and (stored := self._enrolments.read_stored()):
+            self._submitter.exported_set_ids = (newest.id, stored.proxy_set.id)
+        return newest
 
     def get_proxy_set_description(self) -> ProxySetDescription:
         """Return the operator's text on the images and findings. Its fields may be empty."""
@@ -155,14 +160,18 @@ class Client:
         return fetch_report(self.transport, round_count)
 
     def verify_receipt(self, document: bytes) -> Receipt:
-        """Check the signature of a receipt in JSON; raise VerificationError."""
+        """Check the signature of a receipt in JSON, and return its signed fields.
+
+        Raises VerificationError.
+        """
         try:
-            return self._verifier.verify_document(document, Receipt, retry_seconds=0)
+            receipt = self._verifier.verify_document(document, Receipt, retry_seconds=0)
         except (ProblemError, TransportError) as error:
             raise VerificationError(
                 "the receipt's signature matches no known key, and the cluster did not say "
                 f"whether it has a newer one: {error}"
             ) from error
+        return replace(receipt, round_state=None, teacher_version=None)
 
     def upload_predictions(
         self,
@@ -219,7 +228,7 @@ class Client:
 
         Raises HistoryForkError if the cluster lacks it, and no operator has acknowledged that.
         """
-        return self._history.present_manifest(msgspec.json.encode(manifest))
+        return self._history.is_version_lost(manifest)
 
     def get_cached_teacher(self, *, include_provisional: bool = False) -> Teacher | None:
         """Return the newest complete download, unless it is known to be retracted or lost.
@@ -253,8 +262,7 @@ class Client:
         Raises ProblemError if it was never published, or is pruned.
         """
         teacher = self._teachers.get_teacher(version, include_provisional, on_progress)
-        self._history.record_delivery(teacher.manifest)
-        return teacher
+        return self._deliver_teacher(teacher)
 
     def wait_for_teacher(
         self,
@@ -279,7 +287,6 @@ class Client:
         return self._deliver_teacher(teacher)
 
     def _deliver_teacher(self, teacher: Teacher) -> Teacher:
-        """`teacher` has the accepted set. A job may keep the order of its first teacher."""
-        self._submitter.returned_set_id = self._submitter.returned_set_id or teacher.proxy_set.id
+        self._submitter.record_first_set(teacher.proxy_set.id)
         self._history.record_delivery(teacher.manifest)
         return teacher

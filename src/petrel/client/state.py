@@ -9,6 +9,7 @@
     v1/clusters/<id>/downloaded.json            the manifest of the newest complete download
     v1/clusters/<id>/<version>.codes            its codes, and those of a later, incomplete one
     v1/clusters/<id>/provisional                the cached provisional labels
+    v1/clusters/<id>/lost/<signature hash>      an empty file for each version known to be lost
     v1/clusters/<id>/uploads/<site>/<sha256>    the idempotency key and progress of one upload
     v1/clusters/<id>/sites/<site>/              its array order, last export and last teacher
     v1/clusters/<id>/delivered.json             the last teacher of a site that has no such record
@@ -32,7 +33,7 @@ import platformdirs
 from petrel.client.errors import StateError
 from petrel.client.paths import expand_home
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX, replace_atomically
-from petrel.files.directories import create_directory
+from petrel.files.directories import create_directory, sync_directory
 from petrel.files.locks import LockTimeoutError, lock_file
 from petrel.protocol.messages import Manifest, ProxySetInfo, SiteInfo
 
@@ -128,7 +129,7 @@ class StateDirectory:
             except msgspec.DecodeError as error:
                 raise StateError(f"{path} is damaged ({error}); delete it to go on") from error
 
-    def write_record(self, path: Path, record: msgspec.Struct | msgspec.Raw | int) -> None:
+    def write_record(self, path: Path, record: msgspec.Struct | msgspec.Raw) -> None:
         with self._translate_errors():
             create_directory(path.parent)
             with replace_atomically(path) as file:
@@ -189,8 +190,7 @@ class StateDirectory:
             newest = self.read_newest_manifest(manifest.cluster_id)
             if newest is not None and newest.version >= manifest.version:
                 return newest
-            if newest is not None and self.read_cache(directory / DOWNLOADED_FILE) is None:
-                self._migrate_download(newest)
+            self._migrate_download(manifest.cluster_id)
             self.write_record(directory / "newest.json", msgspec.Raw(document))
             return manifest
 
@@ -241,31 +241,59 @@ class StateDirectory:
                 self._delete_unused_codes(cluster_id)
 
     def delete_download(self, cluster_id: str) -> None:
+        """It needs no disk space."""
+        with suppress(StateError):
+            self._migrate_download(cluster_id)
         path = self._get_cluster_directory(cluster_id) / DOWNLOADED_FILE
         with self._translate_errors():
             for each in [*self._list_teachers(cluster_id).values(), path]:
                 each.unlink(missing_ok=True)
 
-    def read_delivered_version(self, cluster_id: str, site_name: str) -> int | None:
-        """Return the highest version that a call has returned to the site."""
+    def read_delivered_manifest(self, cluster_id: str, site_name: str) -> Manifest | None:
+        """Return the manifest of the highest version that a call has returned to the site."""
         path = self.get_site_directory(cluster_id, site_name) / DELIVERED_FILE
         default_path = self._get_cluster_directory(cluster_id) / DELIVERED_FILE
-        return self.read_record(path, int) or self.read_record(default_path, int)
+        return self.read_record(path, Manifest) or self.read_record(default_path, Manifest)
 
-    def record_delivered_version(self, manifest: Manifest, site_name: str) -> None:
+    def list_delivered_manifests(self, cluster_id: str) -> list[Manifest]:
+        """Return the readable delivery records of all sites."""
+        directory = self._get_cluster_directory(cluster_id)
+        manifests = []
+        for path in [directory / DELIVERED_FILE, *directory.glob(f"sites/*/{DELIVERED_FILE}")]:
+            with suppress(StateError):
+                manifests.append(self.read_record(path, Manifest))
+        return list(filter(None, manifests))
+
+    def record_delivered_manifest(self, manifest: Manifest, site_name: str) -> None:
         directory = self.get_site_directory(manifest.cluster_id, site_name)
         with self.lock_directory(directory):
-            if manifest.version > (
-                self.read_delivered_version(manifest.cluster_id, site_name) or 0
-            ):
-                self.write_record(directory / DELIVERED_FILE, manifest.version)
+            delivered = self.read_delivered_manifest(manifest.cluster_id, site_name)
+            if delivered is None or manifest.version > delivered.version:
+                self.write_record(directory / DELIVERED_FILE, manifest)
 
-    def _migrate_download(self, newest: Manifest) -> None:
+    def record_lost_version(self, manifest: Manifest) -> None:
+        path = self._get_lost_marker_path(manifest)
+        with self._translate_errors():
+            create_directory(path.parent)
+            path.touch()
+            sync_directory(path.parent)
+
+    def is_recorded_as_lost(self, manifest: Manifest) -> bool:
+        with self._translate_errors():
+            return self._get_lost_marker_path(manifest).exists()
+
+    def _get_lost_marker_path(self, manifest: Manifest) -> Path:
+        directory = self._get_cluster_directory(manifest.cluster_id)
+        return directory / "lost" / _hash_name(manifest.signature)
+
+    def _migrate_download(self, cluster_id: str) -> None:
         """Before 0.4.0, `newest.json` also stood for the last download of every site."""
-        if newest.version in self._list_teachers(newest.cluster_id):
-            directory = self._get_cluster_directory(newest.cluster_id)
-            self.write_record(directory / DELIVERED_FILE, newest.version)
-            self.write_record(directory / DOWNLOADED_FILE, newest)
+        directory = self._get_cluster_directory(cluster_id)
+        if self.read_cache(directory / DOWNLOADED_FILE) is None:
+            newest = self.read_newest_manifest(cluster_id)
+            if newest is not None and newest.version in self._list_teachers(cluster_id):
+                self.write_record(directory / DELIVERED_FILE, newest)
+                self.write_record(directory / DOWNLOADED_FILE, newest)
 
     def _delete_unused_codes(self, cluster_id: str) -> None:
         downloaded = self.read_downloaded_manifest(cluster_id)

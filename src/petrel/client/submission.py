@@ -33,6 +33,7 @@ from petrel.client.transport import Transport
 from petrel.client.upload import select_body, upload_body
 from petrel.client.upload_records import (
     EARLIER_RUN_ADVICE,
+    NOT_SAVED_NOTE,
     ReceiptCallback,
     has_unresolved_upload,
     is_unresolved,
@@ -93,7 +94,13 @@ class Submitter:
         self._history = history
         self._teachers = teachers
         self.returned_set_id: str | None = None
-        """The accepted set whose order the caller was given, and may use for its arrays."""
+        """The set whose order the caller was given, and may use for its arrays."""
+        self.exported_set_ids: tuple[str, ...] = ()
+        """The first set returned as the newest, and the set that was accepted at that time."""
+
+    def record_first_set(self, proxy_set_id: str) -> None:
+        """A job may keep the order of the first set or teacher that it was given."""
+        self.returned_set_id = self.returned_set_id or proxy_set_id
 
     def upload_predictions(
         self,
@@ -118,20 +125,35 @@ class Submitter:
             if self._may_be_saved(source, options):
                 raise OutcomeUnknownError(f"{error}. {EARLIER_RUN_ADVICE}") from error
             raise NotSavedError(str(error)) from error
-        self._log_warnings(upload.predictions, upload.site, should_validate)
-        with self._transport.override_retry_seconds(retry_seconds), _explain_earlier_order(upload):
-            return upload_body(
-                self._transport,
-                self._state,
-                upload.site,
-                upload.proxy_set_id,
-                upload.body,
-                scored_set_id=upload.predictions.proxy_set.id,
-                round_number=upload.only_round or round_number,
-                wait_seconds=wait_seconds,
-                on_progress=on_progress,
-                on_receipt=on_receipt,
-            )
+        receipts = []
+
+        def deliver_receipt(receipt: Receipt) -> None:
+            receipts.append(receipt)
+            on_receipt(receipt)
+
+        try:
+            self._log_warnings(upload.predictions, upload.site, should_validate)
+            with (
+                self._transport.override_retry_seconds(retry_seconds),
+                _explain_earlier_order(upload),
+            ):
+                return upload_body(
+                    self._transport,
+                    self._state,
+                    upload.site,
+                    upload.proxy_set_id,
+                    upload.body,
+                    scored_set_id=upload.predictions.proxy_set.id,
+                    round_number=upload.only_round or round_number,
+                    wait_seconds=wait_seconds,
+                    on_progress=on_progress,
+                    on_receipt=deliver_receipt,
+                )
+        except KeyboardInterrupt as interrupt:
+            path = self._state.get_upload_directory(upload.site) / upload.sha256
+            if not receipts and not is_unresolved(self._state, path):
+                interrupt.add_note(NOT_SAVED_NOTE)
+            raise
 
     def _prepare_upload(
         self, source: Any, options: ReadOptions, enrolment: Enrolment
@@ -193,12 +215,13 @@ class Submitter:
             raise PredictionError(problem)
 
     def _describe_order_change(self, accepted_id: str) -> str | None:
-        if self.returned_set_id in (None, accepted_id):
+        set_ids = (self.returned_set_id,) if self.returned_set_id else self.exported_set_ids
+        if not set_ids or accepted_id in set_ids:
             return None
         return (
             "the order of the array is uncertain: this Client returned proxy set "
-            f"{self.returned_set_id}, and the site has since accepted {accepted_id}; call "
-            "get_proxy_set() again, and use its order"
+            f"{set_ids[0]}, and the site has since accepted or still uses {accepted_id}; call "
+            "get_proxy_set() without an ID, and use its order"
         )
 
     def _describe_lost_acceptance(

@@ -87,15 +87,20 @@ class Teacher:
 
     @cached_property
     def labels(self) -> NDArray[np.float16]:
-        """Probabilities [image, finding]; NaN marks a withheld cell."""
-        return decode_codes(self.codes)
+        """Probabilities [image, finding]; NaN marks a withheld cell. It is read-only."""
+        labels = decode_codes(self.codes)
+        labels.flags.writeable = False
+        return labels
 
     @cached_property
     def is_provisional(self) -> NDArray[np.bool_]:
         """[image, finding]: the label is provisional. Any other that is not NaN is trusted."""
         if self.trusted_codes is None:
-            return np.zeros(self.codes.shape, np.bool_)
-        return np.not_equal(self.codes, self.trusted_codes)
+            mask = np.zeros(self.codes.shape, np.bool_)
+        else:
+            mask = np.not_equal(self.codes, self.trusted_codes)
+        mask.flags.writeable = False
+        return mask
 
     def get_batch(self, image_ids: Iterable[Any]) -> tuple[NDArray[np.float32], NDArray[np.bool_]]:
         """Return `labels` and `is_published`, both [len(image_ids), finding].

@@ -74,6 +74,10 @@ class TeacherReader:
         if retraction := newest.find_retraction(manifest.version):
             logger.warning("%s", describe_retraction(manifest.version, retraction))
             return None
+        # The store keeps codes in memory after any job has deleted them as lost or retracted.
+        is_deleted = self._state.read_cached_version(newest.cluster_id) != manifest.version
+        if is_deleted or self._state.is_recorded_as_lost(manifest):
+            return None
         if (codes := self._store.read_cached_codes(manifest)) is None:
             return None
         enrolment.require_certain_order()
@@ -200,4 +204,6 @@ class TeacherReader:
             tiers.insert(0, self._store.add_provisional_codes(manifest, codes, on_progress))
         if mapping is not None:
             tiers = [mapping.convert_cells(tier, NAN_CODE) for tier in tiers]
+        for tier in tiers:
+            tier.flags.writeable = False
         return Teacher(manifest, proxy_set, tiers[0], tiers[1] if len(tiers) > 1 else None)

@@ -21,6 +21,8 @@ EARLIER_RUN_ADVICE = (
     "An earlier run may have saved these predictions; upload them again to find out, they will "
     "not count twice"
 )
+NOT_SAVED_NOTE = "The upload is not saved."
+"""Added to a KeyboardInterrupt that precedes the upload's last chunk."""
 
 ReceiptCallback = Callable[[Receipt], object]
 

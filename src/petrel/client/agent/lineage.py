@@ -26,6 +26,8 @@ class Checkpoint(Struct, frozen=True):
     version_count: int
     score: float
     manifest: Manifest | None = None
+    is_usable: bool = True
+    """False after a lasting failure to load or evaluate it. `score` may then be outdated."""
 
 
 class Lineage(Struct, frozen=True):
@@ -43,8 +45,8 @@ class Lineage(Struct, frozen=True):
 
     @property
     def best(self) -> Checkpoint:
-        """Of equal scores, the earliest."""
-        return max(self.checkpoints, key=lambda checkpoint: checkpoint.score)
+        """Of the usable checkpoints with equal scores, the earliest."""
+        return max(self.checkpoints, key=lambda each: (each.is_usable, each.score))
 
 
 def add_checkpoint(

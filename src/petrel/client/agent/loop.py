@@ -29,6 +29,7 @@ from petrel.client.errors import (
     StateError,
     TeacherTimeoutError,
 )
+from petrel.client.history import HistoryChecker
 from petrel.client.predictions import Predictions
 from petrel.client.proxy_set import fetch_proxy_set_info
 from petrel.client.site import Client
@@ -72,6 +73,7 @@ class Agent:
         self.storage_error: str | None = None
         """Set while the directory does not agree with `state`. The site votes regardless."""
         self._client = client
+        self._history = HistoryChecker(client.transport, client.state)
         self._directory = directory
         self._model = CheckpointedModel(learner, directory, max_checkpoint_count)
         self._is_prepared = False
@@ -115,6 +117,7 @@ class Agent:
             self._store_state()
         self._check_history()
         self._drop_missing_checkpoints()
+        self._commit_state(lineage=self._model.verify_best(self.state.lineage))
         current = self._client.get_current_round()
         number = self.state.round or current.round
         receipt = self._client.get_receipt(number)
@@ -156,6 +159,7 @@ class Agent:
             self._check_history()
             self._drop_missing_checkpoints()
             self._store_state()
+            self._commit_state(lineage=self._model.verify_best(self.state.lineage))
         lineage = self._model.prepare_lineage(self.state.lineage)
         self._commit_state(cluster_id=site.cluster_id, site=site.site, lineage=lineage)
         self._is_prepared = True
@@ -176,7 +180,12 @@ class Agent:
 
     def _check_history(self) -> None:
         """After a restore, the site must vote before a version follows the newest one seen."""
-        self._roll_back(fetch_latest_manifest(self._client.transport)[0])
+        latest, document = fetch_latest_manifest(self._client.transport)
+        try:
+            self._roll_back(latest)
+        finally:
+            if latest is not None:
+                self._history.record_latest(latest, document)
 
     def _roll_back(self, latest: Manifest | None) -> None:
         """Raises HistoryForkError while the operator could still bring a missing version back."""

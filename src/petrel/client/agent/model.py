@@ -18,6 +18,7 @@ from petrel.client.teacher import Teacher
 from petrel.protocol.messages import Manifest
 
 DAMAGED_CHECKPOINT_REMEDY = ". If that directory is damaged, delete it; the agent then continues"
+UNUSABLE_CHECKPOINT_WARNING = "A checkpoint is excluded from best/ until it loads at a start"
 
 logger = logging.getLogger(__name__)
 
@@ -25,7 +26,7 @@ logger = logging.getLogger(__name__)
 class CheckpointedModel:
     """Each method starts from a saved checkpoint, so a failed call leaves no trace in the model.
 
-    A returned lineage takes effect once the caller commits it. All methods raise LearnerError.
+    A returned lineage takes effect once the caller commits it. Methods raise LearnerError.
     """
 
     def __init__(self, learner: Learner, directory: AgentDirectory, max_count: int) -> None:
@@ -35,36 +36,68 @@ class CheckpointedModel:
         self._directory = directory
         self._max_count = max_count
         self._loaded_number: int | None = None
+        self._verified_best_number: int | None = None
 
     def prepare_lineage(self, lineage: Lineage) -> Lineage:
         """Save the initial model, or score every checkpoint on the current validation data.
 
-        An unusable earlier checkpoint keeps its score, unless another's score has changed.
+        An unusable earlier checkpoint keeps its score, and is not the best. The gain needs the
+        initial checkpoint's score, so its failure is raised if another's score has changed.
         """
         if not lineage.checkpoints:
             return self._save_checkpoint(lineage, None)
         checkpoints: list[Checkpoint] = []
         errors = []
+        has_changed = False
         for checkpoint in reversed(lineage.checkpoints):
             try:
                 score = self._score_checkpoint(checkpoint)
             except LearnerError as error:
                 self._failure_counts[checkpoint.number] += 1
                 is_lasting = self._failure_counts[checkpoint.number] > 1
-                if checkpoint == lineage.latest or not is_lasting:
+                is_initial = checkpoint == lineage.checkpoints[0]
+                if checkpoint == lineage.latest or not is_lasting or (is_initial and has_changed):
                     raise
                 errors.append(error)
+                checkpoints.insert(0, replace(checkpoint, is_usable=False))
+                continue
+            if math.isclose(score, checkpoint.score, rel_tol=1e-6):
                 score = checkpoint.score
-            is_same = math.isclose(score, checkpoint.score, rel_tol=1e-6)
-            checkpoints.insert(0, checkpoint if is_same else replace(checkpoint, score=score))
-        if checkpoints != lineage.checkpoints:
-            if errors:
-                raise errors[0]
+            has_changed |= score != checkpoint.score
+            checkpoints.insert(0, replace(checkpoint, score=score, is_usable=True))
+        if has_changed:
             logger.info("The checkpoints' scores have changed.")
-        self.warnings = [f"A checkpoint keeps its earlier score: {error}" for error in errors]
+        self.warnings = [f"{UNUSABLE_CHECKPOINT_WARNING}: {error}" for error in errors]
         for warning in self.warnings:
             logger.warning("%s", warning)
         return replace(lineage, checkpoints=checkpoints)
+
+    def verify_best(self, lineage: Lineage) -> Lineage:
+        """Mark the best checkpoint as unusable if it does not load, although the initial one does.
+
+        Otherwise `best` would offer the damage, and restore it after each deletion. Never raises.
+        """
+        while (best := lineage.best).is_usable and best.number != self._verified_best_number:
+            if self._find_load_error(best) is None:
+                self._verified_best_number = best.number
+            elif self._find_load_error(lineage.checkpoints[0]):
+                break
+            elif error := self._find_load_error(best):
+                self.warnings.append(f"{UNUSABLE_CHECKPOINT_WARNING}: {error}")
+                logger.warning("%s", self.warnings[-1])
+                checkpoints = [
+                    replace(each, is_usable=False) if each == best else each
+                    for each in lineage.checkpoints
+                ]
+                lineage = replace(lineage, checkpoints=checkpoints)
+        return lineage
+
+    def _find_load_error(self, checkpoint: Checkpoint) -> LearnerError | None:
+        try:
+            with self._use_checkpoint(checkpoint):
+                return None
+        except LearnerError as error:
+            return error
 
     def predict_scores(self, lineage: Lineage, proxy_set: ProxySet) -> Predictions:
         with self._use_checkpoint(lineage.latest), translate_learner_errors("predict"):
@@ -97,6 +130,8 @@ class CheckpointedModel:
             try:
                 self._learner.load(path)
             except Exception:
+                if checkpoint.number == self._verified_best_number:
+                    self._verified_best_number = None
                 if not self._directory.has_different_copy(checkpoint.number):
                     raise
                 logger.warning("%s is damaged; loading its copy in best/.", path)

@@ -127,6 +127,11 @@ def _to_array(source: Any) -> NDArray[Any]:
             "the rows are Series or named tuples, whose labels an array would ignore; pass "
             "pandas.DataFrame(rows) with the image IDs"
         )
+    if hasattr(source, "dims") and getattr(source, "indexes", None):
+        raise PredictionError(
+            "the DataArray has coordinates, which an array would ignore; pass its to_pandas(), "
+            "with the image IDs as rows"
+        )
     try:
         source = _detach_tensors(source)
         has_masks = isinstance(source, list | tuple) and any(map(np.ma.isMaskedArray, source))
