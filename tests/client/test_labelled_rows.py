@@ -179,3 +179,18 @@ def test_list_of_tensors_is_read_or_refused_as_a_prediction_error():
     assert load_values(rows, TEXT_IDS) == VALUES.tolist()
     with pytest.raises(PredictionError, match=r"torch\.stack"):
         load_values([rows], TEXT_IDS)
+
+
+class DataArray(np.ndarray):
+    """It has the members by which the loader recognizes xarray's class."""
+
+    dims = ("image_id", "finding")
+
+
+def test_data_array_with_coordinates_is_refused():
+    array = VALUES.view(DataArray)
+    array.indexes = {}
+    assert load_values(array, TEXT_IDS) == VALUES.tolist()
+    array.indexes = {"image_id": pd.Index(TEXT_IDS[::-1])}
+    with pytest.raises(PredictionError, match="to_pandas"):
+        load_values(array, TEXT_IDS)
