@@ -77,10 +77,14 @@ class CheckpointedModel:
 
         Otherwise `best` would offer the damage, and restore it after each deletion. Never raises.
         """
-        while (best := lineage.best).is_usable and best.number != self._verified_best_number:
+        initial = lineage.checkpoints[0]
+        while (best := lineage.best).is_usable and best.number not in (
+            initial.number,
+            self._verified_best_number,
+        ):
             if self._find_load_error(best) is None:
                 self._verified_best_number = best.number
-            elif self._find_load_error(lineage.checkpoints[0]):
+            elif self._find_load_error(initial):
                 break
             elif error := self._find_load_error(best):
                 self.warnings.append(f"{UNUSABLE_CHECKPOINT_WARNING}: {error}")
