@@ -16,7 +16,7 @@ Up to ten rows that are no file names among file names, or have spaces among IDs
 
 ## What failed, and what remains
 
-Any other single word below a list of names is also a valid name, so no reader can decide it. That test case is expected to fail.
+Any other single word below a list of names is also a valid name, so no reader can decide it: a list that ends with the footer `Mercy` has the same bytes as one whose last site is `Mercy`, and the first must be refused and the second enrolled. Refusing both would refuse every list that ends with a one-word name. `site add` shows the names and asks, unless `--yes` or a script skips that. That test case is expected to fail.
 
 ## Cost
 
