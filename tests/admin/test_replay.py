@@ -8,6 +8,7 @@ import pytest
 
 from petrel.aggregation import Aggregator
 from petrel.aggregation.vote_conversion import round_predictions
+from petrel.protocol.proxy_set import join_image_ids
 from petrel.protocol.upload_body import build_votes_body, get_media_type
 from petrel.protocol.votes import get_rounding_phase
 from petrel.server.config import read_secrets
@@ -141,6 +142,36 @@ def test_replay_follows_a_released_sdk_that_omits_a_finding(tmp_path):
 
     aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
     aggregator.vote_versions[0] = 1
+    assert np.isfinite(labels).any()
+    replayed = aggregator.combine_round(predictions, include_provisional=True)
+    np.testing.assert_array_equal(labels, replayed)
+
+
+@pytest.mark.slow
+def test_replay_follows_an_addition_after_an_undone_update(tmp_path):
+    settings = SETTINGS | {"aggregation.sample_image_count": 200}
+    with start_small_network(tmp_path, 1, settings) as network:
+        for indices in ([*range(300), 999], range(300), [*range(340), 999]):
+            image_ids = join_image_ids(f"image-{index:07d}" for index in indices)
+            update = network.operator.prepare_proxy_set_update(image_ids, OLD_FINDINGS)
+            network.operator.update_proxy_set(update)
+        predictions = {index: create_predictions((341, 2), index) for index in SITE_INDICES}
+        network.publish_round(change=lambda index, _: predictions[index][:300])
+        for index, values in predictions.items():
+            with network.create_client(index) as client:
+                client.accept_proxy_set(network.operator.get_proxy_set().id)
+                client.upload_predictions(values)
+        with network.create_client() as client:
+            labels = client.get_teacher(network.close_round(2), include_provisional=True).labels
+        secret = bytes.fromhex(read_secrets(network.cluster.get_node_directory(0)).cluster_secret)
+
+    aggregator = Aggregator(len(network.credentials), *SHAPE, settings=settings, secret=secret)
+    aggregator.combine_round({index: values[:300] for index, values in predictions.items()})
+    rows = [*range(300), *[-1] * 41]
+    for invalid_keys in ([300], range(41), range(-41, 0)):
+        with pytest.raises(ValueError, match="added_keys"):
+            aggregator.change_proxy_set(rows, [0, 1], added_keys=invalid_keys)
+    aggregator.change_proxy_set(rows, [0, 1], added_keys=[*range(301, 341), 300])
     assert np.isfinite(labels).any()
     replayed = aggregator.combine_round(predictions, include_provisional=True)
     np.testing.assert_array_equal(labels, replayed)

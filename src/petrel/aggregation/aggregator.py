@@ -118,25 +118,40 @@ class Aggregator:
         self._state = state
         self.version += 1
 
-    def change_proxy_set(self, previous_rows: ArrayLike, previous_columns: ArrayLike) -> None:
+    def change_proxy_set(
+        self,
+        previous_rows: ArrayLike,
+        previous_columns: ArrayLike,
+        *,
+        added_keys: ArrayLike | None = None,
+    ) -> None:
         """Continue on another proxy set, as a cluster does after `petrel proxy-set update`.
 
         The arguments give each new row's and column's index so far, or -1 for an added one. State,
         rosters, exclusions and reference labels follow. Only a site that is approved for every
-        finding is approved for an added one. Raises ValueError, and changes nothing then.
+        finding is approved for an added one. `added_keys` has each added image's index among all
+        images that the cluster has seen, also in updates that no round used; by default the next
+        ones. Raises ValueError, and changes nothing then.
         """
         mapping = CellMapping(
             _convert_indices("previous_rows", previous_rows, self._state.shape[0]),
             _convert_indices("previous_columns", previous_columns, self._state.shape[1]),
         )
+        is_added, image_keys = mapping.rows < 0, self._image_keys[mapping.rows]
+        added_count = int(is_added.sum())
+        next_keys = self._image_key_count + np.arange(added_count)
+        new_keys = next_keys if added_keys is None else np.asarray(added_keys)
+        if new_keys.shape != (added_count,) or new_keys.dtype.kind not in "iu":
+            raise ValueError(f"added_keys must be a list of {added_count} integers")
+        image_keys[is_added] = new_keys
+        if image_keys.min() < 0 or len(np.unique(image_keys)) < len(image_keys):
+            raise ValueError("added_keys has a negative key, or the key of another image")
         if self.reference_labels is not None:
             labels = _convert_reference_labels(self.reference_labels, self._state.shape)
             self.reference_labels = mapping.convert_cells(labels, np.nan)
         self._state = mapping.convert_cells(self._state, 0)
-        is_added = mapping.rows < 0
-        added_keys = self._image_key_count + np.cumsum(is_added) - 1
-        self._image_keys = np.where(is_added, added_keys, self._image_keys[mapping.rows])
-        self._image_key_count += int(is_added.sum())
+        self._image_keys = image_keys
+        self._image_key_count = max(self._image_key_count, int(image_keys.max()) + 1)
         has_all = self.rosters.all(axis=1, keepdims=True)
         self.rosters = np.where(mapping.columns < 0, has_all, self.rosters[:, mapping.columns])
         columns = {previous: index for index, previous in enumerate(mapping.columns.tolist())}
