@@ -147,7 +147,7 @@ def test_baseline_follows_the_first_versions_of_a_new_rule():
 
 @pytest.mark.parametrize(
     ("angles", "has_fall"),
-    [([0, 0, 0, 0.35, 0.35, 0.35, 0.6], True), ([0.6] * 4 + [0, 0.6], False)],
+    [([0, 0, 0, 0.35, 0.35, 0.35, 0.5], True), ([0.6] * 4 + [0, 0.6], False)],
 )
 def test_retraction_discards_only_a_best_score_that_it_covers(angles, has_fall):
     teachers = map(encode_rotated_logits, angles)
