@@ -119,13 +119,17 @@ def analyze_finding(
 def find_quorum(
     inputs: RoundInputs, finding_index: int, sample: FindingSample
 ) -> tuple[Mask, bool]:
-    """Return the sites that `analyze_finding` would count, and if a sampled image has a quorum."""
+    """Return the sites with usable votes, and whether a sampled image has a quorum.
+
+    With `enable_screening` off, `analyze_finding` also counts sites that abstain on the finding.
+    """
     inputs = inputs.select_finding(finding_index)
     scores = StandardScores(sample.votes, sample.get_levels())
     is_counted = _screen_without_references(inputs, scores).priors > 0
     votes = sample.votes[is_counted]
     [quorum] = inputs.get_cell_quorums([len(votes)])
-    return is_counted, bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
+    has_quorum = bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
+    return is_counted & (scores.vote_shares >= MIN_VOTE_SHARE), has_quorum
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
