@@ -28,6 +28,12 @@ class ReferenceFinding:
 
     votes: Codes
     """[counted site, image], calibrated."""
+    raw_votes: Codes
+    """Like `votes`, without the calibration."""
+    saturation_thresholds: NDArray[np.float64]
+    """[lower or upper end, counted site, image]: the calibrated code from which a vote saturates.
+    NaN if that vote's level is beyond -3 or 3 logits, respectively."""
+    flat_voter_count: int
     weights: Integers
     priors: Integers
     is_excluded: NDArray[np.bool_]
@@ -75,6 +81,12 @@ class ReferenceFinding:
         moves[(offsets >= -deadband) & (offsets < deadband)] = 0
         codes = np.where(is_first, _divide_rounding(centers, 8), (codes + moves).clip(0, 254))
         tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
+        for sign, thresholds in zip((-1, 1), self.saturation_thresholds, strict=True):
+            is_saturated = (sign * codes >= sign * thresholds) & (self.votes != NAN_CODE)
+            saturated_counts = is_saturated.sum(axis=0)
+            is_unknown = saturated_counts > self.fault_budget
+            is_unknown &= 2 * (saturated_counts + self.fault_budget) >= counts
+            tiers[is_unknown & (sign * (codes * 18 / 254 - 12) < 3)] = WITHHELD
         state = (
             256 * codes + 8 * (centers - 8 * codes + 16) + 4 * (was_trusted | is_trusted) + tiers
         )
@@ -126,7 +138,8 @@ class ReferenceFinding:
         codes, width = _divide_rounding(centers, 8), self.support_width or sum(self.window)
         radius = min(3 * width, 49)
         if pass_index == 0:
-            radius = min(radius, 18 if sum(self.window) > width + 1 else max(width + 10, 18))
+            is_moving = sum(self.window) > width + 1
+            radius = min(radius, 18 if is_moving else max(width + 10, 3 * width - 18, 18))
         has_voted = self.votes != NAN_CODE
         low_counts = (has_voted & (self.votes <= codes + radius)).sum(axis=0)
         high_counts = (has_voted & (self.votes >= codes - radius)).sum(axis=0)
@@ -153,7 +166,18 @@ class ReferenceFinding:
         low_counts = (has_voted & (distances <= radii[1])).sum(axis=0)
         high_counts = (has_voted & (distances >= -radii[0])).sum(axis=0)
         max_change = MAX_WEIGHT * sum(radii)
-        guarded = pulls.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
+        raw_rank = np.maximum(rank, budget + majority // 4)
+        raw_distances = self.raw_votes - codes.astype(np.int16)
+        radius = 7 + width // 2
+        raw_low_sum = (has_voted * (radius - raw_distances).clip(0, width)).sum(axis=0)
+        raw_high_sum = (has_voted * (radius + raw_distances).clip(0, width)).sum(axis=0)
+        min_low_counts = np.minimum(raw_rank + self.flat_voter_count, counts - rank)
+        raw_rank = np.minimum(raw_rank, counts - min_low_counts)
+        guarded = pulls.clip(
+            MAX_WEIGHT * (min_low_counts * width - raw_low_sum),
+            MAX_WEIGHT * (raw_high_sum - raw_rank * width),
+        )
+        guarded = guarded.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
         return np.asarray(np.where(counts >= self.quorum, guarded, pulls))
 
     def _get_sensitivities(self, precision: int) -> Integers:

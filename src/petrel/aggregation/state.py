@@ -97,6 +97,12 @@ def update_state(
     return state
 
 
+def withhold_cells(state: State, is_withheld: Mask) -> State:
+    """Lower only this version's tier. A cell keeps its center, so it repeats no first release."""
+    withheld = state & ~np.uint16(_TIER_MASK) | np.uint16(Tier.WITHHELD)
+    return np.where(is_withheld & (state != 0), withheld, state)
+
+
 def has_later_first_release(earlier: State, later: State) -> bool:
     """Return whether a return to `earlier` would let some cell repeat a first release."""
     is_newly_trusted = later & ~earlier & _TRUSTED_BEFORE_FLAG
