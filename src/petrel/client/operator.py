@@ -407,6 +407,12 @@ class OperatorClient:
     def dismiss_fork(self) -> None:
         self._post("fork/dismiss", None, object)
 
+    def repeat_revocations(self, digests: Iterable[str]) -> None:
+        """Invalidate the tokens of `digests` that a rollback has revived. It needs the key."""
+        missing_digests = set(digests).difference(self._fetch_revoked_tokens())
+        for batch in _split_batches(sorted(missing_digests)):
+            self._post("fork/revoke-tokens", messages.RevokedTokens(batch), object)
+
     def acknowledge_fork(self, request: messages.ForkAcknowledgement) -> messages.LostHistory:
         return self._post("fork/acknowledge", request, messages.LostHistory)
 
@@ -433,12 +439,20 @@ class OperatorClient:
                 raise
             return []
 
+    def _fetch_revoked_tokens(self) -> list[str]:
+        """A token that has just revoked itself cannot read the list, and knows only its digest."""
+        try:
+            return self._get("revoked-tokens", list[messages.Sha256])
+        except ProblemError as error:
+            if error.code is not ErrorCode.INVALID_TOKEN:
+                raise
+            return [hash_token(self.credentials.token)]
+
     def _copy_revoked_tokens(self) -> None:
         """Record them in the cluster directory. A failure must not hide a committed revocation."""
         if key := self._cluster_key:
             try:
-                digests = self._get("revoked-tokens", list[messages.Sha256])
-                record_revoked_tokens(key.cluster_path, digests)
+                record_revoked_tokens(key.cluster_path, self._fetch_revoked_tokens())
             except (OSError, PetrelError) as error:
                 logger.warning(
                     "The revoked tokens are not recorded in %s, so a restore can revive them: %s",
