@@ -61,3 +61,25 @@ def test_recoveries_omit_any_minority_of_blocked_nodes(node_count, has_highest_l
             failure_counts.update(plan.node_indices)
         else:
             pytest.fail(f"every plan starts one of the blocked nodes {blocked_nodes}")
+
+
+@pytest.mark.slow
+async def test_declaration_of_one_of_two_silent_nodes_is_reported_as_not_enough(tmp_path):
+    async with MemberCluster(tmp_path, 5) as cluster:
+        await cluster.write_receipts(0)
+        for index in range(5):
+            await cluster.wait_for_status(index, "is serving")
+        await cluster.kill(0, 1, 2, 3, 4)
+        cluster.start(0, 1, 2)
+        await cluster.wait_for_status(0, "may hold the newest data")
+        supervisor = cluster.supervisors[0]
+
+        supervisor.declare_lost([3])
+        with pytest.raises(ConflictError, match=r"not enough.*4\] do not answer"):
+            await supervisor.require_possible_recovery()
+
+        # The second iteration repeats the declaration after the recovery.
+        for _ in range(2):
+            supervisor.declare_lost([4])
+            await supervisor.require_possible_recovery()
+            await cluster.wait_for_status(0, "is serving")
