@@ -5,6 +5,7 @@ import pytest
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.metadata.administration import MAX_OPERATOR_COUNT
+from petrel.protocol.admin_messages import NewSite, SiteEnrolment
 from petrel.protocol.credentials import hash_token
 from petrel.protocol.revoked_tokens import read_revoked_tokens
 from tests.admin.disk_copies import copy_disks, roll_back_disks
@@ -76,3 +77,20 @@ def test_acknowledgement_invalidates_the_tokens_that_a_rollback_revived(network,
             client.get_latest_teacher()
     with network.create_client(5) as client:
         assert client.get_latest_teacher()
+    with pytest.raises(ProblemError, match="petrel site rotate"):
+        site = NewSite("site-6", hash_token(network.credentials[6].token))
+        network.operator.transport.send_request(
+            "POST", "/v1/admin/sites", json=SiteEnrolment([site])
+        )
+
+
+def test_token_alone_cannot_shorten_a_retention_during_a_recovery(network):
+    days, count = "storage.teacher_retention_days", "storage.kept_state_count"
+    network.operator.declare_fork()
+
+    with OperatorClient(network.operator.credentials) as token_only:
+        for settings in ({days: 30}, {days: 29}, {count: 1}):
+            with pytest.raises(ProblemError, match="cluster_key_required"):
+                token_only.set_settings(settings)
+            network.operator.set_settings(settings)
+        token_only.set_settings({days: None, count: 2})
