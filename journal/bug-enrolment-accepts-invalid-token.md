@@ -14,3 +14,8 @@ cluster directory does not record whether its token was revoked or replaced.
 
 **Test.** `test_acknowledgement_invalidates_the_tokens_that_a_rollback_revived` in
 `tests/admin/test_revoked_tokens.py`.
+
+**A worse form.** A model that tested the access control enrolled and revoked a site after the backup. The
+restored cluster knew neither, so the same command made the revoked token valid again. The client now
+refuses a token that the cluster directory lists. The commands of 0.3.0 do not read that list.
+`test_reused_credentials_do_not_revive_a_token_that_was_revoked` shows it.

@@ -54,6 +54,21 @@ def test_token_that_revoked_itself_stays_invalid_after_a_restore(network, tmp_pa
     assert restore_backup(network, should_resume=False)["invalid_tokens"] == ["second"]
 
 
+def test_reused_credentials_do_not_revive_a_token_that_was_revoked(network, tmp_path):
+    create_backup(network)
+    command = ["site", "add", "--output-directory", tmp_path / "sites"]
+    run_operator_command(network, *command, "kept", "leaked")
+    run_operator_command(network, "site", "revoke", "leaked")
+    restore_backup(network, should_resume=False)
+    command += ["--reuse-credentials", "kept", "leaked"]
+
+    assert "tokens of ['leaked']" in run_operator_command(network, *command, exit_code=1)
+
+    assert "leaked" not in {site.name for site in network.operator.list_sites()}
+    (tmp_path / "sites" / "leaked.toml").unlink()
+    assert "Enrolled 2 sites" in run_operator_command(network, *command)
+
+
 def test_acknowledgement_invalidates_the_tokens_that_a_rollback_revived(network, tmp_path):
     network.publish_round()
     run_operator_command(network, "operator", "add", "second", "--output-directory", tmp_path)
