@@ -29,8 +29,7 @@ Votes of the released SDKs lack the information, so the server cannot restore th
 - A narrow range has 7 to 9 levels instead of 10 to 12. One site's rounding error rises from 0.15 to between 0.19 and 0.22 of its deviation. The error of the mean over all phases, weighted by p (1 - p), goes from 0.032 to 0.037 logits for scores of -4 ± 1.6 logits, and from 0.068 to 0.038 at -7 ± 1.6.
 - The fixed levels have no rounding phase, so unanimous rare scores keep an error of up to 1.25 logits, and their labels end near 0.99.
 - The rounding bias at -4 ± 1.6 rose from -0.007 to -0.009 logits. The alignment's constants follow it.
-- **While a third of the sites or more use a released SDK, a rare finding's clear positives are withheld.** Those sites must upgrade, or upload `.npy` bodies. A label then moves up from the cap like after any other change, and is too low for some rounds.
-- A node encodes votes again if they were sent on another proxy set than their round's. Their cap is then not recognized in that round.
+- **While a third of the sites or more use a released SDK, a rare finding's clear positives are withheld.** Those sites must upgrade, or upload `.npy` bodies. Two gaps have their own entries: [the return of such labels](bug-saturated-label-returns-early.md), and [votes on another proxy set](bug-converted-votes-lose-saturation.md).
 
 ## Test
 

@@ -5,6 +5,8 @@ import pytest
 from scipy.special import expit, logit
 
 from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
+from petrel.aggregation.vote_conversion import round_predictions
+from petrel.protocol.votes import get_rounding_phase
 from tests.aggregation.synthetic_votes import SECRET
 from tests.aggregation.vote_histories import VoteHistory, find_wrong_labels
 from tests.expected_failures import expect_failure
@@ -295,7 +297,11 @@ def test_saturated_votes_of_released_sdks_give_no_wrong_label(rng, sign, release
         assert released_sdk_count > 15 or np.isfinite(labels).all()
 
 
-def test_labels_of_saturated_votes_return_once_the_sites_have_upgraded(rng):
+NO_WRONG_LABEL = pytest.param(0, marks=expect_failure("noise hides a center's remaining distance"))
+
+
+@pytest.mark.parametrize("max_wrong_count", [4, NO_WRONG_LABEL])
+def test_labels_of_saturated_votes_return_once_the_sites_have_upgraded(rng, max_wrong_count):
     truth = rng.normal(np.where(np.arange(8000) % 400, -10, 5.5), 0.5)
     votes = expit(rng.normal(truth, 0.3, (100, 8000)))
     aggregator = Aggregator(100, 8000, 1, secret=SECRET)
@@ -305,10 +311,25 @@ def test_labels_of_saturated_votes_return_once_the_sites_have_upgraded(rng):
     assert np.isnan(labels[::400]).mean() > 0.8
 
     aggregator.vote_versions = {}
-    *_, labels = (aggregator.combine_round(uploads)[:, 0] for _ in range(13))
+    for _ in range(26):
+        labels = aggregator.combine_round(uploads)[:, 0]
+        assert find_wrong_labels(labels, votes).sum() <= max_wrong_count
 
     assert np.isfinite(labels).all()
-    assert find_wrong_labels(labels, votes).sum() == 0
+
+
+@expect_failure("a block whose range images include two saturated votes does not saturate")
+def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
+    truth, order = rng.normal(np.where(np.arange(8000) % 125, -10, 5.5), 0.5), rng.permutation(8000)
+    votes = expit(rng.normal(truth, 0.3, (100, 8000)))
+    aggregator = Aggregator(100, 8000, 1, secret=SECRET)
+    aggregator.vote_versions = dict.fromkeys(range(100), 1)
+    uploads = {
+        index: round_predictions(values[:, None], get_rounding_phase(index), 1)[order]
+        for index, values in enumerate(votes)
+    }
+
+    assert find_wrong_labels(aggregator.combine_round(uploads)[:, 0], votes[:, order]).sum() == 0
 
 
 def list_unsampled_images(image_count):

@@ -18,14 +18,16 @@ from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compu
 from petrel.aggregation.group_limits import sum_with_limits
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, build_raw_tables
-from petrel.aggregation.saturation import withhold_saturated_cells
+from petrel.aggregation.saturation import select_converged_cells, withhold_saturated_cells
 from petrel.aggregation.state import (
     CENTER_BITS,
     State,
     Tier,
     get_centers,
+    mark_saturated_cells,
     round_centers,
     select_released_cells,
+    select_saturated_cells,
     update_state,
 )
 from petrel.aggregation.statistics import MAX_WEIGHT, FindingVoters, SiteStatistics
@@ -250,6 +252,9 @@ def combine_shard(
         centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
     strides = np.array([finding.stride for finding in findings], np.int32)[:, None]
     state = update_state(parent, centers, tiers, is_first_release, strides)
+    if (was_saturated := select_saturated_cells(parent)).any():
+        is_converged = is_first_release | is_moved & select_converged_cells(statistics, shifts)
+        state = mark_saturated_cells(state, was_saturated & ~is_converged)
     if levels is not None:
         withhold_saturated_cells(
             state, inputs, statistics, votes, levels, tile.tables, pulls.vote_counts

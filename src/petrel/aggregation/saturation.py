@@ -9,8 +9,8 @@ import numpy as np
 
 from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats
-from petrel.aggregation.state import State, get_teacher_codes, withhold_cells
+from petrel.aggregation.levels import Floats, Mask
+from petrel.aggregation.state import CENTER_BITS, State, get_teacher_codes, mark_saturated_cells
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
 from petrel.protocol.votes import ABSTENTION
@@ -19,6 +19,7 @@ TAIL_LOGIT = 3
 """A more extreme score differs by under 0.05. Vote version 2 reaches it at both ends."""
 OUTER_VOTES = {1: [ABSTENTION - 2, ABSTENTION - 1], -1: [1, 0]}
 """By direction: the last unsaturated vote, and the saturated one."""
+MAX_CONVERGED_SHIFT = 4 << CENTER_BITS
 
 
 def withhold_saturated_cells(
@@ -52,4 +53,14 @@ def withhold_saturated_cells(
             is_withheld = site_counts > budgets[index]
             is_withheld &= 2 * (site_counts + budgets[index]) >= vote_counts[index]
             is_withheld &= sign * (codes / CODES_PER_LOGIT + MIN_LOGIT) < TAIL_LOGIT
-            state[index] = withhold_cells(state[index], is_withheld)
+            state[index] = mark_saturated_cells(state[index], is_withheld)
+
+
+def select_converged_cells(statistics: SiteStatistics, shifts: Integers) -> Mask:
+    """Return the cells whose center is near the votes, so that a saturated label may return.
+
+    `shifts` [finding, image] are the noisy mean clipped distances: one radius for distant votes.
+    """
+    radii = np.array([finding.window for finding in statistics.findings]).T[..., None]
+    lower_limits, upper_limits = np.minimum((radii << CENTER_BITS) // 3, MAX_CONVERGED_SHIFT)
+    return np.asarray((shifts >= -lower_limits) & (shifts <= upper_limits))
