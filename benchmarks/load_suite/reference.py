@@ -175,7 +175,7 @@ class ReferenceFinding:
         max_change = MAX_WEIGHT * sum(radii)
         raw_rank = np.maximum(rank, budget + majority // 4)
         raw_distances = self.raw_votes - codes.astype(np.int16)
-        radius = 7 + width // 2
+        radius = max(7 + width // 2, width)
         raw_low_sum = (has_voted * (radius - raw_distances).clip(0, width)).sum(axis=0)
         raw_high_sum = (has_voted * (radius + raw_distances).clip(0, width)).sum(axis=0)
         min_low_counts = np.minimum(raw_rank + self.flat_voter_count, counts - rank)

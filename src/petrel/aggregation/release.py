@@ -41,7 +41,8 @@ GUARD_DIVISOR = 8
 VOTES_PER_GUARD_MARGIN = 24
 """Near the quorum, the guard pushes with 0.4 standard deviations of an update's default noise."""
 RAW_GUARD_RADIUS = 7
-"""In codes. An uncalibrated vote at this distance from a center counts half as reaching it."""
+"""In codes. An uncalibrated vote at this distance from a center, or at half a width if that is
+more, counts half as reaching it."""
 RAW_GUARD_DIVISOR = 4
 """With 8, noise misdirects some bisections among wrongly calibrated votes. With 3, colluders and
 sites with a real bias outvote the calibration."""
@@ -192,7 +193,7 @@ class Tile:
         # Sites that never saw the finding must not outvote `ranks` sites with high scores.
         max_above_counts = np.maximum(counts - raw_ranks - flat_counts, ranks)
         raw_ranks = np.minimum(raw_ranks, max_above_counts)
-        radii = RAW_GUARD_RADIUS + widths // 2
+        radii = np.maximum(RAW_GUARD_RADIUS + widths // 2, widths)
         lower_sums = self._sum_raw_votes(codes + radii - widths, widths) - max_above_counts * widths
         upper_sums = self._sum_raw_votes(codes - radii, widths) - raw_ranks * widths
         sums = totals.weighted_sums.clip(MAX_WEIGHT * lower_sums, MAX_WEIGHT * upper_sums)
