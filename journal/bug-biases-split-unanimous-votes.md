@@ -40,9 +40,17 @@ Three forms of the guard failed:
 
 Every pass over a shard reads the votes three times instead of once. The time was not measured.
 
-The guard counts sites, so colluders without weight move it, above all on a small roster. With a radius of 8 codes, the error under `extreme/rank` in the open loop with rosters rose from 0.60 to 0.72 on `cohorts`, and from 0.67 to 0.71 on `skill`. Under `quiet/halves`, the gap in average precision on `skill` rose from 0.13 to 0.20. A stricter draft raised the largest error without rosters from 0.96 to 1.23 on `records`; that run was not repeated. Eight closed loops of 100 sites and up to 100 rounds kept their level within 0.02, and their AUROC within 0.001. The final radius of 7 codes was not benchmarked.
+The guard counts sites, so colluders without weight move it, above all on a small roster. Its radius therefore grows with the window. These are open loops with rosters and seed 606. The last column has the most wrong labels in one version, among 70 new populations of this entry's kind with 3,000 images and 10 rounds.
 
-A fallback score on 30% of the images still halves the measured biases. The biased sites and the colluders are then 55% of the votes, and the labels lie among the honest sites' raw predictions. That case is an expected failure.
+| Radius in codes | Error on `cohorts`, `extreme/rank` | Precision gap on `skill`, `quiet/halves` | Wrong labels |
+|---|---|---|---|
+| The rule before the guard | 0.59 | 0.13 | Not run |
+| 7 | 0.71 | 0.21 | 4 |
+| **At least half a width** | 0.61 | 0.19 | 4 |
+| At least 1.5 widths minus 14 | Not run | 0.16 | 15 |
+| The guard disabled | 0.59 | 0.15 | Not run |
+
+A lower rank on small rosters changed no figure, and a radius that grows only there left the gap at 0.20. The remaining loss of precision is the price of the bound.
 
 ## Test
 

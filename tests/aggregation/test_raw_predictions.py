@@ -241,11 +241,11 @@ def attack_biased_sites(rng, positive_logit, fallback_count):
 
 
 FREQUENT_FALLBACK_COUNT = pytest.param(
-    900, marks=expect_failure("frequent fallback scores hide the biases")
+    1800, marks=expect_failure("fallback scores on most images hide the biases")
 )
 
 
-@pytest.mark.parametrize("fallback_count", [6, 30, 300, FREQUENT_FALLBACK_COUNT])
+@pytest.mark.parametrize("fallback_count", [6, 30, 300, 900, FREQUENT_FALLBACK_COUNT])
 def test_images_with_a_fallback_score_do_not_restore_real_biases(rng, fallback_count):
     for labels, _ in attack_biased_sites(rng, 1, fallback_count):
         assert (labels > 0.5).mean() > 0.95

@@ -111,7 +111,7 @@ def fit_calibration(
         sharpening = MIN_DEVIATION_CODES / score_deviation / correlation
 
     cap = np.quantile(importances[shared.is_covered], LEVEL_IMPORTANCE_QUANTILE, method="lower")
-    level_weights = np.minimum(importances, cap)
+    level_weights = np.where(shared.hides_biases, 1, np.minimum(importances, cap))
     levels, typical_levels, typical_votes = shared.compare_levels(level_weights)
     image_weights = (level_weights * shared.is_covered).astype(np.int64)
     lower, upper = (compute_quantile(typical_votes, image_weights, q) for q in (0.25, 0.75))
