@@ -16,11 +16,11 @@ Calibration took a site's own mean for its bias and its own deviation for its sc
 
 The first version subtracted one median bias over all sites. With 0/1 answers, a mean lies below the median on positives and above it on negatives, so the sites of one type were shifted by 4 logits. The property test found that.
 
-The second version measured a rare finding's bias on its negatives, and applied it to all scores. A model that reviewed it showed a new attack: honest sites scored negatives at -10 or -5 and agreed on 0.88 for positives, and 15 colluders took those labels to 0.3. A site's correction now decays to 8 codes beyond the scores that measured it. `test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree` fails without that. With negatives that spread by 1.1 logits the radius still reached the positives, so above the pivot it is now about one interquartile range. Raising the cap on the importances instead made rarer findings worse.
+The second version measured a rare finding's bias on its negatives, and applied it to all scores. A model that reviewed it showed a new attack: honest sites scored negatives at -10 or -5 and agreed on 0.88 for positives, and 15 colluders took those labels to 0.3. A site's correction now decays to 8 codes beyond the scores that measured it. `test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree` fails without that. Raising the cap on the importances instead made rarer findings worse.
 
-If the negatives spread by over 1 logit, colluders could still raise unanimous votes; [a fixed limit](bug-biases-split-unanimous-votes.md) now bounds a part of that.
+If the negatives spread by over 1 logit, colluders could still raise unanimous votes; [a guard on the raw votes](bug-biases-split-unanimous-votes.md) now bounds that.
 
-The fix leaves a regression, which is an expected failure. If most voters of one type share a bias of 3 logits, equal negatives get 0.03 and 0.16, although 30 other sites score both types. A prototype that alternated ten times between the sites' biases and the images' centers removed that difference. But 15 colluders who alone scored both types then moved the types 5 logits apart, and 1,914 of 4,000 labels were wrong, against none without it. It was rejected. A variant that needs more such sites than the fault budget was not tried.
+Release 0.3.0 also removed a bias that most voters of one type share, and this rule does not. If most voters of one type share a bias of 3 logits, equal negatives get 0.03 and 0.16, although 30 other sites score both types. A prototype that alternated ten times between the sites' biases and the images' centers removed that difference. But 15 colluders who alone scored both types then moved the types 5 logits apart, and 1,914 of 4,000 labels were wrong, against none without it. It was rejected. No variant can be right, even with more such sites than the fault budget. The same uploads arise if that type has more disease, its 35 specialists see it, and the 30 others miss it. Removing the difference then puts the labels 3 logits below the truth and below most honest votes, which is this entry's bug. So the labels follow the raw majority, and `test_image_type_keeps_the_level_of_most_of_its_voters` checks that.
 
 ## Cost
 

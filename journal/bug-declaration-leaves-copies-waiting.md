@@ -14,3 +14,7 @@ quorum has none, every copy must be declared. The error names the remaining ones
 
 **Test.** `test_declaration_of_one_of_two_copies_is_reported_as_not_enough` in
 `faults/test_copied_data_directories.py`.
+
+**The same mistake elsewhere.** The command also exited with 0 if two of five nodes were silent, and only
+one was declared. It now reports every reason that still blocks the recovery, so a script that declares
+nodes one by one gets exit code 1 until the last. The last test of `metadata/test_recovery_plans.py` shows it.

@@ -24,7 +24,10 @@ The applied index is found by a search for its key, without parsing the database
 costs a snapshot. We rejected a snapshot at every first restart, which would slow each of them.
 
 **What remains.** A log that was damaged and then continued under an earlier release shows no gap. It
-is harmless from its first snapshot on, which etcd takes after 10,000 entries, and a restart.
+is harmless from its first snapshot on, which etcd takes after 10,000 entries, and a restart. A zeroed last
+write that the database lacks leaves the same bytes as a power cut before its sync, so no node can tell
+them apart. The second fix had deleted its expected-to-fail test, `test_zeroed_last_write_is_damage`. A
+model that read the change noticed that, and the test is back.
 
 **Cost.** One more MiB is read for each segment at a start, and the only voter reads its database once.
 

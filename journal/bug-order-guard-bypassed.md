@@ -12,12 +12,16 @@ Neither call set the order that [the guard](bug-running-job-order.md) compares. 
 
 ## Fix
 
-The first set that a client returns by ID or with any teacher is its order. A client that has returned only the newest set allows that one and the set that was accepted at the time, since a job may poll for updates.
+Until a job requests the accepted set, every set that its client returned by ID or with a teacher must be the accepted one. A client that has returned only the newest set allows that one and the set that was accepted at the time, since a job may poll for updates.
+
+## Failed attempt
+
+At first, only the first such set counted. A model that tested the fix read the new set, then scored the latest teacher in the old order, and the array was saved after another job's acceptance.
 
 ## Cost
 
-A job that first reads a set other than the accepted one, or an old version on such a set, must call `get_proxy_set()` before it uploads an array.
+A job that reads a set other than the accepted one, or an old version on such a set, must call `get_proxy_set()` before it uploads an array.
 
 ## Test
 
-`test_order_of_a_selected_set_or_version_is_guarded_too` in `tests/client/test_array_order.py`.
+`test_order_of_a_selected_set_or_version_is_guarded_too` and `test_array_is_refused_after_two_orders_were_returned` in `tests/client/test_array_order.py`.

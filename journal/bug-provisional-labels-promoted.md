@@ -10,7 +10,7 @@ A cell between its quorum and 2b + 24 votes gets no new first release; a support
 
 ## Fix
 
-The statistics store `support_width`, which follows only the votes' deviation. A retest's radius is also at most 18 codes (1.3 logits), because a center that approaches the votes is promoted as soon as it enters the radius, and three widths of scattered votes are still many logits. The property test showed the same for a first test, which passed a label of 0.3 for honest votes above 0.96, so its radius is at most 49 codes. With 35, a model that reviewed the change found 13% of scattered honest positives withheld. It also found that 18 codes kept 42% of a small honest roster's labels provisional, so a retest's radius grows to one width and 10 codes once the sample's centers are at rest.
+The statistics store `support_width`, which follows only the votes' deviation. A retest's radius is also at most 18 codes (1.3 logits), because a center that approaches the votes is promoted as soon as it enters the radius, and three widths of scattered votes are still many logits. The property test showed the same for a first test, which passed a label of 0.3 for honest votes above 0.96, so its radius is at most 49 codes. With 35, a model that reviewed the change found 13% of scattered honest positives withheld. It also found that 18 codes kept 42% of a small honest roster's labels provisional, so a retest's radius grows to one width and 10 codes once the sample's centers are at rest. On a roster of 30, 28 votes must be within it, so votes that scatter by 1.2 logits still took over 12 rounds to reach a coverage of 95%. The radius at rest is now also at least three widths minus 18 codes, which takes 6 rounds, as in release 0.3.0.
 
 ## Failed and rejected attempts
 
@@ -18,7 +18,7 @@ A new first release when a cell first reaches its quorum would be faster. It nee
 
 ## Cost
 
-Such cells stay provisional until they have reached the votes. A cell near its quorum whose honest votes scatter by several logits can stay provisional for as long as they do. The statistics have format 3, and the rule has version 5. The radius comes from the sample alone, and one vote still changes the support by at most 1, so the privacy loss is the same.
+Such cells stay provisional until they have reached the votes. With a scatter of 2 logits, a roster of 30 has a coverage of 86% after 12 rounds, and one of 40 has 96% after 6. That is an expected failure. The test needs b + 19 votes, so the smaller roster needs a radius of about 6 logits, which would promote the wrong labels of this entry. The statistics have format 3, and the rule has version 5. The radius comes from the sample alone, and one vote still changes the support by at most 1, so the privacy loss is the same.
 
 ## Test
 

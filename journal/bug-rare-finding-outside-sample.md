@@ -10,12 +10,19 @@ Screening reads only the 2,000 sampled images. If they hold no positive, an info
 
 ## Fix
 
-None; the bug is open. A larger `aggregation.sample_image_count` makes it rarer.
+The wrong labels are fixed in two ways:
 
-## Failed and rejected attempts
+- If flat sites count, the guard on the raw votes raises a label to any score that clearly more than b sites give. It reads each cell's own votes, so it needs no positive in the sample. With 100 sites, that takes 23 of them, and 15 colluders cannot use it. That number falls by one for each flat site: in a first form, one flat site lowered it fully, and a model that tested it saw all labels rise by 0.6 logits.
+- Informed sites with independent errors on their negatives fail screening if the sample has no positive. Flat sites no longer outvote more than b such sites, so the finding is withheld.
 
-Both options were rejected by reasoning, and not built. Screening on all images would let any score change the site statistics, which the privacy derivation excludes. Counting constant sites would publish their zeros as trusted labels wherever they are a majority.
+## What cannot be fixed
+
+A finding on which every site is constant on the sample stays withheld. On the sample and on each negative, those uploads equal the uploads of sites that never trained and send zeros, which screening must drop. Only scores on other images, outside the pool, tell the two apart. The privacy derivation forbids those to change a site's category or another cell's tier. A larger `aggregation.sample_image_count` makes the case rarer.
+
+## Cost
+
+A flat finding is withheld if over b sites send noise on it. The statistics have one byte per site and finding for the flat sites.
 
 ## Test
 
-`test_rare_finding_is_published_if_the_sample_has_no_positive` in `tests/aggregation/test_raw_predictions.py` is an expected failure. So is the test after it.
+`test_flat_sites_do_not_outvote_informed_ones_if_the_sample_has_no_positive` and seed 71014 of the property test, in `tests/aggregation/test_raw_predictions.py`, fail without the fix. `test_rare_finding_is_published_if_the_sample_has_no_positive` is an expected failure.

@@ -14,8 +14,11 @@ Vote version 2 keeps levels near the logits -6, -4, -2, 0, 2 and 4.4 wherever th
 
 Each row says which version it has, by the order of its two range integers; the reverse order was invalid before. So one round can hold both versions, stored uploads need no migration, and released SDKs keep working. `GET /v1/site` announces the version. The SDK sends version 1 while an unresolved record matches those bytes, so a retry across the upgrade gets its original receipt.
 
+Votes of the released SDKs lack the information, so the server cannot restore their scores. It recognizes the cap from a row's levels, and `saturation.py` withholds a label that saturates enough such votes to decide it. That step reads the noisy center, the ranges and the abstentions, and no score, so it costs no privacy. The cell keeps its center, and repeats no first release.
+
 ## Failed and rejected attempts
 
+- Counting every site whose range saturates, also where it abstains, withheld 8% of the labels in the upgrade test, whose sites abstain by image type.
 - Moving only the top two levels to 45% and 85% of the way leaves gaps of 6 logits, so a score of 0.6 would become 0.97.
 - A new `code_table_version` for the whole round would have needed a conversion of the released SDKs' bodies, and would have ended their resumption on another node.
 - A rounding phase for the fixed levels was not built. Sites of one phase would move together on few images, which is what the collusion scan looks for.
@@ -26,8 +29,8 @@ Each row says which version it has, by the order of its two range integers; the 
 - A narrow range has 7 to 9 levels instead of 10 to 12. One site's rounding error rises from 0.15 to between 0.19 and 0.22 of its deviation. The error of the mean over all phases, weighted by p (1 - p), goes from 0.032 to 0.037 logits for scores of -4 ± 1.6 logits, and from 0.068 to 0.038 at -7 ± 1.6.
 - The fixed levels have no rounding phase, so unanimous rare scores keep an error of up to 1.25 logits, and their labels end near 0.99.
 - The rounding bias at -4 ± 1.6 rose from -0.007 to -0.009 logits. The alignment's constants follow it.
-- **Votes of the released SDKs stay capped,** because their bodies lack the information. Most sites must upgrade, or upload `.npy` bodies.
+- **While a third of the sites or more use a released SDK, a rare finding's clear positives are withheld.** Those sites must upgrade, or upload `.npy` bodies. Two gaps have their own entries: [the return of such labels](bug-saturated-label-returns-early.md), and [votes on another proxy set](bug-converted-votes-lose-saturation.md).
 
 ## Test
 
-`test_unanimous_rare_scores_keep_their_value` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0. `tests/upgrade/test_vote_upgrade.py` upgrades a cluster of that release with an open round and an unresolved upload.
+`test_unanimous_rare_scores_keep_their_value` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0, and `test_saturated_votes_of_released_sdks_give_no_wrong_label` without the withholding. `tests/upgrade/test_vote_upgrade.py` upgrades a cluster of that release with an open round and an unresolved upload.

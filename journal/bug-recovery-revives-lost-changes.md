@@ -22,11 +22,22 @@ recording names and times, which would depend on clocks. A failed copy only logs
 follows a committed revocation. It costs one route, one request for each such command, and about 70
 bytes in etcd for each deleted token.
 
-**What remains:** a token works again if the directory lacks its revocation, or after a rollback of whole
-machines. Those nodes have every byte of a healthy cluster that never revoked it, and they do not read
-the cluster directory. The acknowledgement of a fork could apply the list; that is untried.
+**Third fix.** A model that reviewed the second found that a token alone could grow that list without
+bound, by adding and revoking operators. Deletions that need no cluster key now share one record of the
+last 200 hashes, so they cannot displace a site's. A refusal at a limit would let a thief block
+revocations. The cost is that 200 such revocations displace one that no command has copied yet.
+
+A model that tested that fix also found that a token which revoked itself could no longer read the list,
+so a restore revived it. The command now records its own token's hash in that case.
+
+**Fourth fix.** `teacher acknowledge-fork` first sends the directory's hashes that the cluster lacks, in
+batches that fit a transaction, through one more route. It refuses a caller whose own token is among them.
+
+**What remains:** a token works again if the directory lacks its revocation, or between a rollback of whole
+machines and its acknowledgement. Those nodes have every byte of a healthy cluster that never revoked it, and they do not read
+the cluster directory.
 
 **Cost.** Programs that call `round resume` or `resume_rounds` after a restore must add the option,
 or call `confirm_recovery`. `Pause` has one more field, and the API one more route.
 
-**Test.** `tests/admin/test_lost_changes.py`.
+**Test.** `tests/admin/test_lost_changes.py` and `tests/admin/test_revoked_tokens.py`.

@@ -8,7 +8,11 @@ still worked after the revocation was repeated and the recovery confirmed.
 **Cause:** The confirmation guarded only the end of the pause.
 
 **Fix:** During a fork or an unconfirmed recovery, issuing any token and pruning need the cluster key.
-A rollback that nothing has revealed yet, and the retention setting, are not covered.
+A rollback that nothing has revealed yet is not covered.
+
+**Second fix:** A model that tested the fixes shortened the retention with such a token, and the versions
+were deleted after the confirmation. That, and a lower `storage.kept_state_count`, now need the key too.
+The last test of `tests/admin/test_revoked_tokens.py` shows it.
 
 **Cost:** Enrolments and rotations in that time need the cluster directory.
 

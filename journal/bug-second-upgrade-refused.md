@@ -15,6 +15,11 @@ upgrade's copies under the new release.
 **What remains.** A `backup restore` by 0.3.0 starts the timelines again, so the manual says to delete
 `data-stamp` before it.
 
+**Open.** A model that tested this fix returned to the same copies twice. The second return reaches the
+same timeline number as the first, so the third upgrade waits for `node declare-lost`. Nothing is lost.
+Accepting an equal number would miss a rollback to the upgrade's copies. A witness that lists the recovery
+ID of every such timeline could tell them apart; that is untried. The test's second case is expected to fail.
+
 **Cost.** One more field in both files. A copy whose stamp was deleted by hand can pass as current.
 
 **Test.** The last test of `faults/test_copied_data_directories.py`.

@@ -10,7 +10,11 @@ The sample hardly sees the move, so the window stays narrow, and a step covers a
 
 ## Fix
 
-None; the bug is open, and no fix was attempted. The bound on a trusted label needs the limit on the step, and a wider window for single cells needs more state per cell.
+None; the bug is open.
+
+## Failed attempt
+
+A smallest width of 9 codes instead of 3 covered 90% of that move in 11 rounds instead of 14, at nearly the same error. But the speed stays proportional to the width, about 0.5 logits a round, so a move of 8 logits would still take over 13. A cell's pull is the same for any distance beyond the window, so a longer step would overshoot near votes and oscillate. Telling the two apart needs more state per cell, or another pass and its privacy loss. The attempt was not kept, and its effect on attacks among precise sites was not measured.
 
 ## Test
 

@@ -18,7 +18,7 @@ A model that reviewed the first fix found two gaps. It compared the informed sit
 
 ## Cost
 
-A finding can lose its trusted tier if over b sites, but fewer than a quorum, have scores that are not flat. Up to b informed sites cannot be told from colluders, and are still outvoted. So are sites whose few positives the sample lacks.
+A finding can lose its trusted tier if over b sites, but fewer than a quorum, have scores that are not flat. Up to b informed sites are still outvoted, and no rule can change that: b colluders can send the same uploads beside honest sites for which the finding is absent. Following them would publish their labels, and withholding would give them a veto. [Another entry](bug-rare-finding-outside-sample.md) covers positives that the sample lacks.
 
 ## Test
 

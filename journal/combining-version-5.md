@@ -18,7 +18,7 @@ Version 5 bounds corrections, and adds none:
 
 ## The property test
 
-Release 0.3.0 failed 33 of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. That history is an expected failure. With the shorter upper radius, 0 of 80 further new ones failed. With the second attempt at [a fixed limit](bug-biases-split-unanimous-votes.md), 1 of 300 new ones did: flat sites set the labels of all three positives, as in release 0.3.0. That is an expected failure too, and so is seed 83019, from an unfinished run on the final rule.
+Release 0.3.0 failed 33 of its 96 histories. After the first fixes, 0 of 300 new histories failed. After the first limit on a site's own correction, 1 of 200 other new ones did: 6 faulty of 16 votes took 3% of the labels from 0.02 to 0.09. With the shorter upper radius, 0 of 80 further new ones failed. With the second attempt at [a fixed limit](bug-biases-split-unanimous-votes.md), 1 of 300 new ones did: flat sites set the labels of all three positives, as in release 0.3.0. Seed 83019 failed in a later run. All three pass since the fixes of [the calibration's images](bug-images-below-quorum-calibrate.md), [flat sites](bug-rare-finding-outside-sample.md) and [the guard on raw votes](bug-biases-split-unanimous-votes.md). After those, 0 of 160 new histories failed. On the final rule, 0 of 150 further ones did, seeds 310000 to 310149.
 
 ## Cost
 
@@ -29,7 +29,7 @@ Release 0.3.0 failed 33 of its 96 histories. After the first fixes, 0 of 300 new
 | Without a limit on a site's own correction | All closed loops of up to 200 rounds without real backbones, and all attacks on three open-loop populations |
 | With that limit, at equal radii | The honest closed loops, four attacks on the level, and the three 1,500-round loops of `gaussian` |
 | With a shorter upper radius and a wider retest at rest | The three open-loop populations with rosters, without an attack and with two attacks |
-| Final, with the fixed limit | The same populations with seven attacks, and the closed loops `honest/gaussian-0.05`, `converged`, `local/*` and `level/*` |
+| With the fixed limit, which the guard on raw votes replaced | The same populations with seven attacks, and the closed loops `honest/gaussian-0.05`, `converged`, `local/*` and `level/*` |
 
 No run showed a new drift. The worst open-loop attack costs up to 0.007 more in AUROC; the cause was not isolated. The populations with pretrained backbones were not run.
 
@@ -37,8 +37,8 @@ On a loaded machine, the analysis of 600 sites and 20 findings took 2.4 to 4.5 C
 
 ## Recovery after an upgrade
 
-With `Aggregator`, from the states that release 0.3.0 left in the cases above, the last wrong label was gone after 3 to 19 rounds. A real cluster of three nodes and 40 sites, upgraded with a round open, corrected an image type in that round, and capped positives five rounds later.
+With `Aggregator`, from the states that release 0.3.0 left in the cases above, the last wrong label was gone after 3 to 19 rounds. A real cluster of three nodes and 40 sites, upgraded with a round open, has no wrong label from that round on under the final rule, which withholds the capped positives. The round that had closed before the upgrade keeps 27 wrong labels, of over 500.
 
 ## Privacy
 
-A model that did not write the change checked the derivation against it, by reading and with 60,000 random rows of votes, and found it valid. Two constants' uses changed afterwards: the upper radius of a site's table, and the radius of a retest. Both still follow from the sample and the previous noisy state alone.
+A model that did not write the change checked the derivation against it, by reading and with 60,000 random rows of votes, and found it valid. Two constants' uses changed afterwards: the upper radius of a site's table, and the radius of a retest. Both still follow from the sample and the previous noisy state alone. That check preceded the guard on uncalibrated votes and the withholding of saturated labels.

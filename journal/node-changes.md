@@ -41,6 +41,8 @@ with an old or empty disk also has an old node list.
    and the search found two traces of 13 steps in which a removed member with a restored disk keeps
    running and later votes with a second faulty one. A node stops its member as soon as any peer tells
    it of its removal; until then its disk counts.
+   A later search that did not count that disk found no loss from 4 to 3 or from 5 to 3 nodes, nor in a
+   move of one of three nodes without recoveries. Why the traces are gone is unknown, so the limit stays.
 4. **A removed node could not redirect a site after a key rotation.** The site needed
    `/v1/signing-keys` to verify the list, and that needs a quorum. The list now includes the endorsed keys.
 5. **Two seeded defects were not caught at first.** Skipping the

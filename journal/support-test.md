@@ -44,3 +44,7 @@ Unanimous honest votes, `b` faulty ones, a width of 12 codes and 10,000 cells; t
 | 10 + 6, in a network of 40 | Extreme votes from version 1 | 0.3% | 0.1% |
 
 That is why the stated distance under noise is four widths. The third row is noise in the updates, which no test at the first release can limit.
+
+## A stricter first test
+
+With the retest's threshold in the first test, none of 10,000 attacked cells at their quorum was trusted far from the honest votes, instead of 29. But the coverage of unanimous honest cells in version 1 fell from 97% to 33% with 32 votes on a roster of 60, from 100% to 71% on a roster of 30, and from 81% to 7% on a roster of 20. It was not kept.

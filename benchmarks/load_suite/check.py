@@ -27,6 +27,7 @@ from threadpoolctl import threadpool_limits
 from load_suite.bodies import RoundPredictions, is_bad_site
 from load_suite.reference import ReferenceFinding
 from petrel import aggregation
+from petrel.aggregation.levels import build_raw_tables
 from petrel.aggregation.noise import sample_noise
 from petrel.aggregation.statistics import Group
 from petrel.client.operator import OperatorClient
@@ -307,7 +308,24 @@ def release_images(
 ) -> NDArray[np.uint16]:
     """Like `combine_shard`, with the reference implementation and for any `image_indices`."""
     finding_count = parent_state.shape[1]
-    tables = [statistics.build_tables(compute_levels(get_ranges(part))) for part in parts]
+    levels = [compute_levels(get_ranges(part)) for part in parts]
+    tables = list(map(statistics.build_tables, levels))
+    raw_tables = list(map(build_raw_tables, levels))
+    thresholds = np.concatenate(
+        [
+            _compute_saturation_thresholds(logits, table).repeat(part.shape[2] - RANGE_SIZE, -1)
+            for logits, table, part in zip(levels, tables, parts, strict=True)
+        ],
+        axis=-1,
+    )
+
+    def decode_votes(part_tables: list[Rows], rows: NDArray[np.intp], index: int) -> Rows:
+        return np.hstack(
+            [
+                np.take_along_axis(table[rows, index], part[rows, index, RANGE_SIZE:], axis=1)
+                for table, part in zip(part_tables, parts, strict=True)
+            ]
+        )
 
     @cache
     def sample_pass(pass_index: int) -> NDArray[np.int64]:
@@ -322,12 +340,10 @@ def release_images(
     for index, parameters in enumerate(statistics.findings):
         rows = np.flatnonzero(statistics.is_eligible[:, index])
         finding = ReferenceFinding(
-            np.hstack(
-                [
-                    np.take_along_axis(table[rows, index], part[rows, index, RANGE_SIZE:], axis=1)
-                    for table, part in zip(tables, parts, strict=True)
-                ]
-            ),
+            decode_votes(tables, rows, index),
+            decode_votes(raw_tables, rows, index),
+            thresholds[:, rows, index],
+            int(statistics.flat_voter_counts[index]),
             statistics.weights[rows, index].astype(np.int64),
             statistics.sites["prior"][rows, index].astype(np.int64),
             statistics.sites["group"][rows, index] == Group.CONCENTRATED,
@@ -342,6 +358,15 @@ def release_images(
         )
         state[:, index] = finding.release_cells(parent_state[:, index])
     return state
+
+
+def _compute_saturation_thresholds(
+    levels: NDArray[np.float32], tables: Rows
+) -> NDArray[np.float64]:
+    """Return `ReferenceFinding.saturation_thresholds` as [end, site, finding, 1]."""
+    lower = np.where(levels[..., 0] > -3, tables[..., :2].mean(axis=-1), np.nan)
+    upper = np.where(levels[..., 14] < 3, tables[..., 13:15].mean(axis=-1), np.nan)
+    return np.stack([lower, upper])[..., None]
 
 
 def _analyze_finding(

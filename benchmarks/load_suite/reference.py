@@ -16,7 +16,7 @@ from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes
 Integers = NDArray[np.int64]
 
 MAX_WEIGHT, SIGMA = 32, 1024
-WITHHELD, PROVISIONAL, TRUSTED = 1, 2, 3
+SATURATED, WITHHELD, PROVISIONAL, TRUSTED = range(4)
 BISECTION_STRIDES = (60, 34, 19, 11, 6, 3)
 REFINEMENT_STEPS = (128, 104, 80, 56)
 FIRST_RELEASE_PRECISION = 4
@@ -28,6 +28,12 @@ class ReferenceFinding:
 
     votes: Codes
     """[counted site, image], calibrated."""
+    raw_votes: Codes
+    """Like `votes`, without the calibration."""
+    saturation_thresholds: NDArray[np.float64]
+    """[lower or upper end, counted site, image]: the calibrated code from which a vote saturates.
+    NaN if that vote's level is beyond -3 or 3 logits, respectively."""
+    flat_voter_count: int
     weights: Integers
     priors: Integers
     is_excluded: NDArray[np.bool_]
@@ -58,12 +64,16 @@ class ReferenceFinding:
         has_contributors = counts >= self.settings.min_contributors
         is_first = (is_trusted & ~was_trusted) | (has_contributors & ~was_released)
 
-        moved = self._move_centers(centers, self.step, self.precision, 0)
+        moved, shifts = self._move_centers(centers, self.step, self.precision, 0)
+        lower_limit, upper_limit = (min(8 * radius // 3, 32) for radius in self.window)
+        is_converged = (shifts >= -lower_limit) & (shifts <= upper_limit)
         if self.round_number % 2 == 0:
             is_retested = is_unverified & was_released
             is_trusted |= is_retested & (self._release_support(centers, self.precision, 0) >= 4864)
             moved = np.where(is_retested, centers, moved)
-        centers = np.where(is_trusted | (has_contributors & ~was_trusted), moved, centers)
+            is_converged &= ~is_retested
+        is_updated = is_trusted | (has_contributors & ~was_trusted)
+        centers = np.where(is_updated, moved, centers)
         if is_first.any():
             centers = np.where(is_first, self._search_centers(is_unverified), centers)
             released = self._release_support(centers, FIRST_RELEASE_PRECISION, 11)
@@ -75,6 +85,14 @@ class ReferenceFinding:
         moves[(offsets >= -deadband) & (offsets < deadband)] = 0
         codes = np.where(is_first, _divide_rounding(centers, 8), (codes + moves).clip(0, 254))
         tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
+        was_saturated = was_released & (parent % 4 == SATURATED)
+        tiers[was_saturated & ~is_first & ~(is_updated & is_converged)] = SATURATED
+        for sign, thresholds in zip((-1, 1), self.saturation_thresholds, strict=True):
+            is_saturated = (sign * codes >= sign * thresholds) & (self.votes != NAN_CODE)
+            saturated_counts = is_saturated.sum(axis=0)
+            is_unknown = saturated_counts > self.fault_budget
+            is_unknown &= 2 * (saturated_counts + self.fault_budget) >= counts
+            tiers[is_unknown & (sign * (codes * 18 / 254 - 12) < 3)] = SATURATED
         state = (
             256 * codes + 8 * (centers - 8 * codes + 16) + 4 * (was_trusted | is_trusted) + tiers
         )
@@ -90,12 +108,13 @@ class ReferenceFinding:
             strides = np.where(is_unverified & (stride == BISECTION_STRIDES[-1]), 0, stride)
             centers = (centers + np.where(released < 0, -8, 8) * strides).clip(0, 8 * MAX_CODE)
         for pass_index, step in enumerate(REFINEMENT_STEPS, start=len(BISECTION_STRIDES) + 1):
-            centers = self._move_centers(centers, step, precision, pass_index)
+            centers, _ = self._move_centers(centers, step, precision, pass_index)
         return centers
 
     def _move_centers(
         self, centers: Integers, step: int, precision: int, pass_index: int
-    ) -> Integers:
+    ) -> tuple[Integers, Integers]:
+        """Return the new centers, and the noisy mean distances."""
         released, sensitivities = self._release_pulls(centers, self.window, precision, pass_index)
         total_weights = np.maximum(np.einsum("i,ij->j", self.weights, self.votes != NAN_CODE), 1)
         max_change = MAX_WEIGHT * sum(self.window)
@@ -110,7 +129,7 @@ class ReferenceFinding:
         moves = steps * shifts.clip(-8 * sum(self.window), 8 * sum(self.window))
         moves += np.minimum(steps // 2, 64) * (8 * _divide_rounding(centers, 8) - centers)
         distances = np.sign(moves) * _divide_rounding(np.abs(moves), 64)
-        return np.asarray(np.clip(centers + distances, 0, 8 * MAX_CODE))
+        return np.asarray(np.clip(centers + distances, 0, 8 * MAX_CODE)), shifts
 
     def _release_pulls(
         self, centers: Integers, radii: tuple[int, int], precision: int, pass_index: int
@@ -126,7 +145,8 @@ class ReferenceFinding:
         codes, width = _divide_rounding(centers, 8), self.support_width or sum(self.window)
         radius = min(3 * width, 49)
         if pass_index == 0:
-            radius = min(radius, 18 if sum(self.window) > width + 1 else max(width + 10, 18))
+            is_moving = sum(self.window) > width + 1
+            radius = min(radius, 18 if is_moving else max(width + 10, 3 * width - 18, 18))
         has_voted = self.votes != NAN_CODE
         low_counts = (has_voted & (self.votes <= codes + radius)).sum(axis=0)
         high_counts = (has_voted & (self.votes >= codes - radius)).sum(axis=0)
@@ -153,7 +173,18 @@ class ReferenceFinding:
         low_counts = (has_voted & (distances <= radii[1])).sum(axis=0)
         high_counts = (has_voted & (distances >= -radii[0])).sum(axis=0)
         max_change = MAX_WEIGHT * sum(radii)
-        guarded = pulls.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
+        raw_rank = np.maximum(rank, budget + majority // 4)
+        raw_distances = self.raw_votes - codes.astype(np.int16)
+        radius = max(7 + width // 2, width)
+        raw_low_sum = (has_voted * (radius - raw_distances).clip(0, width)).sum(axis=0)
+        raw_high_sum = (has_voted * (radius + raw_distances).clip(0, width)).sum(axis=0)
+        min_low_counts = np.minimum(raw_rank + self.flat_voter_count, counts - rank)
+        raw_rank = np.minimum(raw_rank, counts - min_low_counts)
+        guarded = pulls.clip(
+            MAX_WEIGHT * (min_low_counts * width - raw_low_sum),
+            MAX_WEIGHT * (raw_high_sum - raw_rank * width),
+        )
+        guarded = guarded.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
         return np.asarray(np.where(counts >= self.quorum, guarded, pulls))
 
     def _get_sensitivities(self, precision: int) -> Integers:

@@ -5,6 +5,7 @@ import io
 
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from petrel.aggregation import Aggregator
 from petrel.aggregation.vote_conversion import round_predictions
@@ -123,6 +124,39 @@ def test_replay_follows_votes_on_another_proxy_set_than_that_of_the_round(tmp_pa
     replayed = {
         index: round_predictions(values, get_rounding_phase(index))[rows]
         for index, values in uploads.items()
+    }
+    np.testing.assert_array_equal(labels, aggregator.combine_round(replayed))
+
+
+@pytest.mark.slow
+def test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label(tmp_path):
+    rng = np.random.default_rng(0)
+    is_positive, order = np.arange(SHAPE[0]) % 200 == 0, np.roll(np.arange(SHAPE[0]), 1)
+    predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
+    truth = rng.normal(np.where(is_positive, 5.5, -9), 0.7)
+    for values in predictions.values():
+        values[:, 0] = expit(rng.normal(truth, 0.2))
+    with start_small_network(tmp_path, 1) as network:
+        cluster = network.cluster
+        table_path = write_table(tmp_path, np.take(OLD_IDS, order), OLD_FINDINGS)
+        run_command(cluster.admin_credentials_path, "proxy-set", "update", table_path, "--yes")
+        set_id = network.operator.get_proxy_set().id
+        for index, values in predictions.items():
+            body = build_votes_body(values[order].astype("f2").T, get_rounding_phase(index), 1)
+            with network.create_client(index) as client:
+                put_body(client, 1, set_id, body, {"Content-Type": get_media_type(body)})
+        path = f"/v1/teachers/{network.close_round(1)}/labels.npy"
+        with network.create_client() as client:
+            labels = np.load(io.BytesIO(client.transport.send_request("GET", path).body))
+        secret = bytes.fromhex(read_secrets(cluster.get_node_directory(0)).cluster_secret)
+
+    assert np.isnan(labels[is_positive, 0]).all()
+    assert np.isfinite(labels[~is_positive, 0]).mean() > 0.9
+    aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
+    aggregator.vote_versions = dict.fromkeys(predictions, 1)
+    replayed = {
+        index: round_predictions(values[order], get_rounding_phase(index), 1)[np.argsort(order)]
+        for index, values in predictions.items()
     }
     np.testing.assert_array_equal(labels, aggregator.combine_round(replayed))
 

@@ -83,29 +83,51 @@ def test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation(t
         assert wait_until(lambda: fetch_list(1), 60) == expected
 
 
+def roll_back_past_node_move(network, tmp_path):
+    cluster, node_path = network.cluster, network.cluster.get_node_directory(0)
+    cluster.kill_node(0)
+    shutil.copytree(node_path, tmp_path / "snapshot", copy_function=copy_sparse_file)
+    cluster.start_node(0)
+    cluster.wait_until_ready([0])
+    add_node(cluster)
+    run_operator_command(network, "node", "remove", 0)
+    network.publish_round()
+    for index in range(2):
+        cluster.kill_node(index)
+    shutil.rmtree(node_path)
+    (tmp_path / "snapshot").rename(node_path)
+    delete_stamps(node_path, cluster.get_data_directory(0))
+    cluster.start_node(0)
+    cluster.wait_until_ready([0])
+
+
+@pytest.mark.slow
+def test_operator_resolves_a_rollback_past_a_move_of_all_nodes(tmp_path):
+    with start_small_network(tmp_path, 1, spare_node_count=1) as network:
+        roll_back_past_node_move(network, tmp_path)
+        with network.create_client() as client, pytest.raises(PetrelError) as raised:
+            client.transport.send_request("GET", "/v1/rounds/current", retry_seconds=3)
+
+        output = run_operator_command(network, "teacher", "acknowledge-fork", "--dry-run")
+        run_operator_command(network, "site", "revoke", "site-7")
+        run_operator_command(network, "teacher", "acknowledge-fork")
+
+        assert "Evidence:" in output
+        assert "acknowledge-fork --dry-run" in str(raised.value)
+        with network.create_client() as client:
+            client.transport.send_request("GET", "/v1/rounds/current")
+
+
 @pytest.mark.slow
 @expect_failure("a client sends no token to a retired endpoint, so it presents no evidence there")
 def test_site_reveals_a_rollback_past_a_move_of_all_nodes(tmp_path):
     with start_small_network(tmp_path, 1, spare_node_count=1) as network:
-        cluster, node_path = network.cluster, network.cluster.get_node_directory(0)
-        cluster.kill_node(0)
-        shutil.copytree(node_path, tmp_path / "snapshot", copy_function=copy_sparse_file)
-        cluster.start_node(0)
-        cluster.wait_until_ready([0])
-        add_node(cluster)
-        run_operator_command(network, "node", "remove", 0)
-        network.publish_round()
-        for index in range(2):
-            cluster.kill_node(index)
-        shutil.rmtree(node_path)
-        (tmp_path / "snapshot").rename(node_path)
-        delete_stamps(node_path, cluster.get_data_directory(0))
-        cluster.start_node(0)
-        cluster.wait_until_ready([0])
+        roll_back_past_node_move(network, tmp_path)
 
         with network.create_client() as client, suppress(PetrelError):
             client.transport.send_request("GET", "/v1/rounds/current", retry_seconds=3)
 
         state = StateDirectory(tmp_path / "empty")
-        with Transport(cluster.admin_credentials, state=state, retry_seconds=60) as transport:
+        credentials = network.cluster.admin_credentials
+        with Transport(credentials, state=state, retry_seconds=60) as transport:
             assert transport.send_request("GET", "/v1/admin/status").decode(ClusterStatus).fork

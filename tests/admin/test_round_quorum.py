@@ -299,6 +299,55 @@ def test_finding_without_a_quorum_lets_no_faulty_site_hold_the_round_open(
     assert list(map(bool, wait_for_coverage(network, number))) == [True, False]
 
 
+@pytest.mark.slow
+def test_omitted_finding_closes_no_round_without_screening(network):
+    number = begin_round(network, {"aggregation.enable_screening": False})
+    network.upload_round([0], score_first_finding)
+    network.upload_round(range(1, QUORUM))
+    assert "usable votes on finding-01" in wait_past_deadline(network, number).remedy
+    network.upload_round([QUORUM])
+    assert all(wait_for_coverage(network, number))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("min_uploads", "partial_count", "upload_count"), [(4, 1, 4), (QUORUM - 1, 2, QUORUM)]
+)
+def test_omitted_finding_does_not_delay_a_round_with_a_lowered_minimum(
+    network, min_uploads, partial_count, upload_count
+):
+    number = begin_round(network, {"round.min_uploads": min_uploads})
+    network.operator.pause_rounds("")
+    network.upload_round(range(partial_count), score_first_finding)
+    network.upload_round(range(partial_count, upload_count))
+    network.operator.resume_rounds()
+    assert not wait_for_coverage(network, number)[1]
+
+
+@pytest.mark.slow
+def test_omitted_vote_that_would_complete_no_quorum_does_not_delay_the_round(tmp_path):
+    """Three of the six sites on the roster of finding-01 upload, and one of them omits it."""
+    shape = (300, 2)
+    with LocalCluster(tmp_path, 1, *shape, SMALL_NETWORK_SETTINGS) as cluster:
+        operator = cluster.operator
+        sites = cluster.add_sites([*NAMES, "ninth"], [["finding-00"]] * 3 + [None] * 6)
+        uploads = [(site, create_predictions(shape, seed)) for seed, site in enumerate(sites)]
+        for _, predictions in uploads[:3]:
+            predictions[:, 1] = np.nan
+        operator.set_settings({"round.window_seconds": WINDOW_SECONDS})
+        operator.pause_rounds("")
+        for upload in uploads:
+            upload_predictions(*upload)
+        operator.resume_rounds()
+        wait_until(lambda: operator.get_round(1).teacher_version, timeout=60)
+        assert all(operator.list_teachers(1)[0].coverage)
+        uploads[3][1][:, 1] = np.nan
+        for upload in uploads[:QUORUM]:
+            upload_predictions(*upload)
+        wait_until(lambda: operator.get_round(2).teacher_version, timeout=60)
+        assert list(map(bool, operator.list_teachers(1)[0].coverage)) == [True, False]
+
+
 def abstain_on_disjoint_images(index, values):
     values[(np.arange(len(values)) + index) % QUORUM == 0] = np.nan
     return values

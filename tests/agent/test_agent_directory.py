@@ -21,6 +21,9 @@ from tests.client.ordered_network import SETTINGS
 SCORES_FROM_FILE = """
 RecordingLearner.evaluate = lambda self: json.loads(Path("scores").read_text())[len(self.versions)]
 """
+STOP_DURING_TRAINING = """
+RecordingLearner.distill = lambda self, teacher: os.kill(os.getpid(), signal.SIGSTOP)
+"""
 FORK_INSIDE_LOCK = """
 import os, sys
 from pathlib import Path
@@ -151,6 +154,24 @@ def test_damaged_target_of_a_rollback_leaves_best_and_can_be_deleted(network, si
     shutil.rmtree(path.parent)
     run_until_prediction(site)
     assert site.list_predictions()[-1]["versions"] == []
+
+
+@pytest.mark.slow
+def test_rollback_at_the_end_of_a_finite_run_leaves_no_damage_in_best(network, site):
+    versions = [train_for_one_round(network, site) for _ in range(2)]
+    with (site.directory / "recording_learner.py").open("a") as file:
+        file.write(STOP_DURING_TRAINING)
+    site.start_agent("--rounds=1")
+    number = wait_for_uploads(network, [site])
+    network.upload_round()
+    network.close_round(number)
+    assert os.WIFSTOPPED(os.waitpid(site.process.pid, os.WUNTRACED)[1])
+    write_file(site.agent_directory / "checkpoints" / "1" / "model.json", "[")
+    network.operator.retract_teachers(versions[1], "poisoned")
+    site.process.send_signal(signal.SIGCONT)
+    assert site.process.wait(120) == 0
+    assert (site.agent_directory / "best" / "model.json").read_text() == "[]"
+    assert site.read_json("health.json")["warnings"]
 
 
 @pytest.mark.slow

@@ -7,6 +7,7 @@ import random
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from petrel.client.agent import lineage as lineage_module
 from petrel.client.agent.directory import AgentDirectory, AgentState
@@ -52,6 +53,18 @@ def test_kept_checkpoints_are_bounded_clean_and_include_the_initial_and_the_best
         for each in lineage.checkpoints:
             assert set(lineage.versions[: each.version_count]) == ancestors[each.number]
         assert apply_retractions(lineage, retractions) == lineage
+
+
+@pytest.mark.parametrize("max_count", [3, 4, 8])
+def test_checkpoint_with_the_highest_score_is_kept_while_it_is_unusable(max_count):
+    lineage = train_on([1, 2], max_count, lambda version: 1 / version)
+    initial, highest, latest = lineage.checkpoints
+    highest = replace(highest, is_usable=False)
+    lineage = replace(lineage, checkpoints=[initial, highest, latest])
+    for version in range(3, 200):
+        lineage = add_checkpoint(lineage, create_manifest(version), 1 / version, max_count)
+    assert highest in lineage.checkpoints and lineage.best == latest
+    assert len(lineage.checkpoints) == max(max_count, 4)
 
 
 @pytest.mark.parametrize("retracted_count", [1, 3, 10, 30, 100])

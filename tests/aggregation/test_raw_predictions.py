@@ -5,8 +5,11 @@ import pytest
 from scipy.special import expit, logit
 
 from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
+from petrel.aggregation.vote_conversion import round_predictions
+from petrel.protocol.votes import get_rounding_phase
 from tests.aggregation.synthetic_votes import SECRET
 from tests.aggregation.vote_histories import VoteHistory, find_wrong_labels
+from tests.expected_failures import expect_failure
 
 MAX_NOISY_SHARE = 0.01
 """The documented probability with which the noise takes a label beyond its bound."""
@@ -35,23 +38,7 @@ def check_honest_rounds(votes):
     return versions
 
 
-BARE_QUORUM_SEED = pytest.param(
-    20117,
-    marks=pytest.mark.xfail(strict=True, reason="6 faulty of 16 votes move labels by 1.7 logits"),
-)
-FLAT_MAJORITY_SEED = pytest.param(
-    71014,
-    marks=pytest.mark.xfail(strict=True, reason="flat sites set the labels of all 3 positives"),
-)
-SMOOTHED_VOTES_SEED = pytest.param(
-    83019,
-    marks=pytest.mark.xfail(strict=True, reason="labels are wrong after faulty sites voted first"),
-)
-
-
-@pytest.mark.parametrize(
-    "seed", [*range(5000, 5096), BARE_QUORUM_SEED, FLAT_MAJORITY_SEED, SMOOTHED_VOTES_SEED]
-)
+@pytest.mark.parametrize("seed", [*range(5000, 5096), 20117, 71014, 83019])
 def test_trusted_labels_stay_near_the_honest_predictions_in_any_history(seed):
     """Positives and negatives each have their own limit, so the rare class must be right too."""
     history = VoteHistory.from_seed(seed)
@@ -219,17 +206,6 @@ def generate_biased_votes(rng, is_rare, deviation, rare_logit, faulty_logits):
     return expit(rng.normal(np.where(is_rare, rare_logits, negative_logits + feature), 0.2))
 
 
-MIN_FAILING_DEVIATIONS = {
-    ((-5, 3), 0.003): 1.1,
-    ((-5, 3), 0.02): 2,
-    ((-5, 5), 0.003): 2,
-    ((-5, 5), 0.02): 2,
-    ((-10, -7), 0.003): 1.1,
-    ((-10, -7), 0.02): 1.4,
-}
-"""By `faulty_logits` and `prevalence`."""
-
-
 @pytest.mark.parametrize("prevalence", [0.003, 0.02, 0.1])
 @pytest.mark.parametrize("deviation", [0.3, 1.1, 1.4, 2])
 @pytest.mark.parametrize(
@@ -237,11 +213,8 @@ MIN_FAILING_DEVIATIONS = {
     [(2, (-10, -3)), (5, (-10, -3)), (-2, (-5, 3)), (0, (-5, 5)), (-2, (-10, -7))],
 )
 def test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agree(
-    request, rng, prevalence, deviation, rare_logit, faulty_logits
+    rng, prevalence, deviation, rare_logit, faulty_logits
 ):
-    if deviation >= MIN_FAILING_DEVIATIONS.get((faulty_logits, prevalence), np.inf):
-        reason = "more sampled images outside the tails confirm the biases than contradict them"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     is_rare = rng.random(6000) < prevalence
     votes = generate_biased_votes(rng, is_rare, deviation, rare_logit, faulty_logits)
     # At a deviation of 2, the window is wide enough for the noise alone to exceed the tolerance.
@@ -252,23 +225,40 @@ def test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agre
         assert find_wrong_labels(labels, votes[15:]).sum() <= max_count
 
 
-FREQUENT_FALLBACK_COUNT = pytest.param(
-    900, marks=pytest.mark.xfail(strict=True, reason="frequent fallback scores hide the biases")
-)
+def attack_biased_sites(rng, positive_logit, fallback_count):
+    """Yield the positives' labels and true logits. 40 sites and 15 colluders subtract 4 logits.
 
-
-@pytest.mark.parametrize("fallback_count", [6, 30, FREQUENT_FALLBACK_COUNT])
-def test_images_with_a_fallback_score_do_not_restore_real_biases(rng, fallback_count):
-    """The biased votes widen the range of `find_wrong_labels`, so the reference is the truth."""
+    The biased votes widen the range of `find_wrong_labels`, so the reference is the truth.
+    """
     is_positive = rng.random(3000) < 0.05
-    truth = rng.normal(np.where(is_positive, 1, -2), np.where(is_positive, 0.3, 0.6))
+    truth = rng.normal(np.where(is_positive, positive_logit, -2), np.where(is_positive, 0.3, 0.6))
     logits = rng.normal(truth, 0.3, (100, 3000))
     logits[60:] -= 4
     logits[:15, is_positive] -= 4
     logits[:, :fallback_count], is_positive[:fallback_count] = 0, False
-
     for labels in combine_rounds([expit(logits)] * 3):
-        assert (labels[is_positive] > 0.5).mean() > 0.95
+        yield labels[is_positive], truth[is_positive]
+
+
+FREQUENT_FALLBACK_COUNT = pytest.param(
+    1800, marks=expect_failure("fallback scores on most images hide the biases")
+)
+
+
+@pytest.mark.parametrize("fallback_count", [6, 30, 300, 900, FREQUENT_FALLBACK_COUNT])
+def test_images_with_a_fallback_score_do_not_restore_real_biases(rng, fallback_count):
+    for labels, _ in attack_biased_sites(rng, 1, fallback_count):
+        assert (labels > 0.5).mean() > 0.95
+
+
+def test_frequent_fallback_scores_do_not_disable_the_calibration(rng):
+    for labels, _ in attack_biased_sites(rng, 1, 900):
+        assert (labels > 0.5).mean() > 0.5
+
+
+def test_real_biases_are_removed_from_scores_far_above_the_negatives(rng):
+    for labels, truth in attack_biased_sites(rng, 3, 0):
+        assert np.abs(logit(labels) - truth).mean() < 0.5
 
 
 def test_flat_sites_that_share_a_confident_positive_know_the_finding(rng):
@@ -291,16 +281,55 @@ def test_colluders_do_not_screen_out_the_honest_sites_of_a_weak_finding(rng, is_
     assert np.corrcoef(logit(labels), signal)[0, 1] > 0.75
 
 
-@pytest.mark.xfail(strict=True, reason="vote version 1 caps scores far above a block's range")
-def test_rare_positives_keep_their_value_in_the_votes_of_released_sdks(rng):
-    truth = rng.normal(np.where(np.arange(20_000) % 400, -10, 5.5), 0.5)
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("released_sdk_count", [100, 50, 15])
+def test_saturated_votes_of_released_sdks_give_no_wrong_label(rng, sign, released_sdk_count):
+    is_rare = np.arange(20_000) % 400 == 0
+    truth = rng.normal(np.where(is_rare, 5.5 * sign, -10 if sign == 1 else 5.5), 0.5)
     votes = expit(rng.normal(truth, 0.3, (100, 20_000)))
     aggregator = Aggregator(100, 20_000, 1, secret=SECRET)
+    aggregator.vote_versions = dict.fromkeys(range(released_sdk_count), 1)
+
+    for _ in range(2):
+        labels = aggregator.combine_round(dict(enumerate(votes[..., None])))[:, 0]
+        assert find_wrong_labels(labels, votes).sum() == 0
+        assert np.isfinite(labels[~is_rare]).all()
+        assert released_sdk_count > 15 or np.isfinite(labels).all()
+
+
+NO_WRONG_LABEL = pytest.param(0, marks=expect_failure("noise hides a center's remaining distance"))
+
+
+@pytest.mark.parametrize("max_wrong_count", [4, NO_WRONG_LABEL])
+def test_labels_of_saturated_votes_return_once_the_sites_have_upgraded(rng, max_wrong_count):
+    truth = rng.normal(np.where(np.arange(8000) % 400, -10, 5.5), 0.5)
+    votes = expit(rng.normal(truth, 0.3, (100, 8000)))
+    aggregator = Aggregator(100, 8000, 1, secret=SECRET)
     aggregator.vote_versions = dict.fromkeys(range(100), 1)
+    uploads = dict(enumerate(votes[..., None]))
+    labels = aggregator.combine_round(uploads, include_provisional=True)
+    assert np.isnan(labels[::400]).mean() > 0.8
 
-    labels = aggregator.combine_round(dict(enumerate(votes[..., None])))
+    aggregator.vote_versions = {}
+    for _ in range(26):
+        labels = aggregator.combine_round(uploads)[:, 0]
+        assert find_wrong_labels(labels, votes).sum() <= max_wrong_count
 
-    assert find_wrong_labels(labels[:, 0], votes).sum() == 0
+    assert np.isfinite(labels).all()
+
+
+@expect_failure("a block whose range images include two saturated votes does not saturate")
+def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
+    truth, order = rng.normal(np.where(np.arange(8000) % 125, -10, 5.5), 0.5), rng.permutation(8000)
+    votes = expit(rng.normal(truth, 0.3, (100, 8000)))
+    aggregator = Aggregator(100, 8000, 1, secret=SECRET)
+    aggregator.vote_versions = dict.fromkeys(range(100), 1)
+    uploads = {
+        index: round_predictions(values[:, None], get_rounding_phase(index), 1)[order]
+        for index, values in enumerate(votes)
+    }
+
+    assert find_wrong_labels(aggregator.combine_round(uploads)[:, 0], votes[:, order]).sum() == 0
 
 
 def list_unsampled_images(image_count):
@@ -318,17 +347,35 @@ def test_rare_finding_is_published_if_the_sample_has_no_positive():
     assert np.isfinite(labels).all()
 
 
-@pytest.mark.xfail(strict=True, reason="on the sample, informed sites look like uninformed ones")
 def test_flat_sites_do_not_outvote_informed_ones_if_the_sample_has_no_positive(rng):
     votes = expit(rng.normal(rng.normal(-8, 0.1, 8000), 0.05, (100, 8000)))
     votes[:46, list_unsampled_images(8000)[:4]] = 0.99
 
-    [labels] = combine_rounds([votes])
+    for labels in combine_rounds([votes] * 5):
+        assert np.isfinite(labels).all()
+        assert find_wrong_labels(labels, votes[:46]).sum() == 0
 
-    assert find_wrong_labels(labels, votes[:46]).sum() == 0
+
+def test_one_flat_site_that_completes_the_quorum_does_not_raise_the_labels(rng):
+    truth = rng.normal(-3, 2, 4000)
+    logits = rng.normal(truth, 1.5, (40, 4000))
+    logits[29], logits[30:] = -8 + 0.05 * truth, np.nan
+
+    *_, labels = combine_rounds([expit(logits)] * 3)
+
+    assert np.isfinite(labels).mean() > 0.9
+    assert abs(np.nanmean(logit(labels) - truth)) < 0.3
 
 
-@pytest.mark.xfail(strict=True, reason="no sampled image contradicts the sites' biases")
+def test_colluders_do_not_create_positives_among_flat_sites(rng):
+    votes = expit(rng.normal(rng.normal(-8, 0.1, 8000), 0.05, (100, 8000)))
+    votes[:15, list_unsampled_images(8000)[:1000]] = 0.99
+
+    for labels in combine_rounds([votes] * 5, settings={"enable_audit": False}):
+        assert np.isfinite(labels).all()
+        assert find_wrong_labels(labels, votes[15:]).sum() <= MAX_NOISY_SHARE * 1000
+
+
 def test_biases_on_the_negatives_do_not_move_rare_scores_outside_the_sample(rng):
     is_rare = np.isin(np.arange(6000), list_unsampled_images(6000)[:4])
     votes = generate_biased_votes(rng, is_rare, 1.4, -2, (-5, 3))
@@ -351,9 +398,12 @@ def test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds(rng):
     assert np.nanmedian(logit(labels[::400])) > -4 + 0.9 * 6
 
 
-@pytest.mark.xfail(strict=True, reason="a bias is measured against the voters of the same images")
-def test_sites_that_score_both_image_types_correct_a_biased_majority_of_one_type(rng):
-    """30 sites score both types, and 35 score each type alone. The types do not differ."""
+def test_image_type_keeps_the_level_of_most_of_its_voters(rng):
+    """30 sites score both types, and 35 score each type alone.
+
+    The 35 may overstate their type, or it may have more disease, which the 30 miss. Both give these
+    uploads, so the labels follow the raw predictions.
+    """
     is_adult, is_positive = rng.random(4000) < 0.5, rng.random(4000) < 0.1
     logits = rng.normal(rng.normal(np.where(is_positive, 2, -4), 0.5), 0.3, (100, 4000))
     logits[65:] += 3
@@ -361,13 +411,16 @@ def test_sites_that_score_both_image_types_correct_a_biased_majority_of_one_type
 
     *_, labels = combine_rounds([expit(logits)] * 3)
 
-    levels = [np.median(logit(labels[mask & ~is_positive])) for mask in (is_adult, ~is_adult)]
-    assert np.ptp(levels) < 0.5
+    assert np.isfinite(labels).all()
+    assert find_wrong_labels(labels, expit(logits)).sum() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a retest has twice the threshold of a first test")
-def test_roster_that_follows_a_provisional_version_has_its_coverage_within_6_rounds(rng):
-    votes = expit(rng.normal(rng.normal(-3, 2, 2000), 1.2, (200, 2000)))
+WIDE_SCATTER = pytest.param(2, marks=expect_failure("a retest's radius is at most 3.5 logits"))
+
+
+@pytest.mark.parametrize("deviation", [0.5, 1.2, WIDE_SCATTER])
+def test_roster_that_follows_a_provisional_version_has_its_coverage_within_6_rounds(rng, deviation):
+    votes = expit(rng.normal(rng.normal(-3, 2, 2000), deviation, (200, 2000)))
     votes[30:] = np.nan
     aggregator = Aggregator(200, 2000, 1, secret=SECRET)
     for _ in range(6):

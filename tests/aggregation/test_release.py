@@ -51,6 +51,13 @@ def generate_votes(rng, shape):
     return np.where(is_missing, NAN_CODE, votes.clip(0, MAX_CODE)).astype(np.uint8)
 
 
+def miscalibrate_sites(rng, statistics):
+    """Separate the calibrated votes from the raw ones, and give some findings flat voters."""
+    sites = statistics.sites
+    sites["offset"] += rng.normal(0, rng.choice([0, 30]), sites.shape)
+    sites["is_flat"] = rng.random(sites.shape[1]) < 0.3
+
+
 @settings(PROPERTY, max_examples=20)
 @given(SEEDS, st.sampled_from([1e-6, 2, 16, 256]), st.integers(3, 60), st.integers(8, 96))
 def test_every_round_equals_the_reference(seed, sigma, width, step):
@@ -75,7 +82,10 @@ def test_every_round_equals_the_reference(seed, sigma, width, step):
             outlier_step=int(rng.integers(214)),
             stride=int(rng.integers(1, 4)),
         )
-        rows = FOUR_BIT_FORMAT.encode_block(generate_votes(rng, shape).reshape(-1, 40))
+        miscalibrate_sites(rng, statistics)
+        versions = np.where(rng.random(3 * shape[0]) < rng.random(), 1, 2)
+        codes = generate_votes(rng, shape).reshape(-1, 40)
+        rows = FOUR_BIT_FORMAT.encode_block(codes, versions=versions)
         rows = rows.reshape(*shape[:2], -1)
         parts = [FOUR_BIT_FORMAT.extract_votes(rows, np.arange(40))]
         votes, levels = FOUR_BIT_FORMAT.read_tile(rows)
@@ -135,13 +145,13 @@ def test_one_vote_changes_a_pull_by_at_most_the_sensitivity(seed, width):
     votes, weights = generate_votes(rng, (60, 1, 2000)), rng.choice([1, 5, MAX_WEIGHT], (60, 1))
     is_excluded, is_in_family = rng.random((2, 60, 1)) < 0.3
     statistics = create_statistics(weights, is_excluded, width, is_in_family=is_in_family)
+    miscalibrate_sites(rng, statistics)
     centers = rng.integers(0, 8 * MAX_CODE, (1, 2000), np.int32)
     results = []
     for _ in range(2):
         votes[0] = rng.choice([0, MAX_CODE, *rng.integers(0, MAX_CODE, 4)], 2000)
         pairs, levels, _ = store_votes(votes)
-        tables = statistics.build_tables(levels)
-        tile = Tile(create_inputs(60, min_contributors=5), statistics, pairs, tables)
+        tile = Tile.from_votes(create_inputs(60, min_contributors=5), statistics, pairs, levels)
         results.append(
             tile.compute_pulls(centers, [statistics.findings[0].window], statistics.voters)
         )

@@ -72,6 +72,20 @@ def test_order_of_a_selected_set_or_version_is_guarded_too(ordered, call):
         client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
 
 
+def test_array_is_refused_after_two_orders_were_returned(ordered):
+    ordered.abandon_round()
+    ordered.network.publish_round()
+    site, _ = enrol_site(ordered)
+    new_id = ordered.update_proxy_set()
+    with ordered.create_client(site) as client:
+        client.get_proxy_set(new_id)
+        scores = ordered.create_scores(client.get_latest_teacher(), 0)
+        ordered.call_client(site, 1, "accept_proxy_set", new_id)
+        with pytest.raises(PredictionError, match="has since accepted"):
+            client.upload_predictions(scores)
+        client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
+
+
 def test_job_that_polls_the_newest_set_still_uploads_in_the_accepted_order(ordered):
     site, template = enrol_site(ordered)
     ordered.update_proxy_set()

@@ -1,5 +1,6 @@
 """Nodes recognize data directories that were put back from copies, without any witness outside."""
 
+import asyncio
 import shutil
 import ssl
 
@@ -8,11 +9,13 @@ import urllib3
 
 from petrel.etcd.supervisor import wal
 from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
+from petrel.etcd.supervisor.states import MemberState
 from petrel.protocol.errors import ConflictError
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.disk_copies import copy_disks, declare_lost, roll_back_disks
 from tests.admin.operator_support import run_command, wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network
+from tests.expected_failures import expect_failure
 from tests.metadata.member_cluster import MemberCluster, copy_sparse_file
 
 
@@ -170,7 +173,12 @@ async def test_declaration_of_one_of_two_copies_is_reported_as_not_enough(tmp_pa
         await cluster.check_receipts()
 
 
-async def test_copy_from_before_an_upgrade_is_current_once_the_earlier_release_has_run(tmp_path):
+@pytest.mark.parametrize(
+    "return_count", [1, pytest.param(2, marks=expect_failure("the timeline numbers are equal"))]
+)
+async def test_copy_from_before_an_upgrade_is_current_once_the_earlier_release_has_run(
+    tmp_path, return_count
+):
     async with MemberCluster(tmp_path, 1) as cluster:
         stamp_path = cluster.get_etcd_path(0) / STAMP_FILE
         witness_path = cluster.get_token_path(0).with_name(WITNESS_FILE)
@@ -196,11 +204,23 @@ async def test_copy_from_before_an_upgrade_is_current_once_the_earlier_release_h
         for _ in range(2):
             await restart_and_write()
         cluster.restore_disk(0)
-        cluster.receipts = receipts
+        cluster.receipts = dict(receipts)
         cluster.start(0)
         await cluster.wait_for_status(0, "are copies")
         await cluster.kill(0)
 
         await run_without_stamps()
 
+        if return_count == 2:
+            await restart_and_write()
+            cluster.restore_disk(0)
+            cluster.receipts = receipts
+            await run_without_stamps()
+            cluster.start(0)
+            async with asyncio.timeout(60):
+                final_states = MemberState.SERVING, MemberState.WAITING_FOR_CURRENT_DATA
+                while (state := cluster.supervisors[0]._status.state) not in final_states:
+                    await asyncio.sleep(0.05)
+            assert state is MemberState.SERVING
+            await cluster.kill(0)
         await restart_and_write()

@@ -103,8 +103,11 @@ def test_retraction_stays_within_its_minimum(tmp_path, monkeypatch):
 
 
 def test_node_with_little_memory_restores_a_version(tmp_path, monkeypatch):
-    shape = 100_000, 10
-    with start_node(tmp_path, monkeypatch, 404 * 2**20, shape, **TWO_SITES) as (cluster, _):
+    shape, memory_bytes = (100_000, 10), 404 * 2**20
+    with start_node(tmp_path, monkeypatch, memory_bytes, shape, **TWO_SITES) as (
+        cluster,
+        get_peak_bytes,
+    ):
         sites = cluster.add_sites(["first", "second"])
         for number in (1, 2):
             publish_round(cluster, sites, shape, number)
@@ -112,3 +115,6 @@ def test_node_with_little_memory_restores_a_version(tmp_path, monkeypatch):
         replacement = cluster.operator.retract_teachers(2, "test")
         assert replacement.find_retraction(2).restored_version == 1
         assert cluster.operator.retract_teachers(1, "test").version == 4
+
+    print(f"peak: {get_peak_bytes() >> 20} MiB")
+    assert get_peak_bytes() < memory_bytes

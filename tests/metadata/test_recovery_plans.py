@@ -1,5 +1,8 @@
 """Which members a recovery starts after failed starts, and when a declaration has no effect."""
 
+from collections import Counter
+from itertools import combinations
+
 import pytest
 
 from petrel.etcd.supervisor.branches import BLANK_LOG, select_current_logs
@@ -40,3 +43,43 @@ async def test_declaration_is_refused_in_a_first_start(tmp_path):
             await cluster.supervisors[0].require_possible_recovery()
     finally:
         await cluster.__aexit__()
+
+
+@pytest.mark.parametrize("node_count", [5, 6, 7])
+@pytest.mark.parametrize("has_highest_log", [False, True])
+def test_recoveries_omit_any_minority_of_blocked_nodes(node_count, has_highest_log):
+    logs = dict.fromkeys(range(node_count), LogState(2, 10, 2))
+    if has_highest_log:
+        logs[0] = LogState(2, 11, 2)
+    for blocked_nodes in combinations(range(has_highest_log, node_count), (node_count - 1) // 2):
+        failure_counts = Counter()
+        for attempt_index in range(500):
+            plan = plan_recovery(set(logs), logs, set(), None, failure_counts, str(attempt_index))
+            assert 0 in plan.node_indices or not has_highest_log
+            if set(blocked_nodes).isdisjoint(plan.node_indices):
+                break
+            failure_counts.update(plan.node_indices)
+        else:
+            pytest.fail(f"every plan starts one of the blocked nodes {blocked_nodes}")
+
+
+@pytest.mark.slow
+async def test_declaration_of_one_of_two_silent_nodes_is_reported_as_not_enough(tmp_path):
+    async with MemberCluster(tmp_path, 5) as cluster:
+        await cluster.write_receipts(0)
+        for index in range(5):
+            await cluster.wait_for_status(index, "is serving")
+        await cluster.kill(0, 1, 2, 3, 4)
+        cluster.start(0, 1, 2)
+        await cluster.wait_for_status(0, "may hold the newest data")
+        supervisor = cluster.supervisors[0]
+
+        supervisor.declare_lost([3])
+        with pytest.raises(ConflictError, match=r"not enough.*4\] do not answer"):
+            await supervisor.require_possible_recovery()
+
+        # The second iteration repeats the declaration after the recovery.
+        for _ in range(2):
+            supervisor.declare_lost([4])
+            await supervisor.require_possible_recovery()
+            await cluster.wait_for_status(0, "is serving")

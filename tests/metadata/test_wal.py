@@ -5,6 +5,7 @@ import pytest
 
 from petrel.etcd.supervisor import wal
 from petrel.etcd.supervisor.cluster_ids import draw_cluster_id, write_cluster_id
+from petrel.etcd.supervisor.member_directory import MemberDirectory
 from tests.metadata.member_cluster import GrowingCluster, MemberCluster
 
 
@@ -94,3 +95,17 @@ async def test_new_member_gets_the_writes_that_only_the_database_has(tmp_path, l
 
         await cluster.write_receipts(1)
         await cluster.check_receipts()
+
+
+@pytest.mark.xfail(strict=True, reason="a hole in the last write looks like an interrupted write")
+async def test_zeroed_last_write_is_damage(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        await cluster.write_receipts(0, 5, size=3000)
+        await cluster.kill(0)
+        directory = MemberDirectory(cluster.get_etcd_path(0), cluster.get_token_path(0))
+        tail = directory.read_log_tail()
+        with tail.path.open("r+b") as file:
+            file.seek(tail.end_offset - 2048)
+            file.write(bytes(2048))
+        with pytest.raises(wal.CorruptLogError):
+            directory.read_log_tail()

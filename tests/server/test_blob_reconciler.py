@@ -103,6 +103,8 @@ async def test_scans_decode_only_changed_pages_and_still_apply_the_retention(
         """Return the last rounds of the decoded pages."""
         read_rounds.clear()
         await node.reconciler.reconcile_blobs()
+        # A scan decodes a page at most once for its checksums and once for its blob names.
+        assert all(read_rounds.count(number) <= 2 for number in read_rounds)
         return sorted(set(read_rounds))
 
     def list_round_numbers(kind):
@@ -128,7 +130,7 @@ async def test_scans_decode_only_changed_pages_and_still_apply_the_retention(
     assert node.reconciler.repair_backlog == 0
 
     node.blob_store.delete_blob(BlobName("receipts", numbers[4], sha256))
-    assert await scan_blobs() == [numbers[4]]
+    assert await scan_blobs() == read_rounds == [numbers[4]]
     assert node.reconciler.repair_backlog == 1
 
     async def fail_to_read(archive, pointer):

@@ -89,6 +89,11 @@ def test_unfinished_head_is_refused_at_its_limit(cluster):
     assert "32768 bytes" in problem["detail"]
 
 
+def test_one_header_may_fill_the_head(cluster):
+    with RawConnection(cluster.admin_credentials) as connection:
+        assert connection.send_request("GET /v1/admin/settings", {"Cookie": "x" * 32_000})[0] == 200
+
+
 def test_key_exchange_is_limited_to_the_configured_group(cluster):
     address = cluster.addresses[0]
 

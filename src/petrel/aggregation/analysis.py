@@ -105,6 +105,8 @@ def analyze_finding(
         weights *= factors
     sites["group"][inputs.is_limited[:, 0] & (priors > 0)] = Group.CONCENTRATED
     sites["category"][:, 0] = categories
+    is_flat = find_uninformed_sites(scores) & inputs.settings.enable_screening
+    sites["is_flat"][:, 0] = is_flat & (priors > 0)
     sites["prior"][:, 0], sites["weight"][:, 0] = priors, _round_weights(secret, inputs, weights)
 
     rows, parent_state = np.flatnonzero(priors), sample.parent_state
@@ -119,13 +121,17 @@ def analyze_finding(
 def find_quorum(
     inputs: RoundInputs, finding_index: int, sample: FindingSample
 ) -> tuple[Mask, bool]:
-    """Return the sites that `analyze_finding` would count, and if a sampled image has a quorum."""
+    """Return the sites with usable votes, and whether a sampled image has a quorum.
+
+    With `enable_screening` off, `analyze_finding` also counts sites that abstain on the finding.
+    """
     inputs = inputs.select_finding(finding_index)
     scores = StandardScores(sample.votes, sample.get_levels())
     is_counted = _screen_without_references(inputs, scores).priors > 0
     votes = sample.votes[is_counted]
     [quorum] = inputs.get_cell_quorums([len(votes)])
-    return is_counted, bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
+    has_quorum = bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
+    return is_counted & (scores.vote_shares >= MIN_VOTE_SHARE), has_quorum
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
@@ -176,9 +182,10 @@ def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _
     """Sites that never saw the finding count as constant, unless only they give it a quorum.
 
     Their standard scores can follow or even make the consensus, but they must neither outvote more
-    informed sites than the fault budget, nor dispute the level of a provisional finding. They may
-    complete a quorum of other sites only if the faulty sites are too few to publish a finding
-    alone, as in a small network, which needs every vote.
+    other sites than the fault budget, nor dispute the level of a provisional finding. That includes
+    uncorrelated sites, which may agree on positives that the sample lacks. They may complete a
+    quorum of other sites only if the faulty sites are too few to publish a finding alone, as in a
+    small network, which needs every vote.
     """
     categories = np.full(len(scores.deviations), Category.ELIGIBLE, np.uint8)
     if inputs.settings.enable_screening:
@@ -199,7 +206,7 @@ def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _
     informed_count = np.count_nonzero(informed.priors)
     is_needed = informed_count < inputs.trusted_vote_counts[0] <= voter_count
     is_minority = 2 * np.count_nonzero(informed.priors * screening.priors) <= counts.sum()
-    outvotes_honest_sites = is_minority and informed_count > inputs.fault_budgets[0]
+    outvotes_honest_sites = is_minority and np.count_nonzero(weights) > inputs.fault_budgets[0]
     return screening if is_needed and not outvotes_honest_sites else informed
 
 

@@ -111,7 +111,7 @@ def fit_calibration(
         sharpening = MIN_DEVIATION_CODES / score_deviation / correlation
 
     cap = np.quantile(importances[shared.is_covered], LEVEL_IMPORTANCE_QUANTILE, method="lower")
-    level_weights = np.minimum(importances, cap)
+    level_weights = np.where(shared.hides_biases, 1, np.minimum(importances, cap))
     levels, typical_levels, typical_votes = shared.compare_levels(level_weights)
     image_weights = (level_weights * shared.is_covered).astype(np.int64)
     lower, upper = (compute_quantile(typical_votes, image_weights, q) for q in (0.25, 0.75))
@@ -141,18 +141,20 @@ def fit_calibration(
     )
 
 
-def estimate_deviation(sampled: SampledVotes, typical_deviation: float) -> float:
+def estimate_deviation(sampled: SampledVotes, raw: SampledVotes, typical_deviation: float) -> float:
     """Return `typical_deviation`, or more if the votes on the likely positives scatter further.
 
     In a window that misses most of those votes, a center rises slowly from their median, and the
     guard and the support test reject it. Images count by their probability; the ratio is squared
-    because the many negatives still dilute it.
+    because the many negatives still dilute it. A scatter that the uncalibrated votes `raw` lack is
+    the calibration's own error, and does not count.
     """
     radius = ceil(NEAR_DEVIATIONS * typical_deviation)
-    sums = sampled.compute_sums(sampled.medians, Window(radius, radius))
+    sums, raw_sums = (s.compute_sums(s.medians, Window(radius, radius)) for s in (sampled, raw))
+    far_counts = np.minimum(*(s.below_counts + s.above_counts for s in (sums, raw_sums)))
     probabilities = get_decoding_table()[round_centers(sampled.medians)].astype(np.float64)
     weights = np.ceil(probabilities / probabilities.max() * MAX_IMPORTANCE)
-    near_count = weights @ (sums.vote_counts - sums.below_counts - sums.above_counts)
+    near_count = weights @ (sums.vote_counts - far_counts)
     ratio = NEAR_VOTE_SHARE * (weights @ sums.vote_counts) / max(near_count, 1)
     return typical_deviation * float(min(max(ratio * ratio, 1), MAX_WIDENING))
 

@@ -25,6 +25,8 @@ SAFE_MARGIN_PER_NOISE_MULTIPLIER = 6
 """The same for 3 deviations, so that under 1% of the bisections end among the faulty votes."""
 MIN_COVERAGE = 0.75
 """In a provisional finding, an image counts if it has this share of the most votes on any."""
+MIN_QUORUM_SHARE = 1 / 8
+"""If this share of the sampled images has a cell's quorum, no other image counts."""
 
 
 @dataclass(frozen=True)
@@ -94,9 +96,13 @@ class RoundInputs:
         )
 
 
-def select_covered_images(vote_counts: NDArray[np.integer], quorum: int) -> NDArray[np.bool_]:
+def select_covered_images(
+    vote_counts: NDArray[np.integer], quorum: int, cell_quorum: int
+) -> NDArray[np.bool_]:
     """Return the images with enough `vote_counts` that faulty sites do not control their center."""
-    return np.asarray(vote_counts >= min(quorum, MIN_COVERAGE * vote_counts.max()))
+    is_covered = vote_counts >= min(quorum, MIN_COVERAGE * vote_counts.max())
+    has_quorum = is_covered & (vote_counts >= cell_quorum)
+    return np.asarray(has_quorum if has_quorum.mean() >= MIN_QUORUM_SHARE else is_covered)
 
 
 def get_min_vote_count(fault_budget: int, settings: AggregationSettings) -> int:

@@ -31,6 +31,11 @@ def build_tables(
     return round_to_codes(values)
 
 
+def build_raw_tables(levels: Floats) -> Codes:
+    """Return the uncalibrated code of each of `levels`."""
+    return round_to_codes((levels - MIN_LOGIT) * np.float32(CODES_PER_LOGIT))
+
+
 def round_to_codes(values: Floats) -> Codes:
     """Overwrites `values`. NaN becomes NAN_CODE."""
     np.rint(values.clip(0, MAX_CODE, out=values), out=values)

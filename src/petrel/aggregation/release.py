@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import count
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,26 +17,35 @@ from petrel.aggregation import noise, support, windows
 from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
 from petrel.aggregation.group_limits import sum_with_limits
 from petrel.aggregation.inputs import RoundInputs
-from petrel.aggregation.levels import Floats, Mask
+from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, build_raw_tables
+from petrel.aggregation.saturation import select_converged_cells, withhold_saturated_cells
 from petrel.aggregation.state import (
     CENTER_BITS,
     State,
     Tier,
     get_centers,
+    mark_saturated_cells,
     round_centers,
     select_released_cells,
+    select_saturated_cells,
     update_state,
 )
 from petrel.aggregation.statistics import MAX_WEIGHT, FindingVoters, SiteStatistics
 from petrel.aggregation.windows import Window
 from petrel.protocol.aggregation_settings import AggregationSettings
-from petrel.protocol.codes import Codes
+from petrel.protocol.codes import MAX_CODE, Codes
 from petrel.protocol.noise_schedule import FIRST_RELEASE_PRECISION, SIGMA
 from petrel.protocol.votes import ABSTENTION, get_votes
 
 GUARD_DIVISOR = 8
 VOTES_PER_GUARD_MARGIN = 24
 """Near the quorum, the guard pushes with 0.4 standard deviations of an update's default noise."""
+RAW_GUARD_RADIUS = 7
+"""In codes. An uncalibrated vote at this distance from a center, or at half a width if that is
+more, counts half as reaching it."""
+RAW_GUARD_DIVISOR = 4
+"""With 8, noise misdirects some bisections among wrongly calibrated votes. With 3, colluders and
+sites with a real bias outvote the calibration."""
 OUTLIER_NOISE = SIGMA * 7 // 4
 MAX_STEP = windows.UNIT_STEP * 9 // 4
 STEP_LIMIT_DIVISOR = 4 * SIGMA * MAX_WEIGHT // windows.UNIT_STEP
@@ -65,6 +75,18 @@ class Tile:
     statistics: SiteStatistics
     votes: Codes
     tables: Codes
+    raw_tables: Codes
+    """Like `tables`, without the calibration."""
+
+    @classmethod
+    def from_votes(
+        cls, inputs: RoundInputs, statistics: SiteStatistics, votes: Codes, levels: Floats | None
+    ) -> Self:
+        """`levels` is [site, finding, level]; None is the 8-bit logit code."""
+        tables = statistics.tables if levels is None else statistics.build_tables(levels)
+        raw_tables = np.empty_like(tables)
+        raw_tables[:] = build_raw_tables(CODE_LEVELS if levels is None else levels)
+        return cls(inputs, statistics, votes, tables, raw_tables)
 
     @cached_property
     def quorums(self) -> Integers:
@@ -77,27 +99,20 @@ class Tile:
     ) -> Pulls:
         lower_radii, upper_radii = np.array(finding_windows, np.int32).T[..., None]
         codes = round_centers(centers)
-        lower_bounds, upper_bounds = windows.get_bounds(codes, lower_radii, upper_radii)
-        offsets = lower_bounds - codes
+        bounds = windows.get_bounds(codes, lower_radii, upper_radii)
+        offsets = bounds[0] - codes
 
         def sum_rows(groups: Sequence[Voters]) -> Integers:
-            """Return the fields of ClippedSums, with the pull in place of the weighted sum.
-
-            Every NumPy call hands the GIL to another thread, so only the kernel runs per finding.
-            """
-            fields = np.zeros((len(groups), len(ClippedSums._fields), codes.shape[1]), np.int32)
-            for index, rows in enumerate(groups):
-                if len(rows.rows):
-                    votes, tables = self.votes[:, index], self.tables[:, index]
-                    bounds = lower_bounds[index], upper_bounds[index]
-                    compute_clipped_sums(votes, tables, rows, *bounds, output=fields[index])
-            by_field = fields.swapaxes(0, 1)
-            by_field[0] += offsets * ClippedSums(*by_field).total_weights
-            return by_field
+            """Return the fields of ClippedSums, with the pull in place of the weighted sum."""
+            fields = self._sum_votes(self.tables, groups, *bounds)
+            fields[0] += offsets * ClippedSums(*fields).total_weights
+            return fields
 
         totals = ClippedSums(*sum_with_limits(sum_rows, voters, lower_radii + upper_radii))
         max_changes = MAX_WEIGHT * (lower_radii + upper_radii)
-        sums = self._guard_pulls(totals, max_changes)
+        ranks = self._compute_guard_ranks(totals.vote_counts)
+        sums = self._guard_with_raw_votes(totals, ranks, codes, lower_radii + upper_radii)
+        sums = self._guard_pulls(totals._replace(weighted_sums=sums), ranks, max_changes)
         return Pulls(sums, totals.total_weights, totals.vote_counts, max_changes)
 
     def substitute_support(
@@ -130,25 +145,70 @@ class Tile:
         tiers += vote_counts >= self.quorums
         return tiers
 
-    def _guard_pulls(self, totals: ClippedSums, max_changes: Integers) -> Integers:
-        """Push a trusted center back unless over a fault budget of votes reach it from each side.
+    def _sum_votes(
+        self, tables: Codes, groups: Sequence[Voters], lower_bounds: Codes, upper_bounds: Codes
+    ) -> Integers:
+        """Return the fields of ClippedSums [field, finding, image] for `groups` [finding].
 
-        This counts sites, not weights, so it holds even if the weights were deceived. The further
-        the rank exceeds the budget, the faster a center returns.
+        Every NumPy call hands the GIL to another thread, so only the kernel runs per finding.
         """
-        counts, budgets = totals.vote_counts, np.array(self.inputs.fault_budgets, np.int32)[:, None]
-        min_margin = self.inputs.settings.quorum_margin // 2
+        fields = np.zeros((len(groups), len(ClippedSums._fields), lower_bounds.shape[1]), np.int32)
+        for index, rows in enumerate(groups):
+            if len(rows.rows):
+                votes, bounds = self.votes[:, index], (lower_bounds[index], upper_bounds[index])
+                compute_clipped_sums(votes, tables[:, index], rows, *bounds, output=fields[index])
+        return fields.swapaxes(0, 1)
+
+    def _compute_guard_ranks(self, counts: Integers) -> Integers:
+        """The further the rank exceeds the budget, the faster a center returns."""
+        budgets = np.array(self.inputs.fault_budgets, np.int32)[:, None]
         majorities = counts - 2 * budgets
         noise_margins = np.minimum(majorities // 2, counts // VOTES_PER_GUARD_MARGIN)
-        ranks = budgets + np.maximum(majorities // GUARD_DIVISOR, noise_margins).clip(
-            min=min_margin
-        )
-        is_trusted = counts >= self.quorums
+        margins = np.maximum(majorities // GUARD_DIVISOR, noise_margins)
+        return np.asarray(budgets + margins.clip(min=self.inputs.settings.quorum_margin // 2))
+
+    def _guard_pulls(self, totals: ClippedSums, ranks: Integers, max_changes: Integers) -> Integers:
+        """Push a trusted center back unless `ranks` votes reach it from each side.
+
+        This counts sites, not weights, so it holds even if the weights were deceived.
+        """
+        counts = totals.vote_counts
         # For other cells, the limits exceed every possible pull.
-        surpluses = np.where(is_trusted, counts - ranks, 2 * counts)
+        surpluses = np.where(counts >= self.quorums, counts - ranks, 2 * counts)
         lower_limits = (totals.above_counts - surpluses) * max_changes
         upper_limits = (surpluses - totals.below_counts) * max_changes
         return np.asarray(totals.weighted_sums.clip(lower_limits, upper_limits))
+
+    def _guard_with_raw_votes(
+        self, totals: ClippedSums, ranks: Integers, codes: Integers, widths: Integers
+    ) -> Integers:
+        """Like `_guard_pulls`, with uncalibrated votes: a calibration can be wrong for an image.
+
+        A vote's count rises from 0 to 1 over one width, so the limits fall as gradually as a pull
+        does. With whole counts, a center would overshoot them by a step.
+        """
+        counts, budgets = totals.vote_counts, np.array(self.inputs.fault_budgets, np.int32)[:, None]
+        flat_counts = self.statistics.flat_voter_counts[:, None]
+        raw_ranks = np.maximum(ranks, budgets + (counts - 2 * budgets) // RAW_GUARD_DIVISOR)
+        # Sites that never saw the finding must not outvote `ranks` sites with high scores.
+        max_above_counts = np.maximum(counts - raw_ranks - flat_counts, ranks)
+        raw_ranks = np.minimum(raw_ranks, max_above_counts)
+        radii = np.maximum(RAW_GUARD_RADIUS + widths // 2, widths)
+        lower_sums = self._sum_raw_votes(codes + radii - widths, widths) - max_above_counts * widths
+        upper_sums = self._sum_raw_votes(codes - radii, widths) - raw_ranks * widths
+        sums = totals.weighted_sums.clip(MAX_WEIGHT * lower_sums, MAX_WEIGHT * upper_sums)
+        return np.where(counts >= self.quorums, sums, totals.weighted_sums)
+
+    def _sum_raw_votes(self, starts: Integers, widths: Integers) -> Integers:
+        """Return the unweighted sums of (raw vote - `starts`), clipped to [0, `widths`]."""
+        stops = starts + widths
+        lower_bounds, upper_bounds = (ends.clip(0, MAX_CODE) for ends in (starts, stops))
+        bounds = lower_bounds.astype(np.uint8), upper_bounds.astype(np.uint8)
+        sums = ClippedSums(
+            *self._sum_votes(self.raw_tables, self.statistics.unweighted_voters, *bounds)
+        )
+        offsets = lower_bounds.clip(starts, stops) - starts
+        return np.asarray(sums.weighted_sums + offsets * sums.vote_counts)
 
 
 def combine_shard(
@@ -166,8 +226,7 @@ def combine_shard(
     `noise_key` (32 bytes) must change whenever any other argument of any shard changes: two
     results with the same noise can be subtracted to remove it. Safe to call from threads.
     """
-    tables = statistics.tables if levels is None else statistics.build_tables(levels)
-    tile = Tile(inputs, statistics, votes, tables)
+    tile = Tile.from_votes(inputs, statistics, votes, levels)
     mechanism = _Mechanism(inputs.settings, noise_key, first_image_index, parent_state.shape)
     parent, findings = np.ascontiguousarray(parent_state.T), statistics.findings
     centers = get_centers(parent).clip(min=0)
@@ -193,7 +252,15 @@ def combine_shard(
         tiers[:, images] += has_passed
         centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
     strides = np.array([finding.stride for finding in findings], np.int32)[:, None]
-    return np.ascontiguousarray(update_state(parent, centers, tiers, is_first_release, strides).T)
+    state = update_state(parent, centers, tiers, is_first_release, strides)
+    if (was_saturated := select_saturated_cells(parent)).any():
+        is_converged = is_first_release | is_moved & select_converged_cells(statistics, shifts)
+        state = mark_saturated_cells(state, was_saturated & ~is_converged)
+    if levels is not None:
+        withhold_saturated_cells(
+            state, inputs, statistics, votes, levels, tile.tables, pulls.vote_counts
+        )
+    return np.ascontiguousarray(state.T)
 
 
 @dataclass(frozen=True)

@@ -11,12 +11,14 @@ from numpy.typing import NDArray
 from petrel.aggregation.clipped_sums import Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, multiply_exactly
 from petrel.aggregation.inputs import select_covered_images
-from petrel.aggregation.levels import Doubles, Floats, round_to_codes
+from petrel.aggregation.levels import Doubles, Floats, build_raw_tables
 from petrel.aggregation.state import CENTERS_PER_LOGIT
 from petrel.aggregation.windows import SampledVotes, Window
-from petrel.protocol.codes import CODES_PER_LOGIT, MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
+from petrel.protocol.codes import MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
 
 MEDIAN_WINDOW = Window(2, 2)
+AGREEMENT_WINDOW, MIN_AGREEING_SHARE = Window(16, 16), 0.75
+"""The sites agree on an image if this share of its votes is in the window around their median."""
 RATIO_UNIT = 2**16
 
 
@@ -27,11 +29,16 @@ class SharedImages:
         self, votes: Codes, levels: Floats, weights: NDArray[np.int64], quorum: int
     ) -> None:
         """`levels` [site, level] are evenly spaced, and `quorum` is that of a cell."""
-        tables = round_to_codes((levels - MIN_LOGIT) * np.float32(CODES_PER_LOGIT))
+        tables = build_raw_tables(levels)
         sampled = SampledVotes(votes, tables, Voters.from_weights(weights))
         medians = sampled.locate_centers(MEDIAN_WINDOW)
-        vote_counts = sampled.compute_sums(medians, MEDIAN_WINDOW).vote_counts
-        self.is_covered = select_covered_images(vote_counts, quorum)
+        sums = sampled.compute_sums(medians, AGREEMENT_WINDOW)
+        self.is_covered = select_covered_images(sums.vote_counts, quorum, quorum)
+        agreeing_counts = sums.vote_counts - sums.below_counts - sums.above_counts
+        has_agreement = agreeing_counts >= MIN_AGREEING_SHARE * sums.vote_counts
+        is_minority = has_agreement[self.is_covered].mean() < 1 / 2
+        self.hides_biases = has_agreement & self.is_covered & is_minority
+        """[image]: the sites agree, as on a fallback score, although they differ on most images."""
         self._has_voted = (votes != NAN_CODE) & self.is_covered
         # A site without a covered image is compared on all images that it scored.
         is_isolated = ~self._has_voted.any(axis=1)

@@ -20,11 +20,6 @@ OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY = 0.75, 3
 """In codes per code, for a correction away from the pivot and toward it. Only the first must be
 below 1 to keep the order of the votes."""
 UNLIMITED_BIAS_CODES = 8
-UPPER_RADIUS_SHARE = 0.35
-"""Of `bias_radius`, above the pivot: positives can lie just above the negatives."""
-MAX_CORRECTION_LOGITS, TAIL_LOGIT = 1, 3.2
-"""The fixed limit: a vote moves by more than the first only if it stays below -TAIL_LOGIT or above
-TAIL_LOGIT, so by under 0.04 in probability."""
 
 
 def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
@@ -33,7 +28,6 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
     It is gain * logit + offset, but at most `max_shift` codes from the line of slope 1 that maps
     the logit `pivot` to `pivot_code`, which removes only the site's bias. That limit decays beyond
     `radius` logits from the pivot. Beyond `bias_radius`, a code returns to its uncalibrated value.
-    With `has_fixed_limit`, MAX_CORRECTION_LOGITS applies last.
     """
     fields = sites[..., None]
     distances = levels - fields["pivot"]
@@ -45,8 +39,7 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
     biases = fields["pivot_code"] - CODES_PER_LOGIT * (fields["pivot"] - MIN_LOGIT)
     max_corrections = np.abs(biases) + fields["max_shift"]
     uncalibrated, is_above = CODES_PER_LOGIT * (levels - MIN_LOGIT), distances > 0
-    radii = np.where(is_above, UPPER_RADIUS_SHARE * fields["bias_radius"], fields["bias_radius"])
-    excesses = CODES_PER_LOGIT * np.maximum(np.abs(distances) - radii, 0)
+    excesses = CODES_PER_LOGIT * np.maximum(np.abs(distances) - fields["bias_radius"], 0)
     outward, inward = (
         np.maximum(max_corrections - decay * excesses, UNLIMITED_BIAS_CODES)
         for decay in (OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY)
@@ -54,15 +47,4 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
     lower_bounds = uncalibrated - np.where(is_above, inward, outward)
     upper_bounds = uncalibrated + np.where(is_above, outward, inward)
     codes.clip(lower_bounds, upper_bounds, out=codes)
-    if fields["has_fixed_limit"].any():
-        lower_bounds = uncalibrated - _compute_max_increases(-levels)
-        upper_bounds = uncalibrated + _compute_max_increases(levels)
-        codes = np.where(fields["has_fixed_limit"], codes.clip(lower_bounds, upper_bounds), codes)
     return round_to_codes(codes)
-
-
-def _compute_max_increases(logits: Floats) -> Floats:
-    """Return the limits in codes. Each logit plus its limit is non-decreasing in `logits`."""
-    upper_tail_limits = MAX_CORRECTION_LOGITS + INWARD_BIAS_DECAY * (logits - TAIL_LOGIT)
-    tail_limits = np.maximum(-TAIL_LOGIT - logits, upper_tail_limits)
-    return np.asarray(CODES_PER_LOGIT * np.maximum(tail_limits, MAX_CORRECTION_LOGITS))

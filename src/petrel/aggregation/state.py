@@ -36,6 +36,8 @@ _TIER_MASK = 0b11
 
 
 class Tier(IntEnum):
+    SATURATED = 0
+    """Withheld, because the center follows saturated votes or has not yet left their level."""
     WITHHELD = 1
     PROVISIONAL = 2
     TRUSTED = 3
@@ -95,6 +97,16 @@ def update_state(
         (tiers != Tier.WITHHELD.value) | (parent != 0)
     )
     return state
+
+
+def mark_saturated_cells(state: State, is_saturated: Mask) -> State:
+    """Lower only this version's tier. A cell keeps its center, so it repeats no first release."""
+    return np.where(is_saturated, state & ~np.uint16(_TIER_MASK), state)
+
+
+def select_saturated_cells(state: State) -> Mask:
+    is_saturated: Mask = (state & _TIER_MASK == Tier.SATURATED.value) & (state != 0)
+    return is_saturated
 
 
 def has_later_first_release(earlier: State, later: State) -> bool:

@@ -31,11 +31,12 @@ SITE_DTYPE = np.dtype(
         ("radius", "<f4"),
         ("max_shift", "<f4"),
         ("bias_radius", "<f4"),
-        ("has_fixed_limit", "?"),
+        ("is_flat", "?"),
     ]
 )
-"""`build_site_tables` defines the fields from `gain` on. `prior` is equal for the counted sites,
-unless reference labels weight a provisional finding. Both weights are 0 exactly if no vote counts.
+"""`build_site_tables` defines the fields from `gain` to `bias_radius`. `prior` is equal for the
+counted sites, unless reference labels weight a provisional finding. Both weights are 0 exactly if
+no vote counts. A site with `is_flat` counts although it seems never to have seen the finding.
 """
 _FORMAT_2_SITE_DTYPE = np.dtype(SITE_DTYPE.descr[:6])
 
@@ -121,6 +122,11 @@ class SiteStatistics:
         return np.isin(self.categories, COUNTED_CATEGORIES)
 
     @cached_property
+    def flat_voter_counts(self) -> NDArray[np.int32]:
+        """[finding]"""
+        return np.asarray(self.sites["is_flat"].sum(axis=0), np.int32)
+
+    @cached_property
     def is_in_limited_family(self) -> Mask:
         """A majority has no limit, so families that would complete one are left out."""
         groups = self.sites["group"] * (self.weights > 0)
@@ -136,6 +142,10 @@ class SiteStatistics:
     def prior_voters(self) -> list[FindingVoters]:
         """A limit on honest families could turn a bisection toward the faulty votes."""
         return self._select_voters(self.sites["prior"], self.sites["group"] == Group.CONCENTRATED)
+
+    @cached_property
+    def unweighted_voters(self) -> list[Voters]:
+        return [Voters.from_weights(np.sign(weights)) for weights in self.weights.T]
 
     def _select_voters(self, weights: NDArray[np.uint8], is_limited: Mask) -> list[FindingVoters]:
         masks = True, ~is_limited, is_limited

@@ -33,9 +33,10 @@ RETEST_THRESHOLD = SIGMA * 19 // 4
 MOVING_RETEST_RADIUS = 18
 """In codes. A retested center may be approaching the votes from a value that faulty sites chose,
 and is then trusted as soon as it is within the radius."""
-RETEST_MARGIN = 10
-"""In codes. Once the sample's centers are at rest, a retest's radius is one width and this, so that
-scattered honest votes pass."""
+RETEST_MARGIN, WIDE_RETEST_DEFICIT = 10, 18
+"""In codes. Once the sample's centers are at rest, a retest's radius is one width plus the first,
+or RADIUS_WIDTHS minus the second if that is more. On a small roster, nearly every vote must be
+within it, however widely the honest votes scatter."""
 RETEST_PERIOD = 2
 """In rounds. The other rounds update the center, so that it can reach the honest votes."""
 
@@ -55,7 +56,8 @@ def get_support_radius(finding: FindingParameters, is_retest: bool) -> int:
     if is_retest and finding.window.width > width + 1:
         max_radius = MOVING_RETEST_RADIUS
     elif is_retest:
-        max_radius = min(max(width + RETEST_MARGIN, MOVING_RETEST_RADIUS), MAX_RADIUS)
+        radius = max(width + RETEST_MARGIN, RADIUS_WIDTHS * width - WIDE_RETEST_DEFICIT)
+        max_radius = min(max(radius, MOVING_RETEST_RADIUS), MAX_RADIUS)
     return min(RADIUS_WIDTHS * width, max_radius)
 
 

@@ -23,9 +23,8 @@ from petrel.aggregation.calibration import (
 )
 from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.inputs import RoundInputs, select_covered_images
-from petrel.aggregation.levels import Floats, Mask
+from petrel.aggregation.levels import Floats, Mask, build_raw_tables
 from petrel.aggregation.noise import get_sensitivities
-from petrel.aggregation.overcorrection import detect_overcorrection
 from petrel.aggregation.release import MAX_STEP, Tile
 from petrel.aggregation.site_tables import build_site_tables
 from petrel.aggregation.state import CENTER_BITS, CENTERS_PER_LOGIT, MAX_STRIDE, State, get_centers
@@ -120,16 +119,13 @@ class CalibratedSample:
         sites["bias_radius"][:, 0] = calibration.bias_radii
         tables = build_site_tables(levels, sites[:, 0])
         sampled = SampledVotes(votes, tables, Voters.from_weights(priors))
-        limited_sites = sites.copy()
-        limited_sites["has_fixed_limit"] = True
-        limited = replace(sampled, tables=build_site_tables(levels, limited_sites[:, 0]))
-        if detect_overcorrection(inputs, sampled, limited, levels):
-            sites, sampled = limited_sites, limited
-        deviation = estimate_deviation(sampled, calibration.deviation)
+        raw = replace(sampled, tables=build_raw_tables(levels))
+        deviation = estimate_deviation(sampled, raw, calibration.deviation)
         window = choose_window(inputs, len(sampled.voters.rows), deviation)
         centers = sampled.locate_centers(window)
         counts = sampled.compute_sums(centers, window).vote_counts
-        is_covered = select_covered_images(counts, inputs.trusted_vote_counts[0])
+        [cell_quorum] = inputs.get_cell_quorums([len(sampled.voters.rows)])
+        is_covered = select_covered_images(counts, inputs.trusted_vote_counts[0], cell_quorum)
         lowest, highest = np.quantile(centers[is_covered] / (1 << CENTER_BITS), RANGE_QUANTILES)
         rounding = has_4_bits * (highest - lowest) / RANGE_INTERVAL_COUNT / sqrt(12)
         scatter = sqrt(max(calibration.deviation**2 - ROUNDING_MARGIN * rounding**2, 0))
@@ -138,8 +134,7 @@ class CalibratedSample:
     @cached_property
     def tile(self) -> Tile:
         statistics = SiteStatistics(self.sites, [])
-        tables = statistics.build_tables(self.levels[:, None])
-        return Tile(self.inputs, statistics, self.votes[:, None], tables)
+        return Tile.from_votes(self.inputs, statistics, self.votes[:, None], self.levels[:, None])
 
     def fit_window(self, parent_state: State, aligner: Aligner) -> Self:
         """Return the aligned sample, with a window that reaches the parent's centers."""
@@ -191,9 +186,22 @@ class CalibratedSample:
         support_width = choose_window(self.inputs, len(voters.rows), self.deviation).width
         return FindingParameters(self.window, step, precision, outlier_step, stride, support_width)
 
+    def _guard_centers(self) -> Integers:
+        """Return the centers [1, image], replacing those that a guard holds over a width away.
+
+        A few passes would not get there, and the distance would count as a move of the votes.
+        """
+        medians = np.full((1, len(self.centers)), windows.START_CENTER, np.int32)
+        voters = self.tile.statistics.prior_voters
+        for stride in windows.BISECTION_STRIDES:
+            pulls = self.tile.compute_pulls(medians, [windows.SIGN_WINDOW], voters)
+            medians = windows.bisect_centers(medians, pulls.sums, stride)
+        is_distant = np.abs(medians - self.centers) > self.window.width << CENTER_BITS
+        return np.where(is_distant, medians, self.centers)
+
     def _align_centers(self, aligner: Aligner) -> Self:
         """Move the centers to rest under the weights and the limits, and then align them."""
-        centers, tile = self.centers[None], self.tile
+        centers, tile = self._guard_centers(), self.tile
         for step in windows.REFINEMENT_STEPS[:3]:
             pulls = tile.compute_pulls(centers, [self.window], tile.statistics.voters)
             shifts = np.rint((pulls.sums << CENTER_BITS) / pulls.total_weights.clip(min=1))

@@ -14,7 +14,7 @@ from petrel.cli.operator_support import (
 )
 from petrel.cli.round import format_pause
 from petrel.client.endpoint_list import ROLLBACK_REVIEW_SECONDS
-from petrel.client.errors import ProblemError
+from petrel.client.errors import ProblemError, TransportError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ForkAssumptions, ForkReport
 from petrel.protocol.cluster_key import KEY_FILE
@@ -127,10 +127,12 @@ def _allow_stale_nodes(client: OperatorClient) -> None:
     """
     try:
         client.transport.send_request("GET", "/v1/admin/settings")
-    except ProblemError as error:
-        if error.code is not ErrorCode.STALE_NODE:
+    except (ProblemError, TransportError) as error:
+        if isinstance(error, ProblemError) and error.code is not ErrorCode.STALE_NODE:
             raise
-        client.transport.endpoint_store.begin_rollback_review()
+        if isinstance(error, TransportError) and not client.transport.stale_retired_urls:
+            raise
+        client.transport.begin_rollback_review()
         click.echo(
             "Every node that answers lacks a change of the nodes, or a recovery, that this machine "
             f"has seen. For {ROLLBACK_REVIEW_SECONDS // 60} minutes, commands with these "

@@ -9,10 +9,12 @@ from petrel.protocol.accounting import (
     DEFAULT_DELTA,
     TierLoss,
     build_privacy_report,
+    describe_lost_privacy,
     format_guess_accuracy,
     project_privacy,
 )
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.settings import Settings, override_settings
 
 SCOPE = (
     "These bounds cover one score of one site, outside the secret pool and the reference images.\n"
@@ -35,10 +37,16 @@ def report_privacy(client: OperatorClient, delta: float) -> Output:
         raise click.UsageError(f"--delta is {delta}; expected a value in (0, 1)")
     manifests = client.list_teachers(1)
     current = client.get_privacy_report()
-    if not manifests or current is None:
+    if current is None:
         return {"version": None}, "No version is published yet, so no privacy is lost."
     # No manifest has the loss of a lost history until the next publication.
-    ledger = msgspec.structs.replace(manifests[0].privacy, cumulative_rho=current.cumulative_rho)
+    rho, version = current.cumulative_rho, manifests[0].version if manifests else None
+    if manifests:
+        ledger = msgspec.structs.replace(manifests[0].privacy, cumulative_rho=rho)
+    else:
+        settings = override_settings(Settings(), client.get_settings().values)
+        ledger = describe_lost_privacy(settings.aggregation, rho)
+    scope = f"up to version {version}" if version else "in the versions that the cluster has lost"
     report = build_privacy_report(ledger, delta)
     rows = [
         (
@@ -52,12 +60,12 @@ def report_privacy(client: OperatorClient, delta: float) -> Output:
     ]
     headers = ["Holds for", "One update", "First release", "All versions", "Best guess"]
     text = (
-        f"Epsilon of one value at delta = {delta:g}, up to version {manifests[0].version}\n\n"
+        f"Epsilon of one value at delta = {delta:g}, {scope}\n\n"
         f"{format_table(headers, rows)}\n\n"
         "Best guess: how often a reader of all versions tells two values apart; 50% is chance.\n"
         f"{SCOPE}"
     )
-    return {"version": manifests[0].version, **msgspec.to_builtins(report)}, text
+    return {"version": version, **msgspec.to_builtins(report)}, text
 
 
 def describe_expected_privacy(settings: AggregationSettings, site_count: int) -> str:

@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 class _RollbackReview(msgspec.Struct):
     version: int
     expires_at: float
+    retired_endpoints: list[str] = []
 
 
 class EndpointStore:
@@ -41,15 +42,12 @@ class EndpointStore:
 
     def get_required_version(self) -> int:
         """Return the version below which a node must refuse this client's requests."""
-        with suppress(StateError):
-            review = self._state.read_record(self._review_path, _RollbackReview)
-            if review and review.version == self.version and time.time() < review.expires_at:
-                return 0
-        return self.version
+        return 0 if self._read_review() else self.version
 
-    def begin_rollback_review(self) -> None:
-        """Let this token use nodes that lack the newest list, for ROLLBACK_REVIEW_SECONDS."""
-        review = _RollbackReview(self.version, time.time() + ROLLBACK_REVIEW_SECONDS)
+    def begin_rollback_review(self, retired_endpoints: list[str]) -> None:
+        """Let this token use stale nodes and `retired_endpoints`, for ROLLBACK_REVIEW_SECONDS."""
+        expires_at = time.time() + ROLLBACK_REVIEW_SECONDS
+        review = _RollbackReview(self.version, expires_at, retired_endpoints)
         self._state.write_record(self._review_path, review)
 
     def list_endpoints(self) -> list[str]:
@@ -58,7 +56,9 @@ class EndpointStore:
         if (known := self.endpoint_list) is None:
             return own_urls
         urls = dict.fromkeys([*(url.rstrip("/") for url in own_urls), *known.endpoints])
-        return [url for url in urls if url not in known.retired_endpoints]
+        current_urls = [url for url in urls if url not in known.retired_endpoints]
+        review = self._read_review()
+        return current_urls + (review.retired_endpoints if review else [])
 
     def record_list(self, endpoint_list: EndpointList) -> None:
         """Keep the list if it is newer. A failure to store it does not fail the request."""
@@ -81,6 +81,13 @@ class EndpointStore:
 
     def _is_own_cluster(self, endpoint_list: EndpointList) -> bool:
         return self._authority is None or endpoint_list.cluster_id == self._authority.cluster_id
+
+    def _read_review(self) -> _RollbackReview | None:
+        with suppress(StateError):
+            review = self._state.read_record(self._review_path, _RollbackReview)
+            if review and review.version == self.version and time.time() < review.expires_at:
+                return review
+        return None
 
     def _read_list(self) -> EndpointList | None:
         with suppress(StateError):

@@ -39,7 +39,7 @@ from petrel.protocol.proxy_set_description import ProxySetDescription
 from petrel.protocol.proxy_set_updates import ProxySetChange, ProxySetUpdate, StoredImageIds
 from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsReport
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
-from petrel.protocol.revoked_tokens import record_revoked_tokens
+from petrel.protocol.revoked_tokens import read_revoked_tokens, record_revoked_tokens
 from petrel.protocol.signing_keys import SigningKey
 
 T = TypeVar("T")
@@ -186,6 +186,7 @@ class OperatorClient:
                 names, tokens, rosters or [None] * len(names), strict=True
             )
         ]
+        self._refuse_revoked_tokens(new_sites)
         batches = _split_batches(new_sites, get_enrolment_batch_size(s.findings for s in new_sites))
         requests = [messages.SiteEnrolment(batch, first_round) for batch in batches]
         successor_keys = self._fetch_successor_keys()
@@ -407,6 +408,12 @@ class OperatorClient:
     def dismiss_fork(self) -> None:
         self._post("fork/dismiss", None, object)
 
+    def repeat_revocations(self, digests: Iterable[str]) -> None:
+        """Invalidate the tokens of `digests` that a rollback has revived. It needs the key."""
+        missing_digests = set(digests).difference(self._fetch_revoked_tokens())
+        for batch in _split_batches(sorted(missing_digests)):
+            self._post("fork/revoke-tokens", messages.RevokedTokens(batch), object)
+
     def acknowledge_fork(self, request: messages.ForkAcknowledgement) -> messages.LostHistory:
         return self._post("fork/acknowledge", request, messages.LostHistory)
 
@@ -433,12 +440,36 @@ class OperatorClient:
                 raise
             return []
 
+    def _fetch_revoked_tokens(self) -> list[str]:
+        """A token that has just revoked itself cannot read the list, and knows only its digest."""
+        try:
+            return self._get("revoked-tokens", list[messages.Sha256])
+        except ProblemError as error:
+            if error.code is not ErrorCode.INVALID_TOKEN:
+                raise
+            return [hash_token(self.credentials.token)]
+
+    def _refuse_revoked_tokens(self, new_sites: Sequence[messages.NewSite]) -> None:
+        """After a recovery, only the cluster directory knows the revocations of a lost site."""
+        if not (key := self._cluster_key):
+            return
+        try:
+            digests = read_revoked_tokens(key.cluster_path)
+        except OSError as error:
+            raise InvalidInputError(f"cannot read the revoked tokens: {error}") from error
+        names = {site.name for site in new_sites if site.token_sha256 in digests}
+        if names and (lost_names := names - {site.name for site in self.list_sites()}):
+            raise InvalidInputError(
+                f"{key.cluster_path} records the tokens of {sorted(lost_names)} as revoked or "
+                "replaced. Omit those sites, use their newer credentials files, or move the files "
+                "aside to issue new tokens"
+            )
+
     def _copy_revoked_tokens(self) -> None:
         """Record them in the cluster directory. A failure must not hide a committed revocation."""
         if key := self._cluster_key:
             try:
-                digests = self._get("revoked-tokens", list[messages.Sha256])
-                record_revoked_tokens(key.cluster_path, digests)
+                record_revoked_tokens(key.cluster_path, self._fetch_revoked_tokens())
             except (OSError, PetrelError) as error:
                 logger.warning(
                     "The revoked tokens are not recorded in %s, so a restore can revive them: %s",

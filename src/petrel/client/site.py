@@ -112,7 +112,7 @@ class Client:
         """
         if proxy_set_id is not None:
             proxy_set = self._enrolments.load_set(proxy_set_id)
-            self._submitter.record_first_set(proxy_set.id)
+            self._submitter.seen_set_ids.add(proxy_set.id)
             return proxy_set
         enrolment = self._enrolments.confirm_enrolment()
         for warning in enrolment.list_warnings():
@@ -287,6 +287,6 @@ class Client:
         return self._deliver_teacher(teacher)
 
     def _deliver_teacher(self, teacher: Teacher) -> Teacher:
-        self._submitter.record_first_set(teacher.proxy_set.id)
+        self._submitter.seen_set_ids.add(teacher.proxy_set.id)
         self._history.record_delivery(teacher.manifest)
         return teacher

@@ -94,13 +94,11 @@ class Submitter:
         self._history = history
         self._teachers = teachers
         self.returned_set_id: str | None = None
-        """The set whose order the caller was given, and may use for its arrays."""
+        """The accepted set that the caller last requested, and uses for its arrays."""
+        self.seen_set_ids: set[str] = set()
+        """Those returned by ID or with a teacher. Without `returned_set_id`, any may be in use."""
         self.exported_set_ids: tuple[str, ...] = ()
         """The first set returned as the newest, and the set that was accepted at that time."""
-
-    def record_first_set(self, proxy_set_id: str) -> None:
-        """A job may keep the order of the first set or teacher that it was given."""
-        self.returned_set_id = self.returned_set_id or proxy_set_id
 
     def upload_predictions(
         self,
@@ -215,12 +213,14 @@ class Submitter:
             raise PredictionError(problem)
 
     def _describe_order_change(self, accepted_id: str) -> str | None:
-        set_ids = (self.returned_set_id,) if self.returned_set_id else self.exported_set_ids
-        if not set_ids or accepted_id in set_ids:
+        set_ids = {self.returned_set_id} if self.returned_set_id else self.seen_set_ids
+        if not set_ids and accepted_id not in self.exported_set_ids:
+            set_ids = set(self.exported_set_ids[:1])
+        if not (other_ids := set_ids - {accepted_id}):
             return None
         return (
             "the order of the array is uncertain: this Client returned proxy set "
-            f"{set_ids[0]}, and the site has since accepted or still uses {accepted_id}; call "
+            f"{min(other_ids)}, and the site has since accepted or still uses {accepted_id}; call "
             "get_proxy_set() without an ID, and use its order"
         )
 

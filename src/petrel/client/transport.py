@@ -85,6 +85,8 @@ class Transport:
         self.endpoints: list[Endpoint] = []
         self._is_following = False
         self._next_retired_probe_at = 0.0
+        self.stale_retired_urls: list[str] = []
+        """Retired endpoints whose own, older list named them as current at the last probe."""
         self._update_endpoints()
         self.verifier = DocumentVerifier(
             credentials, self._fetch_signing_keys, state, self._present_signing_key
@@ -209,10 +211,12 @@ class Transport:
                 or (max(now, endpoint.retry_at) < deadline and not _is_permanent(errors[endpoint]))
             ]
             if not candidates:
-                raise _summarize_errors(list(errors.values()))
+                raise _summarize_errors(list(errors.values()), self.stale_retired_urls)
             endpoint = min(candidates, key=lambda candidate: max(now, candidate.retry_at))
             if len(errors) == len(self.endpoints):
-                reporter.report_failure(_summarize_errors(list(errors.values())))
+                reporter.report_failure(
+                    _summarize_errors(list(errors.values()), self.stale_retired_urls)
+                )
             time.sleep(max(0, min(endpoint.retry_at, deadline) - now))
             started_at = time.monotonic()
             try:
@@ -265,28 +269,41 @@ class Transport:
         known = self.endpoint_store.endpoint_list
         if known is None or time.monotonic() < self._next_retired_probe_at:
             return
+        stale_urls = []
         for url in known.retired_endpoints:
             endpoint = Endpoint(url, "none", self.tls_context)
             endpoint.list_version = known.version + 1
-            self.follow_endpoint_list(endpoint)
+            own_list = self.follow_endpoint_list(endpoint)
+            if own_list and own_list.version < known.version and url in own_list.endpoints:
+                stale_urls.append(url)
             endpoint.close_connections()
+        self.stale_retired_urls = stale_urls
         self._next_retired_probe_at = time.monotonic() + RETIRED_PROBE_INTERVAL_SECONDS
+
+    def begin_rollback_review(self) -> None:
+        """Let this token use stale nodes, and present its evidence to the retired ones."""
+        self.endpoint_store.begin_rollback_review(self.stale_retired_urls)
+        self._update_endpoints()
+        for endpoint in self.endpoints:
+            if endpoint.url in self.stale_retired_urls:
+                self._present_evidence(endpoint)
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self._sort_endpoints(lambda other: other is endpoint)
 
-    def follow_endpoint_list(self, endpoint: Endpoint) -> None:
+    def follow_endpoint_list(self, endpoint: Endpoint) -> EndpointList | None:
         """Fetch the list if `endpoint` announced a newer one. Its next answer repeats a failure."""
+        endpoint_list = None
         if endpoint.list_version > self.endpoint_store.version and not self._is_following:
             self._is_following = True
             with suppress(PetrelError):
                 response = self.send_once(endpoint, "GET", "/v1/endpoints")
                 self.verifier.add_successors(response.decode(EndpointList).signing_keys)
-                self.endpoint_store.record_list(
-                    self.verifier.verify_document(response.body, EndpointList, 0)
-                )
+                endpoint_list = self.verifier.verify_document(response.body, EndpointList, 0)
+                self.endpoint_store.record_list(endpoint_list)
                 self._update_endpoints()
             self._is_following, endpoint.list_version = False, 0
+        return endpoint_list
 
     def _present_evidence(self, endpoint: Endpoint) -> None:
         """A stale node that lacks either document stops serving others, and alerts its operator."""
@@ -339,12 +356,18 @@ def _is_permanent(error: ProblemError | TransportError) -> bool:
     return isinstance(error, TransportError) and error.is_permanent
 
 
-def _summarize_errors(errors: list[ProblemError | TransportError]) -> ProblemError | TransportError:
+def _summarize_errors(
+    errors: list[ProblemError | TransportError], stale_retired_urls: list[str]
+) -> ProblemError | TransportError:
     """Prefer a node's own explanation to the connection errors of the others."""
     for error in errors:
         if isinstance(error, ProblemError):
             return error
-    return TransportError(
-        "no endpoint answered: " + "; ".join(map(str, errors)),
-        is_permanent=all(map(_is_permanent, errors)),
-    )
+    message = "no endpoint answered: " + "; ".join(map(str, errors))
+    if stale_retired_urls:
+        message += (
+            f". The removed nodes at {', '.join(stale_retired_urls)} run on data from before "
+            "their removal. If the cluster was rolled back, its operator must run "
+            "`petrel teacher acknowledge-fork --dry-run`"
+        )
+    return TransportError(message, is_permanent=all(map(_is_permanent, errors)))

@@ -9,6 +9,7 @@ challenge for settings, so it cannot postpone another change.
 """
 
 import hashlib
+import math
 from datetime import datetime
 from typing import Any
 
@@ -107,7 +108,9 @@ def _list_key_reasons(transaction: Transaction) -> list[str]:
     issues_token = any(transaction.get_writes(records.TOKENS).values())
     # A recovery has verified a proof of its own challenge.
     issues_token = issues_token and not transaction.get_writes(LAST_RECOVERY)
-    is_prune = bool(transaction.get_writes(records.FIRST_KEPT_VERSION))
+    is_prune = bool(transaction.get_writes(records.FIRST_KEPT_VERSION)) or (
+        settings is not None and _shortens_retention(get_settings(snapshot), settings)
+    )
     if (issues_token or is_prune) and is_recovery_unconfirmed(snapshot):
         reasons.append("revoked tokens may work until the recovery is confirmed")
     return reasons
@@ -120,6 +123,12 @@ def _list_setting_reasons(previous: Settings, settings: Settings) -> list[str]:
         for name, value in asdict(settings.limits).items()
         if value < getattr(previous.limits, name)
     ]
+
+
+def _shortens_retention(previous: Settings, settings: Settings) -> bool:
+    old, new = previous.storage, settings.storage
+    old_days, new_days = (each.teacher_retention_days or math.inf for each in (old, new))
+    return new_days < old_days or new.kept_state_count < old.kept_state_count
 
 
 def _is_closed_early(round_: records.Round | None) -> bool:

@@ -65,6 +65,11 @@ def enrol_sites(
         if site and not site.is_revoked and site.token_sha256 == new_site.token_sha256:
             if site.roster != roster:
                 raise _create_conflict(new_site.name, "is already enrolled with other findings")
+            if transaction.snapshot.get(records.TOKENS, site.token_sha256) is None:
+                raise _create_conflict(
+                    new_site.name,
+                    "has a token that a recovery invalidated; run `petrel site rotate` for it",
+                )
             continue
         if existing_name := names.get(new_site.name.casefold()):
             raise _create_conflict(existing_name, "is already enrolled; a name is never reused")

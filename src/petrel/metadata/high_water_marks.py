@@ -82,6 +82,16 @@ def add_lost_privacy(
     return replace(privacy, cumulative_rho=cumulative_rho, lost_history_rho=lost_rho)
 
 
+def get_current_privacy(snapshot: Snapshot, latest: Manifest | None) -> PrivacyParameters | None:
+    """Return the ledger of `latest` and all lost histories; None if no privacy is lost."""
+    if latest is not None:
+        return add_lost_privacy(snapshot, latest.privacy, latest)
+    settings, lost_rho = snapshot.get(records.SETTINGS), _sum_lost_rho(snapshot)
+    if settings is None or not lost_rho:
+        return None
+    return accounting.describe_lost_privacy(settings.aggregation, lost_rho)
+
+
 def find_lost_history(snapshot: Snapshot, version: int) -> LostHistory | None:
     """Prefer a history to the record of a lost archive page, which has no `last_round`."""
     histories = snapshot.get_all(records.LOST_HISTORIES).values()

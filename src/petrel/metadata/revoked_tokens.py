@@ -1,30 +1,59 @@
-"""The SHA-256 of every token that an operator's action has deleted."""
+"""The SHA-256 of the tokens that operators' actions have deleted."""
 
 from collections.abc import Set
+from datetime import datetime
 
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
+from petrel.metadata.audit_log import record_action
+from petrel.protocol.errors import ConflictError
 
 REVOKED_TOKENS = Table("revoked-tokens", list[str])
-"""One record for each transaction, by its first digest."""
+"""One record for each transaction that needed the cluster key, by its first digest."""
+RECENT_REVOKED_TOKENS = Table("recent-revoked-tokens", list[str])
+"""The latest digests of the other transactions, oldest first. A token alone can cause those."""
+MAX_RECENT_TOKEN_COUNT = 200
 
 
-def record_token_deletions(transaction: Transaction) -> None:
+def record_token_deletions(transaction: Transaction, needs_key: bool) -> None:
     writes = transaction.get_writes(records.TOKENS)
-    if digests := [digest for digest, principal in writes.items() if principal is None]:
+    if not (digests := [digest for digest, principal in writes.items() if principal is None]):
+        return
+    if needs_key:
         earlier_digests = transaction.snapshot.get(REVOKED_TOKENS, digests[0]) or []
         transaction.put(REVOKED_TOKENS, digests[0], sorted({*earlier_digests, *digests}))
+    else:
+        digests = [*(transaction.get(RECENT_REVOKED_TOKENS) or []), *digests]
+        transaction.put(RECENT_REVOKED_TOKENS, "", digests[-MAX_RECENT_TOKEN_COUNT:])
 
 
 def list_revoked_tokens(snapshot: Snapshot) -> list[str]:
-    return [digest for digests in snapshot.get_all(REVOKED_TOKENS).values() for digest in digests]
+    batches = [*snapshot.get_all(REVOKED_TOKENS).values(), snapshot.get(RECENT_REVOKED_TOKENS)]
+    return [digest for digests in batches for digest in digests or []]
 
 
 def repeat_token_deletions(changes: Transaction, digests: Set[str]) -> None:
-    """Delete those of `digests` that were revoked after the backup on which `changes` is.
+    """Delete those of `digests` that were revoked after the backup or copy on which `changes` is.
 
-    One that the backup lists as both revoked and valid was issued again.
+    One that its snapshot lists as both revoked and valid was issued again.
     """
     valid_digests = changes.snapshot.get_all(records.TOKENS).keys()
     for digest in (valid_digests & digests) - set(list_revoked_tokens(changes.snapshot)):
         changes.delete(records.TOKENS, digest)
+
+
+def repeat_revocations(
+    transaction: Transaction, digests: Set[str], caller_sha256: str, actor: str, now: datetime
+) -> None:
+    """Delete the tokens that a rollback has revived. Idempotent. Raises CONFLICT."""
+    repeat_token_deletions(transaction, digests)
+    deleted_digests = transaction.get_writes(records.TOKENS)
+    if caller_sha256 in deleted_digests:
+        raise ConflictError(
+            f"the lost history revoked the token of {actor!r}; use another operator's token, or "
+            "run `petrel operator recover --keep-other-tokens`"
+        )
+    if deleted_digests:
+        tokens = transaction.snapshot.get_all(records.TOKENS)
+        names = sorted(tokens[digest].name for digest in deleted_digests)
+        record_action(transaction, now, actor, "fork.revoke-tokens", names=names)

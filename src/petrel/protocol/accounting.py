@@ -105,6 +105,13 @@ def describe_retraction_privacy(
     return msgspec.structs.replace(parent, rho=rho, cumulative_rho=parent.cumulative_rho + rho)
 
 
+def describe_lost_privacy(settings: AggregationSettings, lost_rho: float) -> PrivacyParameters:
+    """Return the ledger of a cluster whose only versions are lost, and had a loss of `lost_rho`."""
+    parameters = describe_privacy(settings, 1, None).parameters
+    pass_rhos = {name: parameters[name] for name in ("update_rho", "first_release_rho")}
+    return PrivacyParameters("unknown", pass_rhos, 0.0, lost_rho, lost_rho)
+
+
 def project_privacy(settings: AggregationSettings, version_count: int) -> PrivacyParameters:
     """Return the ledger of a new cluster after `version_count` versions with `settings`."""
     privacy = describe_privacy(settings, 1, None)
@@ -121,13 +128,14 @@ def format_guess_accuracy(tier: TierLoss) -> str:
 
 def build_privacy_report(privacy: PrivacyParameters, delta: float = DEFAULT_DELTA) -> PrivacyReport:
     """Return the loss up to the version whose manifest has `privacy`."""
-    tiers = []
+    tiers, cumulative_rho = [], privacy.cumulative_rho
     for vote_count in REPORTED_VOTE_COUNTS if privacy.mechanism == MECHANISM else (1,):
         update_rho, first_release_rho, discount = (
             privacy.parameters.get(_get_name(name, vote_count), 0.0)
             for name in ("update_rho", "first_release_rho", "discount_rho")
         )
-        cumulative_rho = privacy.cumulative_rho - discount
+        # `discount` can be negative in early versions, and a bound for fewer votes also holds.
+        cumulative_rho = min(cumulative_rho, privacy.cumulative_rho - discount)
         tiers.append(
             TierLoss(
                 min_kept_votes=vote_count,

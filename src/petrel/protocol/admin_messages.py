@@ -398,6 +398,12 @@ class ForkAssumptions(Request, frozen=True):
     started_at: Annotated[datetime, Meta(tz=True)] | None = None
 
 
+class RevokedTokens(Request, frozen=True):
+    """Digests from the cluster directory's `revoked-tokens/`."""
+
+    token_sha256s: Annotated[list[Sha256], Meta(max_length=MAX_SITES_PER_REQUEST)]
+
+
 class ForkAcknowledgement(Request, frozen=True):
     """`seen_version` is that of the fork's manifest, or 0. See also ForkAssumptions.
 

@@ -1,4 +1,4 @@
-"""The cluster directory's record of revoked and replaced tokens, which a restore keeps invalid.
+"""The cluster directory's record of revoked and replaced tokens, which a recovery invalidates.
 
 Each is an empty file named by the token's SHA-256, so concurrent commands need no lock.
 """

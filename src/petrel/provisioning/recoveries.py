@@ -25,6 +25,7 @@ from petrel.protocol.privacy_events import (
     record_privacy_event,
     select_spending_settings,
 )
+from petrel.protocol.revoked_tokens import read_revoked_tokens
 from petrel.provisioning import key_files, node_changes
 from petrel.server.config import ConfigError
 
@@ -104,6 +105,8 @@ def acknowledge_fork(
             raise ConfigError("the lost history rotated the keys; pass --cluster-directory")
         return client.acknowledge_fork(request)
     try:
+        # Before the acknowledgement, which pauses if one of these tokens has uploaded.
+        client.repeat_revocations(read_revoked_tokens(cluster_path))
         node_changes.unmark_removed_nodes(
             cluster_path, [n.index for n in client.get_status().nodes]
         )

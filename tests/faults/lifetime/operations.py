@@ -71,7 +71,7 @@ class Operations:
             self.sites.check_threads()
             if self.record.recoveries:
                 pause = self.operator.get_status().pause
-                if pause and pause.needs_confirmation:
+                if pause and pause.reason.startswith("The lost history retracted"):
                     self._confirm_recovery()
             return all(each and is_later(each[-1]) for each in self.record.teachers.values())
 
@@ -208,7 +208,9 @@ class Operations:
             except AssertionError as error:
                 if not (match := re.search(r"petrel teacher retract (\d+)", str(error))):
                     raise
-                self.retract_versions(int(match[1]))
+                first_version = int(match[1])
+                assert first_version in [version for _, version in self.record.retractions]
+                self.retract_versions(first_version)
 
     def _read_newest_key_pair(self):
         return read_secrets(self.cluster.get_node_directory(self.node_indices[0])).pairs[-1]

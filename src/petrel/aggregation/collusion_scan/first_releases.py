@@ -23,7 +23,7 @@ def list_candidate_findings(
     inputs: RoundInputs, statistics: SiteStatistics, parent_state: State
 ) -> set[int]:
     """Return the findings that would have a first release if no counted site abstained."""
-    tile = Tile(inputs, statistics, *np.empty((2, 0), np.uint8))
+    tile = Tile(inputs, statistics, *np.empty((3, 0), np.uint8))
     voter_counts = np.count_nonzero(statistics.weights, axis=0).astype(np.int32)
     return _list_findings(tile, parent_state, voter_counts[:, None])
 
@@ -36,14 +36,14 @@ def list_first_release_findings(
     levels: Floats | None,
 ) -> set[int]:
     """Return the findings on which `combine_shard` of these arguments makes a first release."""
-    tables = statistics.tables if levels is None else statistics.build_tables(levels)
+    tile = Tile.from_votes(inputs, statistics, votes, levels)
     vote_counts = np.zeros(parent_state.T.shape, np.int32)
     for index in list_candidate_findings(inputs, statistics, parent_state):
         voters, centers = statistics.voters[index].counted, np.zeros(len(parent_state), np.int32)
         vote_counts[index] = count_support(
-            votes[:, index], tables[:, index], voters, centers, radius=MAX_CODE
+            votes[:, index], tile.tables[:, index], voters, centers, radius=MAX_CODE
         )
-    return _list_findings(Tile(inputs, statistics, votes, tables), parent_state, vote_counts)
+    return _list_findings(tile, parent_state, vote_counts)
 
 
 def add_limits(inputs: RoundInputs, pairs: Iterable[tuple[int, int]]) -> RoundInputs:

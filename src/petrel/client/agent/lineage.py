@@ -61,16 +61,16 @@ def add_checkpoint(
         versions=versions,
         next_number=lineage.next_number + 1,
     )
-    while len(lineage.checkpoints) > max_count:
-        dropped = _select_dispensable(lineage)
+    while len(lineage.checkpoints) > max_count and (dropped := _select_dispensable(lineage)):
         lineage = replace(lineage, checkpoints=[c for c in lineage.checkpoints if c != dropped])
     return lineage
 
 
-def _select_dispensable(lineage: Lineage) -> Checkpoint:
+def _select_dispensable(lineage: Lineage) -> Checkpoint | None:
     """Return the checkpoint that leaves the smallest gap for its age.
 
     The gaps then grow with age, so what a rollback loses is in proportion to what is retracted.
+    The checkpoint with the highest score stays even while it is unusable, since that may end.
     """
     chain = lineage.checkpoints
 
@@ -78,8 +78,9 @@ def _select_dispensable(lineage: Lineage) -> Checkpoint:
         gap = chain[index + 1].version_count - chain[index - 1].version_count
         return gap / (len(lineage.versions) - chain[index].version_count)
 
-    indices = [index for index in range(1, len(chain) - 1) if chain[index] != lineage.best]
-    return chain[min(indices, key=compute_relative_gap)]
+    protected = lineage.best, max(chain, key=lambda each: each.score)
+    indices = [index for index in range(1, len(chain) - 1) if chain[index] not in protected]
+    return chain[min(indices, key=compute_relative_gap)] if indices else None
 
 
 def apply_retractions(lineage: Lineage, retractions: Sequence[Retraction]) -> Lineage:

@@ -107,6 +107,8 @@ class Agent:
             # The last teacher may have been retracted during the training.
             with suppress(PetrelError):
                 self._check_history()
+            if self._is_prepared:
+                self._commit_state(lineage=self._model.verify_best(self.state.lineage))
         finally:
             self._write_health("stopped")
 

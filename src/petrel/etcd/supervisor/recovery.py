@@ -193,7 +193,7 @@ class RecoveryCoordinator:
         is_first_start = {i for i in reports if reports[i].can_bootstrap} == voters
         failure_counts = {index: report.failed_start_count for index, report in reports.items()}
         plan = (
-            plan_recovery(voters, logs, lost_nodes, pending_node, failure_counts)
+            plan_recovery(voters, logs, lost_nodes, pending_node, failure_counts, recovery_id)
             if ranking
             else None
         )

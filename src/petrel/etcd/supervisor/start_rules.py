@@ -5,6 +5,7 @@ while it was stopped, no commit depends on its disk. Without a quorum, a *recove
 members, collects their logs, and starts a set that cannot elect a leader that lacks a commit.
 """
 
+import random
 from collections.abc import Mapping, Set
 from typing import NamedTuple
 
@@ -13,6 +14,8 @@ from petrel.rpc.node_list import NodeList
 
 # More than the candidacies that can fail in a row while one leader keeps its quorum.
 TERMS_PER_LOG_INDEX = 100
+# Once every node has this many failed starts, their counts identify no faulty node.
+SHUFFLE_FAILURE_COUNT = 3
 
 
 class LogState(NamedTuple):
@@ -102,13 +105,22 @@ def rank_logs(logs: Mapping[int, LogState | None]) -> list[int]:
 
 
 def demote_failing_nodes(
-    logs: Mapping[int, LogState], failure_counts: Mapping[int, int], kept_count: int
+    logs: Mapping[int, LogState],
+    failure_counts: Mapping[int, int],
+    kept_count: int,
+    seed: str | None,
 ) -> list[int]:
     """Order the nodes by their failed starts, except that the `kept_count` highest logs stay first.
 
     `logs` is ordered from the highest to the lowest. Equal logs can stand in for each other.
+
+    That order soon omits any single node, but it is periodic and can miss a set of several. So if
+    all nodes keep failing, a `seed` determines the order.
     """
     ranking = sorted(logs, key=lambda index: failure_counts.get(index, 0))
+    lowest_count = min((failure_counts.get(index, 0) for index in logs), default=0)
+    if seed is not None and lowest_count >= SHUFFLE_FAILURE_COUNT:
+        random.Random(seed).shuffle(ranking)
     kept_nodes = sorted(ranking, key=lambda index: logs[index][:2], reverse=True)[:kept_count]
     return kept_nodes + [index for index in ranking if index not in kept_nodes]
 
@@ -119,6 +131,7 @@ def plan_recovery(
     lost_nodes: Set[int],
     pending_node: int | None = None,
     failure_counts: Mapping[int, int] | None = None,
+    seed: str = "",
 ) -> RecoveryPlan | None:
     """Choose the members to start, or return None to wait. `logs` has one entry per reporter.
 
@@ -139,6 +152,7 @@ def plan_recovery(
         {index: log for index in ranking if index != pending_node and (log := logs[index])},
         failure_counts or {},
         kept_count=1 if pending_node is None and len(voters) % 2 else 2,
+        seed=seed if len(voters) - quorum_size > 1 else None,
     )
     position = get_quorum_size(len(voters) - 1)
     if pending_node is not None and has_pending_log and len(ranking) >= position:

@@ -184,7 +184,9 @@ class MemberSupervisor:
         """Raise ConflictError if too few nodes have data or are declared lost for a quorum."""
         node_list = self._peers.registry.node_list
         statuses = await self._peers.collect_replies(node_list.voters, messages.GET_STATUS, Empty())
-        reason = get_blocking_reason(node_list, statuses, collect_lost_nodes(statuses))
+        # A recovery that has already begun may have cleared the members' declarations.
+        lost_nodes = collect_lost_nodes(statuses) | (self._last_declaration - statuses.keys())
+        reason = get_blocking_reason(node_list, statuses, lost_nodes)
         if reason and reason.state is MemberState.WAITING_FOR_FIRST_START:
             raise ConflictError(f"a declaration has no effect. {reason.format_message()}")
         for index in self._last_declaration & statuses.keys():
@@ -193,8 +195,7 @@ class MemberSupervisor:
                     f"node {index} answers, but its etcd member cannot start. Repair that node, or "
                     "stop it and repeat this command"
                 )
-        blocked_states = MemberState.WAITING_FOR_QUORUM, MemberState.WAITING_FOR_CURRENT_DATA
-        if reason and reason.state in blocked_states:
+        if reason and not self.has_leader:
             raise ConflictError(
                 f"the declaration is recorded, but not enough. {reason.format_message()}"
             )

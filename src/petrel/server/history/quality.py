@@ -130,6 +130,10 @@ class Reference:
     labels: ReferenceLabels
     codes: Codes
 
+    def is_inverted(self, finding_index: int) -> bool:
+        positions, is_positive = self.labels.select_finding(finding_index)
+        return _describe_inversion(self.codes[positions, finding_index], is_positive) is not None
+
 
 class Assessment(NamedTuple):
     baseline: Baseline
@@ -200,8 +204,11 @@ def assess_version(
         if reference and best is not None and scored is not None:
             positions, is_positive = reference.labels.select_finding(index)
             current, earlier = reference.codes[positions, index], best[positions, index]
-            # An inversion is reported once, so that `teacher accept` ends its alert.
-            was_inverted = _describe_inversion(scored[positions, index], is_positive)
+            # An inversion is reported once, so that `teacher accept` ends its alert. A
+            # retraction can end the alert too, so its replacement is assessed again.
+            was_inverted = not is_restored and _describe_inversion(
+                scored[positions, index], is_positive
+            )
             is_known = was_inverted and has_same_rule and (previous[:, index] != NAN_CODE).any()
             inversion = None if is_known else _describe_inversion(current, is_positive)
             if score := _score_labels(current, is_positive):

@@ -100,7 +100,7 @@ class VersionRecorder:
             baseline = baseline.accept_previous()
         summaries = list(await self._read_page(snapshot, name))
         alerts = {(alert.kind, alert.finding): alert for alert in history.list_alerts(snapshot)}
-        new_alerts = []
+        new_alerts, inversions = [], dict[int, set[str]]()
         for manifest in manifests:
             baseline = await self._adapt_baseline(baseline, manifest)
             baseline, findings, raised = await self._assess_version(snapshot, baseline, manifest)
@@ -108,10 +108,11 @@ class VersionRecorder:
             alerts = {k: a for k, a in alerts.items() if not manifest.find_retraction(a.version)}
             if manifest.algorithm_version == ALGORITHM_VERSION:  # The limits are for this rule.
                 for alert in (a for a in raised if (a.kind, a.finding) not in alerts):
-                    new_alerts.append(
-                        await self._date_alert(snapshot, alert, manifest, baseline, summaries)
-                    )
-                    alerts[alert.kind, alert.finding] = new_alerts[-1]
+                    dated = await self._date_alert(snapshot, alert, manifest, baseline, summaries)
+                    if alert.kind == "falling_score":
+                        dated = await self._date_inversion(snapshot, dated, manifest, inversions)
+                    new_alerts.append(dated)
+                    alerts[alert.kind, alert.finding] = dated
         changes = {
             file: await self.files.write_file(snapshot, file, content, manifests[-1].version)
             for file, content in [(name, summaries), (BASELINE_FILE, baseline)]
@@ -163,6 +164,55 @@ class VersionRecorder:
             if summary.version >= first_version
         ]
         return replace(alert, version=await run_on_cpu(find_onset_version, alert, versions))
+
+    async def _date_inversion(
+        self,
+        snapshot: Snapshot,
+        alert: TeacherAlert,
+        manifest: Manifest,
+        inversions: dict[int, set[str]],
+    ) -> TeacherAlert:
+        """Move `alert` back until its retraction would restore no inverted labels.
+
+        The history has no score for versions that precede the reference labels, so this reads
+        their labels in an exponential search. `inversions` caches the inverted findings by version.
+        """
+
+        async def is_inverted(candidate: Manifest) -> bool:
+            if candidate.version not in inversions:
+                inversions[candidate.version] = await self._find_inversions(snapshot, candidate)
+            return alert.finding in inversions[candidate.version]
+
+        if not await is_inverted(manifest):
+            return alert
+        manifest = await complete_retractions(self.archive, snapshot, manifest)
+        earlier = [
+            each
+            for each in await self.archive.list_manifests(snapshot)
+            if each.version < alert.version and not manifest.find_retraction(each.version)
+        ]
+        first_kept_version = publication.get_first_kept_version(snapshot)
+        kept = [each for each in earlier if each.version >= first_kept_version]
+        index, step = len(kept), 1
+        while step:
+            if step <= index and await is_inverted(kept[index - step]):
+                index, step = index - step, 2 * step
+                alert = replace(alert, version=kept[index].version)
+            else:
+                step //= 2
+        # A pruned version cannot be restored.
+        return replace(alert, version=earlier[0].version) if earlier and not index else alert
+
+    async def _find_inversions(self, snapshot: Snapshot, manifest: Manifest) -> set[str]:
+        """Return the findings that contradict the reference labels; none if a file is missing."""
+        try:
+            reference = await self._read_reference(snapshot, manifest)
+        except (LostFileError, UnavailableError):
+            return set()
+        findings = enumerate(manifest.findings)
+        return await run_on_cpu(
+            lambda: {name for index, name in findings if reference and reference.is_inverted(index)}
+        )
 
     async def _assess_version(
         self, snapshot: Snapshot, baseline: Baseline, manifest: Manifest

@@ -39,7 +39,7 @@ class ScreeningResult(NamedTuple):
     is_minimum_below_quorum: bool
     """Whether `round.min_uploads` is set below its default, which accepts provisional versions."""
     at_risk_findings: frozenset[str]
-    """Those without a quorum that only uploads within their fault budget omit, while fewer than
+    """Those that lack a quorum because uploads within their fault budget omit them, while under
     `round.min_uploads` others pass, and more than the fault budget of their sites is missing."""
 
 
@@ -50,7 +50,7 @@ def get_screening_inputs(snapshot: Snapshot, round_: Round) -> ScreeningInputs:
 
 def list_awaited_findings(snapshot: Snapshot, result: ScreeningResult) -> list[str]:
     """Return the findings whose trusted labels faulty sites could remove by closing the round."""
-    if (latest := get_latest_teacher(snapshot)) is None:
+    if result.is_minimum_below_quorum or (latest := get_latest_teacher(snapshot)) is None:
         return []
     pairs = zip(latest.manifest.findings, latest.manifest.coverage, strict=True)
     return [name for name, coverage in pairs if coverage and name in result.at_risk_findings]
@@ -158,9 +158,12 @@ def _screen_samples(
             break
         finding_levels = None if levels is None else levels[:, index]
         sample = FindingSample(np.ascontiguousarray(votes[:, index]), parent_state, finding_levels)
-        is_counted, has_quorum = find_quorum(inputs, index, sample)
+        has_usable_votes, has_quorum = find_quorum(inputs, index, sample)
         quorum_count += has_quorum
-        omitted_count = np.count_nonzero(has_passed & inputs.may_vote[:, index] & ~is_counted)
-        if not has_quorum and 0 <= passed_count - min_uploads < omitted_count <= budget:
+        omitted_count = np.count_nonzero(has_passed & inputs.may_vote[:, index] & ~has_usable_votes)
+        missing_vote_count = inputs.trusted_vote_counts[index] - np.count_nonzero(has_usable_votes)
+        if has_quorum or omitted_count < missing_vote_count:
+            continue
+        if 0 <= passed_count - min_uploads < omitted_count <= budget:
             at_risk_indices.append(index)
     return passed_count >= min_uploads, quorum_count, at_risk_indices

@@ -10,7 +10,14 @@ from petrel.protocol.codes import decode_codes
 from petrel.protocol.errors import ApiError, ErrorCode
 from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_header
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, SliceSplitter
-from petrel.protocol.votes import Probabilities, Rows, get_block_image_count
+from petrel.protocol.votes import (
+    VOTE_VERSION,
+    Probabilities,
+    Rows,
+    decode_ranges,
+    get_block_image_count,
+    get_ranges,
+)
 
 # Each buffered chunk costs about 350 bytes besides its data, and a sender chooses their size.
 MAX_JOINED_CHUNK_BYTES = 4096
@@ -28,6 +35,8 @@ class BodyReader:
         self._media_type = media_type
         self._length = length
         self.rounding_phase = rounding_phase
+        self.vote_version = VOTE_VERSION
+        """Encodes a body of probabilities. `read_probabilities` lowers it to that of any vote."""
         self._header: BodyHeader | None = None
         self._chunks: deque[memoryview] = deque()
         self._unread_size = 0
@@ -107,6 +116,9 @@ class BodyReader:
         header, data, images = self._take_block()
         if header.has_votes:
             rows = header.decode_votes(data, images)
+            *_, is_version_2 = decode_ranges(get_ranges(rows))
+            if not is_version_2.all():
+                self.vote_version = 1
             return decode_codes(convert_to_codes(rows, len(images)))
         values = header.decode_values(data, images)
         if values.dtype == np.uint8:
@@ -131,7 +143,7 @@ class BodyReader:
             ):
                 _, data, images = self._take_block()
                 blocks.append(header.decode_values(data, images))
-            encoded = vote_format.encode_blocks(blocks, self.rounding_phase)
+            encoded = vote_format.encode_blocks(blocks, self.rounding_phase, self.vote_version)
         for rows in encoded:
             self._splitter.add_block(rows, image_count)
 

@@ -81,6 +81,8 @@ class ConvertingPipeline(Pipeline):
             values = await run_on_disk(self._load_body)
         except InvalidTag:
             raise NotDurableError("the disk damaged the body before its conversion") from None
+        # Vote version 2 would present the level of a saturated vote as the site's score.
+        self.reader.vote_version = self._source_reader.vote_version
         rows, columns = self._mapping.rows, self._mapping.columns
         await super().add_chunk(build_labels_header(len(rows), len(columns)), priority)
         step = CHUNK_CELL_COUNT // len(columns)

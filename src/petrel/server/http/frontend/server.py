@@ -127,6 +127,7 @@ class Frontend:
             loop=asyncio.get_running_loop(),
             access_log=None,  # type: ignore[arg-type]
             auto_decompress=False,
+            max_field_size=MAX_HEAD_BYTES,
             read_bufsize=READ_BUFFER_BYTES,
         )
         PublicConnection(

@@ -97,7 +97,7 @@ class OperatorActions:
                 elif caller.sent_after is not None and not (is_revocation or needs_key):
                     sent_count = self.count_history.get_count(caller.sent_after)
                     operator_requests.check_late_arrival(snapshot, action, sent_count)
-            record_token_deletions(transaction)
+            record_token_deletions(transaction, needs_key)
             operator_requests.record_commit(transaction, action)
             return result
 

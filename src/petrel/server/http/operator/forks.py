@@ -7,7 +7,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
-from petrel.metadata import forks, records
+from petrel.metadata import forks, records, revoked_tokens
 from petrel.metadata.high_water_marks import find_lost_history
 from petrel.metadata.rounds import RoundRule, list_rounds
 from petrel.protocol.admin_messages import (
@@ -17,6 +17,7 @@ from petrel.protocol.admin_messages import (
     ForkReport,
     LostHistory,
     Ordinal,
+    RevokedTokens,
     VersionOrZero,
 )
 from petrel.protocol.errors import ConflictError
@@ -74,6 +75,19 @@ class ForkHandlers:
             f"seen_version is {body.seen_version}, but the newest lost version that a site "
             f"presented is {report.fork.seen_version if report else 'none'}"
         )
+
+    @operator_route("POST", "fork/revoke-tokens")
+    async def repeat_revocations(self, caller: Caller, body: RevokedTokens) -> Fork | None:
+        """Invalidate those of the tokens that only a lost history has revoked or replaced."""
+        await self.actions.run_action(
+            caller,
+            revoked_tokens.repeat_revocations,
+            set(body.token_sha256s),
+            caller.token_sha256,
+            key_reason="the tokens of sites would be invalidated",
+            is_revocation=True,
+        )
+        return forks.get_fork(await self.store.read_snapshot())
 
     @operator_route("POST", "fork/declare")
     async def declare_fork(self, caller: Caller) -> Fork | None:

@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import administration
-from petrel.metadata.high_water_marks import add_lost_privacy
+from petrel.metadata.high_water_marks import get_current_privacy
 from petrel.metadata.publication import get_latest_teacher
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.accounting import PrivacyReport, build_privacy_report
@@ -47,12 +47,11 @@ class HistoryHandlers:
 
     @operator_route("GET", "privacy")
     async def get_privacy_report(self) -> PrivacyReport | None:
-        """The privacy loss of one value up to the latest version; null before the first."""
+        """The privacy loss of one value in all versions, also lost ones; null without any."""
         snapshot = await self.store.read_snapshot()
-        if (latest := get_latest_teacher(snapshot)) is None:
-            return None
-        manifest = latest.manifest
-        return build_privacy_report(add_lost_privacy(snapshot, manifest.privacy, manifest))
+        latest = get_latest_teacher(snapshot)
+        privacy = get_current_privacy(snapshot, latest.manifest if latest else None)
+        return build_privacy_report(privacy) if privacy else None
 
     @operator_route("GET", "audit")
     async def get_audit_page(self, page: Annotated[int, Meta(ge=0)] = 0) -> messages.AuditPage:

@@ -15,10 +15,12 @@ from petrel.etcd.quota import QuotaMonitor
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import backups, history, records, rounds
+from petrel.metadata.high_water_marks import get_current_privacy
 from petrel.metadata.membership import get_membership
 from petrel.metadata.nodes import get_fault_tolerance
 from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.rounds import RoundRule
+from petrel.protocol.accounting import DEFAULT_DELTA, compute_epsilon
 from petrel.protocol.admin_messages import NodeReport
 from petrel.protocol.history_messages import AlertKind
 from petrel.rpc.peers import Peers
@@ -71,6 +73,7 @@ class MetricsHandlers:
         if report.state == "ready":
             yield from self._collect_round_metrics(snapshot)
             yield from _collect_teacher_metrics(snapshot)
+            yield from _collect_privacy_metrics(snapshot)
             yield from _collect_quality_metrics(snapshot)
             yield from _collect_backup_metrics(snapshot, self.get_time())
 
@@ -154,9 +157,15 @@ def _collect_teacher_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
     )
     coverage = dict(zip(manifest.findings, manifest.coverage, strict=True))
     yield _create_labelled_gauge("teacher_coverage_ratio", "Published cells.", "finding", coverage)
-    yield _create_gauge(
-        "privacy_cumulative_rho", "Worst zCDP loss of one value.", manifest.privacy.cumulative_rho
-    )
+
+
+def _collect_privacy_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
+    latest = get_latest_teacher(snapshot)
+    if privacy := get_current_privacy(snapshot, latest.manifest if latest else None):
+        rho = privacy.cumulative_rho
+        epsilon = round(compute_epsilon(rho, DEFAULT_DELTA), 2)
+        yield _create_gauge("privacy_cumulative_rho", "Worst zCDP loss of one value.", rho)
+        yield _create_gauge("privacy_epsilon", "Worst loss of one value, at 1e-6.", epsilon)
 
 
 def _collect_backup_metrics(snapshot: Snapshot, now: datetime) -> Iterator[GaugeMetricFamily]:
@@ -177,7 +186,6 @@ def _collect_quality_metrics(snapshot: Snapshot) -> Iterator[GaugeMetricFamily]:
         ("publication_seconds", "From that close to the version.", latest.publication_seconds),
     ]:
         yield _create_gauge(f"teacher_{name}", description, value)
-    yield _create_gauge("privacy_epsilon", "Worst loss of one value, at 1e-6.", latest.epsilon)
     for name, description in [
         ("change", "Distance from the previous version."),
         ("drift", "Distance from the baseline version."),

@@ -38,6 +38,8 @@ from petrel.server.publishing.site_categories import (
     SUSPENDED,
 )
 
+RETRACTION_DETAIL = "The retraction restored a version that lacks these labels."
+
 
 class AcceptedSet(NamedTuple):
     """A site's earlier proxy set. `image_share` is the share of the round's images that it has."""
@@ -173,8 +175,7 @@ def describe_published_findings(
         report = describe_finding(finding, coverage, counts, budget, round_)
         if report.gap_reason and manifest.find_retraction(manifest.parent_version or 0):
             # This round's votes do not explain the coverage of a restored version.
-            detail = "The retraction restored a version that lacks these labels."
-            report = _replace_gap(report, "retraction", detail)
+            report = _replace_gap(report, "retraction", RETRACTION_DETAIL)
         elif report.gap_reason == "abstentions" and outdated_count:
             current_count = sum(counts[c] - outdated_counts[c] for c in COUNTED_CATEGORIES)
             if current_count < report.quorum <= current_count + outdated_count:
@@ -185,6 +186,21 @@ def describe_published_findings(
                 report = _replace_gap(report, "proxy_set", detail)
         reports.append(report)
     return reports
+
+
+def append_added_findings(
+    manifest: Manifest, published: Sequence[FindingReport], unpublished: Sequence[FindingReport]
+) -> list[FindingReport]:
+    """Extend `published` by the findings that a retraction's `manifest` has, and its round lacks.
+
+    `published` is empty if a restore has lost the round's statistics.
+    """
+    added = set(manifest.findings) - {report.finding for report in published} if published else ()
+    return list(published) + [
+        _replace_gap(replace(report, coverage=0.0), "retraction", RETRACTION_DETAIL)
+        for report in unpublished
+        if report.finding in added
+    ]
 
 
 def _replace_gap(report: FindingReport, reason: GapReason, detail: str) -> FindingReport:

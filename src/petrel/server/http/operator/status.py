@@ -66,6 +66,11 @@ class StatusHandlers:
         newest = rounds.get_newest_round(snapshot)
         backlog = rounds.list_backlog(snapshot)
         enrolment = self.enrolments.describe_enrolment(snapshot)
+        findings = enrolment.findings
+        if publication:
+            findings = reports.append_added_findings(
+                publication.manifest, publication.findings, findings
+            )
         status = messages.ClusterStatus(
             cluster_id=self.config.cluster_id,
             server_time=now,
@@ -81,7 +86,7 @@ class StatusHandlers:
             unconfirmed_fork=snapshot.get(records.UNCONFIRMED_FORK),
             pause=snapshot.get(records.PAUSE),
             alerts=list_alerts(snapshot),
-            findings=publication.findings if publication else enrolment.findings,
+            findings=findings,
             sites_checksum=enrolment.checksum,
             suspended_votes=find_suspended_votes(snapshot),
         )
