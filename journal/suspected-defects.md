@@ -36,3 +36,17 @@ A model examined these. Only the first two rows are runs.
 | A restore activates a key that was only staged | It does. The lost history may have used that key, so the earlier one may be retired. Every node gets the key, and SDK sites verify its endorsement |
 | A restore leaves new bootstrap tokens | As `cluster init` does, and each node deletes its own at its first commit. With an empty disk a restored node lacks the restore's plan, and cannot create a cluster. Copying every prepared `data` again is a rollback of whole machines |
 | A founder's short copy of the log passes the branch check | A copy has no `voter.json` until it has applied another leader's new commit, and without that file no recovery reads it |
+
+## Leads that were only read, or not tried
+
+No row here is a run.
+
+| Lead | Outcome |
+|---|---|
+| A key proof that writes nothing stays valid | True by reading: only a change replaces the challenge. It is valid for that same request, and at most one change. Not fixed |
+| `GET /v1/admin/rounds/N` lists the limited sites | True, for operators and read-only tokens, because a replay needs them. Sites cannot call it |
+| `round show` has no inputs once the round is archived | True, and the API describes it. A replay must record them in time, as it must the uploads |
+| A receipt's SHA-256 gives the last unknown score | Still true. [A token alone](bug-token-can-remove-one-site.md) no longer gets another site's receipts |
+| A node's memory peaks at 1.1 to 1.2 GiB after repeated node losses, or with 5,000 sites | Not tried, because it needs a burst of full size |
+| On Windows, replacing `newest.json` fails during a read | Not tried, because no Windows machine was available |
+| The container, systemd, macOS, IPv6 between machines, etcd 3.5.31 to 3.5.37, 27 nodes, 600 sites at once, node changes on over five nodes, retention by age, and partitions during operator commands | Not tried in this review, for lack of time or of those systems |

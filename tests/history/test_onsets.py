@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from scipy.signal import lfilter
 
 from petrel.protocol.history_messages import FindingSummary, TeacherAlert
 from petrel.server.history.onsets import find_onset_version
@@ -51,3 +52,15 @@ def test_change_since_the_baseline_begins_with_its_successor():
 
 def test_retracted_versions_are_skipped():
     assert estimate_onset("drift", "drift", [0, 0, 0.1, 0.3, 0, 0, 0.1, 0.3], retracted={2, 3}) == 6
+
+
+@pytest.mark.parametrize("healthy_count", [30, 500])
+@pytest.mark.parametrize("autocorrelation", [0, 0.6])
+def test_noise_of_the_score_does_not_predate_a_sudden_fall(healthy_count, autocorrelation):
+    for seed in range(50):
+        innovations = np.random.default_rng(seed).normal(0, 0.002, healthy_count + 2)
+        scores = lfilter([1], [1, -autocorrelation], innovations)
+        scores[-2:] -= [0.05, 0.12]
+        changes = np.diff(scores, prepend=0).tolist()
+        onset = estimate_onset("falling_score", "auroc_change", changes)
+        assert healthy_count - 1 <= onset <= healthy_count

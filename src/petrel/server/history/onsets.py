@@ -11,6 +11,9 @@ from petrel.server.history.quality import MAX_DRIFT_ODDS_RATIO, MAX_SHIFT
 
 MIN_SLOPE_RATIO = 2
 MIN_RISE_SHARE = 0.02
+MIN_NOISE_SAMPLE_COUNT = 10
+NOISE_FACTOR = 6
+"""A rise of up to this many median absolute second differences can be noise."""
 
 
 def find_onset_version(alert: TeacherAlert, versions: Sequence[VersionSummary]) -> int:
@@ -45,6 +48,7 @@ def _find_rise_start(values: Sequence[float]) -> int:
     """
     start, end = 0, len(values) - 1
     min_rise = MIN_RISE_SHARE * (values[-1] - min(values))
+    noise_limit = 0.0
     while end > 1:
         depths = np.linspace(values[0], values[end], end + 1)[:-1] - values[:end]
         knee = int(depths.argmax())
@@ -53,4 +57,11 @@ def _find_rise_start(values: Sequence[float]) -> int:
         if rise < min_rise or rise / (end - knee) < MIN_SLOPE_RATIO * earlier_slope:
             break
         start = end = knee
+        if not noise_limit and knee >= MIN_NOISE_SAMPLE_COUNT:
+            noise_limit = NOISE_FACTOR * float(np.median(np.abs(np.diff(values[: knee + 1], 2))))
+            min_rise = max(min_rise, noise_limit)
+    # If one step exceeds the noise, the noise before it is no part of the rise.
+    for index in range(start, len(values) - 1):
+        if values[index + 1] - values[start] > noise_limit:
+            return index if values[index + 1] - values[index] > noise_limit else start
     return start

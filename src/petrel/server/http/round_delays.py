@@ -15,6 +15,9 @@ from petrel.protocol.settings import override_settings
 from petrel.server.http.operator.problems.wording import format_names
 from petrel.server.scheduling.screener import ScreeningResult, list_awaited_findings, permits_close
 
+MIN_SITE_SHARE_FOR_SAME_NOISE = 0.8
+"""With fewer sites than this share of `min_contributors`, the remedy also lowers the noise."""
+
 
 def find_remedy(
     snapshot: Snapshot,
@@ -143,6 +146,8 @@ def _suggest_settings(snapshot: Snapshot, round_: Round, rule: RoundRule) -> str
         if value < getattr(settings.aggregation, name)
     }
     candidates: list[Mapping[str, float | None]] = [{}, reset, lowered | reset]
+    if MIN_SITE_SHARE_FOR_SAME_NOISE <= site_count / settings.aggregation.min_contributors < 1:
+        candidates.insert(2, {"aggregation.min_contributors": site_count, **reset})
     for values in candidates:
         changed = override_settings(settings, dict(values))
         quorum = rule.compute_default_min_uploads(site_count, changed.aggregation)
