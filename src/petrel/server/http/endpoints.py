@@ -41,6 +41,7 @@ FORK_PATHS = (
     "/v1/admin/status",
     "/v1/admin/fork",
     "/v1/admin/keys",
+    "/v1/admin/revoked-tokens",
 )
 """A stale node serves these too: after a rollback of all disks, they report and resolve it."""
 OPERATOR_PATHS = ("/v1/admin/", "/v1/operator-recovery/")
