@@ -18,10 +18,12 @@ Until a job requests the accepted set, every set that its client returned by ID 
 
 At first, only the first such set counted. A model that tested the fix read the new set, then scored the latest teacher in the old order, and the array was saved after another job's acceptance.
 
+Then the newest set counted only if no other set had been returned. A model that tested access took its order from `get_newest_proxy_set`, and fetched its first teacher after another job's acceptance, which ended the guard. Both are now checked.
+
 ## Cost
 
 A job that reads a set other than the accepted one, or an old version on such a set, must call `get_proxy_set()` before it uploads an array.
 
 ## Test
 
-`test_order_of_a_selected_set_or_version_is_guarded_too` and `test_array_is_refused_after_two_orders_were_returned` in `tests/client/test_array_order.py`.
+`test_order_of_a_selected_set_or_version_is_guarded_too`, `test_array_is_refused_after_two_orders_were_returned` and `test_first_teacher_does_not_end_the_guard_of_the_newest_set` in `tests/client/test_array_order.py`.

@@ -86,6 +86,18 @@ def test_array_is_refused_after_two_orders_were_returned(ordered):
         client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
 
 
+def test_first_teacher_does_not_end_the_guard_of_the_newest_set(ordered):
+    ordered.abandon_round()
+    site, _ = enrol_site(ordered)
+    with ordered.create_client(site) as client:
+        scores = ordered.create_scores(client.get_newest_proxy_set(), 0)
+        ordered.call_client(site, 1, "accept_proxy_set", ordered.update_proxy_set())
+        client.get_latest_teacher()
+        with pytest.raises(PredictionError, match="has since accepted"):
+            client.upload_predictions(scores)
+        client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
+
+
 def test_job_that_polls_the_newest_set_still_uploads_in_the_accepted_order(ordered):
     site, template = enrol_site(ordered)
     ordered.update_proxy_set()

@@ -3,6 +3,7 @@
 import io
 import pickle
 import random
+from collections import UserDict, deque
 
 import numpy as np
 import pandas as pd
@@ -184,13 +185,60 @@ def test_list_of_tensors_is_read_or_refused_as_a_prediction_error():
 class DataArray(np.ndarray):
     """It has the members by which the loader recognizes xarray's class."""
 
-    dims = ("image_id", "finding")
+    dims = ("image", "finding")
+    reset_index = None
 
 
-def test_data_array_with_coordinates_is_refused():
-    array = VALUES.view(DataArray)
-    array.indexes = {}
-    assert load_values(array, TEXT_IDS) == VALUES.tolist()
-    array.indexes = {"image_id": pd.Index(TEXT_IDS[::-1])}
+class Dataset(UserDict):
+    """Like xarray's class, it is a mapping that has `reset_index`, and no `columns`."""
+
+    reset_index = None
+
+
+def create_data_array(values, **coordinates):
+    array = values.view(DataArray)
+    array.coords = {name: np.array(labels) for name, labels in coordinates.items()}
+    array.indexes = {name: coordinates[name] for name in array.dims if name in coordinates}
+    return array
+
+
+@pytest.mark.parametrize("name", ["image", "image_id"])
+def test_data_array_with_coordinates_is_refused(name):
+    assert load_values(create_data_array(VALUES, epoch=3), TEXT_IDS) == VALUES.tolist()
     with pytest.raises(PredictionError, match="to_pandas"):
-        load_values(array, TEXT_IDS)
+        load_values(create_data_array(VALUES, **{name: TEXT_IDS[::-1]}), TEXT_IDS)
+
+
+@pytest.mark.parametrize("mapping_type", [dict, Dataset])
+def test_data_array_is_a_column_only_without_coordinates(mapping_type):
+    columns = zip(["image_id", *FINDINGS], [np.array(TEXT_IDS), *VALUES.T], strict=True)
+    source = mapping_type({name: create_data_array(values) for name, values in columns})
+    assert load_values(source, TEXT_IDS) == VALUES.tolist()
+    source["Edema"] = create_data_array(VALUES[::-1, 0], image_id=TEXT_IDS[::-1])
+    with pytest.raises(PredictionError, match=r"'Edema'.*to_pandas"):
+        load_values(source, TEXT_IDS)
+
+
+@pytest.mark.parametrize("image_ids", [TEXT_IDS, SHUFFLED_IDS])
+def test_column_that_is_a_set_or_a_mapping_is_refused(image_ids):
+    frame = create_frame(image_ids).rename_axis("image_id")
+    for source, message in [
+        ({"image_id": set(image_ids), **frame.to_dict("list")}, "'image_id' is a set"),
+        (frame.reset_index().to_dict(), "'image_id' is a mapping"),
+        ({"image_id": image_ids, **frame.to_dict()}, "'Edema' is a mapping"),
+    ]:
+        with pytest.raises(PredictionError, match=message):
+            load_values(source, image_ids, input_scale="logits")
+
+
+def test_views_of_a_dict_keep_their_order():
+    columns = create_frame(TEXT_IDS)[::-1].to_dict()
+    views = {name: column.values() for name, column in columns.items()}
+    assert load_values({"image_id": columns["Edema"].keys(), **views}, TEXT_IDS) == VALUES.tolist()
+
+
+def test_any_sequence_of_rows_keeps_their_labels_and_masks():
+    with pytest.raises(PredictionError, match="labels"):
+        load_values(deque(row for _, row in create_frame(TEXT_IDS).iterrows()), TEXT_IDS)
+    values = load_values(deque(np.ma.masked_less(VALUES, 0.5)), TEXT_IDS)
+    assert np.array_equal(np.isnan(values), VALUES < 0.5)

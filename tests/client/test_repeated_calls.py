@@ -7,6 +7,7 @@ import sys
 
 import msgspec
 import numpy as np
+import pandas as pd
 import pytest
 
 from petrel import Client, HistoryForkError, NotSavedError, OutcomeUnknownError, PetrelError
@@ -14,7 +15,7 @@ from petrel.client.upload_transfer import UploadRecord
 from tests.admin.operator_support import wait_until
 from tests.admin.small_network import start_small_network
 from tests.client.network import SiteShell, wait_for_process
-from tests.client.ordered_network import drop_receipt, start_ordered_network
+from tests.client.ordered_network import FINDINGS, IMAGE_IDS, drop_receipt, start_ordered_network
 
 FILL_STDOUT_AND_UPLOAD = """
 import fcntl, os, sys
@@ -23,6 +24,15 @@ os.write(write_descriptor, bytes(fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_S
 os.dup2(write_descriptor, 1)
 os.set_inheritable(read_descriptor, True)
 os.execv(sys.executable, [sys.executable, "-m", "petrel", "upload", "scores.npy"])
+"""
+INTERRUPT_DURING_FINALIZATION = """
+import signal
+from petrel.cli.main import main
+class Interrupter:
+    def __del__(self, raise_signal=signal.raise_signal, number=signal.SIGINT):
+        raise_signal(number)
+interrupter = Interrupter()
+main(["upload", "scores.npy"])
 """
 
 
@@ -212,6 +222,45 @@ def test_interrupt_before_the_last_chunk_is_not_saved(
     assert result.returncode == 1 and "Not saved: interrupted" in result.stderr
 
 
+def test_interrupt_after_the_receipt_keeps_exit_status_0(ordered, site, client, tmp_path):
+    np.save(tmp_path / "scores.npy", ordered.create_scores(client.get_proxy_set(), 0))
+    process = SiteShell(tmp_path, site).start(sys.executable, "-c", INTERRUPT_DURING_FINALIZATION)
+    assert wait_for_process(process).returncode == 0
+    assert client.get_receipt(ordered.get_round_number())
+
+
+def test_validation_keeps_a_downloaded_teacher_until_its_retraction(ordered, client):
+    scores = ordered.create_scores(client.get_proxy_set(), 0)
+    client.validate_predictions(scores)
+    first_version = ordered.network.publish_round()
+    assert client.validate_predictions(scores).teacher_version == first_version
+    assert client.get_cached_teacher().version == first_version
+    client.get_latest_teacher()
+    assert ordered.network.publish_round() == client.validate_predictions(scores).teacher_version
+    assert client.get_cached_teacher().version == first_version
+    ordered.operator.retract_teachers(first_version, "poisoned")
+    report = client.validate_predictions(scores)
+    assert client.get_cached_teacher().version == report.teacher_version
+
+
+def test_download_of_an_old_version_does_not_repeat_a_warning(ordered, site, caplog):
+    version = ordered.network.publish_round()
+    ordered.call_client(site, 0, "get_latest_teacher")
+    ordered.operator.retract_teachers(version, "poisoned")
+    for call in [("get_teacher", 1), ("get_teacher", 1), ("get_latest_teacher",)]:
+        ordered.call_client(site, 0, *call)
+        assert caplog.text.count(f"version {version} is retracted") == 1
+
+
+def test_reference_labels_with_image_ids_are_not_read_by_position(ordered, client):
+    proxy_set = client.get_proxy_set()
+    labels = ordered.create_scores(proxy_set, 0).round()
+    frame = pd.DataFrame(labels, proxy_set.image_ids, proxy_set.findings)[::-1]
+    for source in (frame, [row for _, row in frame.iterrows()]):
+        with pytest.raises(PetrelError, match="order of the proxy set"):
+            ordered.operator.set_reference_labels(source)
+
+
 @pytest.mark.parametrize("name", ["labels", "is_provisional", "codes"])
 def test_arrays_of_a_teacher_are_read_only(client, name):
     with pytest.raises(ValueError, match="read-only"):
@@ -298,3 +347,16 @@ def test_old_version_keeps_the_cached_provisional_labels(tmp_path):
     with network.create_client() as client, client.transport.override_retry_seconds(0):
         cached = client.get_cached_teacher(include_provisional=True)
     assert np.array_equal(cached.codes, latest.codes)
+
+
+def test_download_names_why_a_finding_has_no_labels(tmp_path):
+    with start_ordered_network(tmp_path) as ordered:
+        shell = SiteShell(tmp_path, ordered.add_site())
+        ordered.operator.retract_teachers(ordered.network.publish_round(), "poisoned")
+        output = shell.run_petrel("download", "--output", "teacher.npy").stdout
+        assert "retracted" in output and "too few" not in output
+        ordered.network.publish_round()
+        ordered.update_proxy_set((IMAGE_IDS, [*FINDINGS, "Edema"]))
+        assert shell.run_petrel("proxy-set", "accept").returncode == 0
+        output = shell.run_petrel("download", "--output", "teacher.npy").stdout
+        assert "Edema: not in the proxy set" in output and "too few" not in output

@@ -26,7 +26,7 @@ REQUIREMENTS = [
 ]
 UNIX_ONLY_NAME = re.compile(
     r"fcntl|grp|pwd|resource|termios|socket\.(AF_UNIX|MSG_DONTWAIT|TCP_(?!NODELAY)\w+)"
-    r"|signal\.(?!(signal|SIGINT)$)\w+"
+    r"|signal\.(?!(signal|SIGINT|SIG_IGN)$)\w+"
     r"|os\.(fork|fdatasync|f?chown|get(e?uid|loadavg)|killpg|p(read|write)v?|symlink"
     r"|(EX|posix|sched)_\w+|O_(CLOEXEC|DIRECT|DIRECTORY|NOFOLLOW|NONBLOCK))"
 )

@@ -65,3 +65,15 @@ def test_cached_teacher_is_not_returned_once_a_call_has_seen_its_loss(ordered, c
         assert ordered.call_client(site, 0, "get_cached_teacher") is None
         assert other.is_version_lost(teacher.manifest)
         assert other.get_cached_teacher().version == 1
+
+
+def test_download_of_an_old_version_warns_of_a_loss_once(ordered, caplog):
+    site = ordered.add_site()
+    backup = ordered.create_backup()
+    ordered.network.publish_round()
+    ordered.call_client(site, 0, "get_latest_teacher")
+    ordered.restore_backup(backup)
+    ordered.network.publish_round()
+    for call in [("get_teacher", 1), ("get_cached_teacher",), ("get_latest_teacher",)]:
+        assert ordered.call_client(site, 0, *call)
+        assert caplog.text.count("lost teacher version 2") == 1

@@ -59,6 +59,12 @@ ACCEPTED_FORMS = {
     "spaces before quotes": lambda frame: frame.to_csv(quoting=1).replace(",", ", "),
     "saved index": lambda frame: frame.reset_index().to_csv(),
     "concatenated files": lambda frame: frame[:1].to_csv() + frame[1:].to_csv(),
+    "concatenated files with byte order marks and quotes": lambda frame: "".join(
+        "\ufeff" + part.to_csv(quoting=2) for part in (frame[:1], frame[1:])
+    ),
+    "byte order mark before a part without a header": lambda frame: (
+        frame[:1].to_csv() + "\ufeff" + frame[1:].to_csv(header=False)
+    ),
     "delimiter after each row": lambda frame: frame.to_csv().replace("0\n", "0,\n"),
     "delimiter after the header": lambda frame: frame.to_csv().replace("y\n", "y,\n"),
     "wrapped header": lambda frame: frame.to_csv().replace("Lung Opacity", '"Lung\nOpacity"'),

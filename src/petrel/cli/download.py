@@ -16,6 +16,7 @@ from petrel.client.site import Client
 from petrel.client.teacher import TABLE_SUFFIXES, Teacher
 from petrel.files.atomic_writes import replace_atomically
 from petrel.protocol.codes import NAN_CODE
+from petrel.protocol.messages import Manifest
 from petrel.tables.files import require_table_support
 
 
@@ -107,16 +108,31 @@ def download(
     )
     if version is not None:
         click.echo(f"`petrel proxy-set export --id {teacher.proxy_set.id}` lists its rows.")
-    if withheld := [
-        name for name, share in zip(teacher.findings, shares, strict=True) if not share
-    ]:
-        click.echo(
-            f"No trusted labels for {', '.join(withheld)}: too few sites' votes count. They appear "
-            "in the first round with enough; the operator's `petrel status` has the remedy."
-        )
+    withheld: dict[str, list[str]] = {}
+    for name, share in zip(teacher.findings, shares, strict=True):
+        if not share:
+            withheld.setdefault(_explain_missing_labels(teacher.manifest, name), []).append(name)
+    for cause, names in withheld.items():
+        click.echo(f"No trusted labels for {', '.join(names)}: {cause}.")
     if provisional_share:
         action = "the file has them" if include_provisional else "--include-provisional adds them"
         click.echo(f"Another {provisional_share:.1%} are provisional; {action}.")
+
+
+def _explain_missing_labels(manifest: Manifest, finding: str) -> str:
+    if finding not in manifest.findings:
+        return "not in the proxy set of this version"
+    if manifest.coverage[manifest.findings.index(finding)]:
+        return "only images outside the site's accepted proxy set have them"
+    if retraction := manifest.find_retraction(manifest.parent_version or 0):
+        return (
+            f"this version replaces the retracted versions {retraction.first_version} to "
+            f"{retraction.last_version}, and had no earlier labels to restore"
+        )
+    return (
+        "too few sites' votes count, or the finding is disputed; the operator's `petrel status` "
+        "has the remedy"
+    )
 
 
 def _measure_coverage(teacher: Teacher) -> tuple[list[float], float]:

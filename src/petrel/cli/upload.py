@@ -1,5 +1,6 @@
 """`petrel upload`."""
 
+import atexit
 import functools
 import math
 import signal
@@ -94,6 +95,8 @@ def upload(
         # From here on a repetition counts again, so an interrupt must not change the exit status.
         with suppress(ValueError):  # Only the main thread receives signals.
             signal.signal(signal.SIGINT, lambda *_: None)
+            # Python resets a handler before it unloads modules. Child processes inherit SIG_IGN.
+            atexit.register(signal.signal, signal.SIGINT, signal.SIG_IGN)
 
     client.upload_predictions(
         file,

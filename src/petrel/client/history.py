@@ -12,6 +12,8 @@ from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode, PetrelError
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction, SeenVersion
 
+WARNINGS_FILE = "logged-warnings"
+
 logger = logging.getLogger(__name__)
 
 
@@ -30,28 +32,40 @@ class HistoryChecker:
         self._lost_signature: str | None = None
 
     def _warn_of_unusable_versions(self, cluster_id: str) -> None:
-        """Warn if a teacher that this site received is known to be lost or retracted."""
+        """Warn once if a teacher that this site received is known to be lost or retracted."""
         newest = self._state.read_newest_manifest(cluster_id)
         delivered = self._state.read_delivered_manifest(cluster_id, self._site_name)
         if not (newest and delivered):
             return
-        version = delivered.version
+        path = self._state.get_site_directory(cluster_id, self._site_name) / WARNINGS_FILE
+        if not (warnings := self._list_warnings(newest, delivered)):
+            return
+        logged = (self._state.read_cache(path) or b"").splitlines()
+        lines = [f"{delivered.signature} {warning}".encode() for warning in warnings]
+        for warning, line in zip(warnings, lines, strict=True):
+            if line not in logged:
+                logger.warning("%s", warning)
+        if lines != logged:
+            self._state.write_cache(path, b"\n".join(lines))
+
+    def _list_warnings(self, newest: Manifest, delivered: Manifest) -> list[str]:
+        version, warnings = delivered.version, []
         if self._state.is_recorded_as_lost(delivered):
-            logger.warning(
-                "The cluster has lost teacher version %d, which this site received, and possibly "
-                "earlier ones. Discard what was trained on them.",
-                version,
+            warnings.append(
+                f"The cluster has lost teacher version {version}, which this site received, and "
+                "possibly earlier ones. Discard what was trained on them."
             )
         # A retraction after a restore ends at the backup's last version, before a lost `version`.
         for each in newest.retractions:
             if each.last_version < version and each not in delivered.retractions:
-                logger.warning("%s", describe_retraction(each.last_version, each))
+                warnings.append(describe_retraction(each.last_version, each))
         try:
             with self._transport.override_retry_seconds(0):
                 if retraction := self.find_retraction(newest, version):
-                    logger.warning("%s", describe_retraction(version, retraction))
+                    warnings.append(describe_retraction(version, retraction))
         except (ProblemError, TransportError) as error:
             logger.warning("Cannot check whether version %d is retracted: %s", version, error)
+        return warnings
 
     def find_retraction(self, manifest: Manifest, version: int) -> Retraction | None:
         """Ask the cluster only if `version` precedes the retractions that `manifest` can list."""

@@ -41,6 +41,7 @@ from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsRep
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 from petrel.protocol.revoked_tokens import read_revoked_tokens, record_revoked_tokens
 from petrel.protocol.signing_keys import SigningKey
+from petrel.tables.containers import describe_array_labels, is_table
 
 T = TypeVar("T")
 MAX_ROSTER_BYTES_PER_REQUEST = 1_000_000
@@ -139,6 +140,12 @@ class OperatorClient:
 
         None removes them. Raises InvalidInputError before it sends invalid labels.
         """
+        if is_table(labels) or describe_array_labels(labels):
+            raise InvalidInputError(
+                f"labels is a {type(labels).__name__} with named rows or columns, which would be "
+                "ignored; expected an array in the order of the proxy set. `petrel "
+                "reference-labels set` matches a table by image ID"
+            )
         info = self.get_proxy_set()
         shape = (info.image_count, len(info.findings))
         array = np.empty((0, shape[1])) if labels is None else np.asarray(labels, np.float32)

@@ -11,7 +11,7 @@
     v1/clusters/<id>/provisional                the cached provisional labels
     v1/clusters/<id>/lost/<signature hash>      an empty file for each version known to be lost
     v1/clusters/<id>/uploads/<site>/<sha256>    the idempotency key and progress of one upload
-    v1/clusters/<id>/sites/<site>/              its array order, last export and last teacher
+    v1/clusters/<id>/sites/<site>/              its array order, last export, teacher and warnings
     v1/clusters/<id>/delivered.json             the last teacher of a site that has no such record
 
 Records are synced and replaced atomically. Caches are verified on use, so they are not synced.

@@ -214,8 +214,8 @@ class Submitter:
 
     def _describe_order_change(self, accepted_id: str) -> str | None:
         set_ids = {self.returned_set_id} if self.returned_set_id else self.seen_set_ids
-        if not set_ids and accepted_id not in self.exported_set_ids:
-            set_ids = set(self.exported_set_ids[:1])
+        if not self.returned_set_id and accepted_id not in self.exported_set_ids:
+            set_ids = {*set_ids, *self.exported_set_ids[:1]}
         if not (other_ids := set_ids - {accepted_id}):
             return None
         return (
@@ -303,7 +303,7 @@ class Submitter:
         warnings = loaded.list_warnings(enrolment.site.findings if enrolment.site else None)
         warnings += enrolment.list_warnings()
         try:
-            teacher = self._teachers.get_latest_teacher()
+            teacher = self._teachers.fetch_comparison_teacher()
         except (ArrayOrderError, HistoryForkError) as error:
             warnings.append(f"Cannot get the latest teacher: {error}")
             teacher = None

@@ -89,6 +89,16 @@ class TeacherReader:
         manifest = self.get_latest_manifest()
         return self._fetch_teacher(manifest, include_provisional, on_progress) if manifest else None
 
+    def fetch_comparison_teacher(self) -> Teacher | None:
+        """Return the latest version, but keep a cached teacher that a site received and can use."""
+        if (latest := self.get_latest_manifest()) is None:
+            return None
+        version = self._state.read_cached_version(latest.cluster_id)
+        delivered = self._state.list_delivered_manifests(latest.cluster_id)
+        is_delivered = any(0 < version <= each.version for each in delivered)
+        should_record = not is_delivered or latest.find_retraction(version) is not None
+        return self._fetch_teacher(latest, False, ignore_progress, should_record=should_record)
+
     def get_teacher(
         self,
         version: int,
@@ -173,13 +183,15 @@ class TeacherReader:
         include_provisional: bool,
         on_progress: ProgressCallback,
         patch: StartedDownload | None = None,
+        should_record: bool = True,
     ) -> Teacher:
         codes = self._store.fetch_codes(manifest, on_progress, patch)
         enrolment = self._enrolments.confirm_enrolment()
         for warning in enrolment.list_warnings():
             logger.warning("%s", warning)
         teacher = self._build_teacher(manifest, codes, include_provisional, on_progress, enrolment)
-        self._state.record_download(manifest)
+        if should_record:
+            self._state.record_download(manifest)
         return teacher
 
     def _build_teacher(

@@ -4,6 +4,7 @@ Arrow parses the body. The `csv` module, which is slower but knows line numbers,
 evens out irregular rows and locates errors.
 """
 
+import codecs
 import csv
 import io
 from collections.abc import Collection
@@ -26,6 +27,9 @@ from petrel.tables.source import SourceTable
 
 
 def read_csv(content: bytes, schema: TableSchema, options: ColumnOptions) -> SourceTable:
+    # Each part of a concatenated file can begin with a byte order mark, which hides a quote.
+    for line_end in (b"\n", b"\r"):
+        content = content.replace(line_end + codecs.BOM_UTF8, line_end)
     header = find_header(content, schema, options)
     if len(header.cells) > MAX_COLUMN_COUNT:
         raise TableError(

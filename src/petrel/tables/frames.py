@@ -6,12 +6,13 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from petrel.tables.containers import describe_column_problem, is_pandas_object
 from petrel.tables.options import TableError
 
 
 def convert_to_arrow(source: Any) -> Any:
     """Convert a DataFrame, an Arrow table or a mapping of columns."""
-    if hasattr(source, "reset_index"):
+    if is_pandas_object(source):
         columns = [source.iloc[:, index] for index in range(len(source.columns))]
         table = _convert_columns(list(map(str, source.columns)), columns, source.index)
     elif isinstance(source, Mapping):
@@ -62,7 +63,10 @@ def _replace_views(column: Any) -> Any:
 def _convert_mapping(source: Mapping[Any, Any]) -> Any:
     """The index of its pandas Series labels the rows, as that of a DataFrame does."""
     names, columns = list(map(str, source)), list(source.values())
-    indexes = {str(name): c.index for name, c in source.items() if hasattr(c, "reset_index")}
+    for name, column in zip(names, columns, strict=True):
+        if problem := describe_column_problem(column):
+            raise TableError(f"column {name!r} {problem}")
+    indexes = {str(name): c.index for name, c in source.items() if is_pandas_object(c)}
     if not indexes:
         return _convert_columns(names, columns, None)
     first_name, index = next(iter(indexes.items()))
@@ -111,6 +115,8 @@ def _convert_column(values: Any) -> Any:
     if hasattr(values, "detach"):
         values = values.detach().cpu()
         values = (values.float() if values.is_floating_point() else values).numpy()
+    elif hasattr(type(values), "dims"):
+        values = np.asarray(values)
     try:
         return pa.array(values, from_pandas=True)
     except (pa.ArrowInvalid, pa.ArrowTypeError):

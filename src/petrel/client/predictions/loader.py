@@ -1,7 +1,7 @@
 """From any supported source to float16 probabilities in the order of the proxy set."""
 
 import os
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,6 +16,7 @@ from petrel.client.predictions.values import convert_to_probabilities, round_to_
 from petrel.client.proxy_set import ProxySet
 from petrel.protocol.codes import Codes, encode_by_finding
 from petrel.protocol.votes import Probabilities, find_abstained_rows
+from petrel.tables.containers import describe_array_labels, is_row_sequence, is_table
 from petrel.tables.files import require_table_support
 from petrel.tables.options import TableError
 
@@ -85,7 +86,7 @@ def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Pred
     if hasattr(source, "to_frame") and not hasattr(source, "columns"):
         # A Series has image IDs in its index, which converting it to an array would ignore.
         source = source.to_frame()
-    if isinstance(source, Mapping) or hasattr(source, "columns"):
+    if is_table(source):
         require_table_support()
         # pyarrow takes longer to import than a full-size array takes to upload.
         from petrel.client.predictions.matching import match_predictions
@@ -112,7 +113,7 @@ def _load_object(source: Any, proxy_set: ProxySet, options: ReadOptions) -> Pred
 
 def _detach_tensors(source: Any) -> Any:
     """NumPy has no bfloat16, and cannot read a tensor that is on a GPU or has a gradient."""
-    if isinstance(source, list | tuple) and source and hasattr(source[0], "detach"):
+    if is_row_sequence(source) and source and hasattr(source[0], "detach"):
         return list(map(_detach_tensors, source))
     if not hasattr(source, "detach") or not hasattr(source, "cpu"):
         return source
@@ -121,21 +122,12 @@ def _detach_tensors(source: Any) -> Any:
 
 
 def _to_array(source: Any) -> NDArray[Any]:
-    row_types = set(map(type, source)) if isinstance(source, list | tuple) else set()
-    if any(hasattr(each, "reset_index") or hasattr(each, "_fields") for each in row_types):
-        raise PredictionError(
-            "the rows are Series or named tuples, whose labels an array would ignore; pass "
-            "pandas.DataFrame(rows) with the image IDs"
-        )
-    if hasattr(source, "dims") and getattr(source, "indexes", None):
-        raise PredictionError(
-            "the DataArray has coordinates, which an array would ignore; pass its to_pandas(), "
-            "with the image IDs as rows"
-        )
+    if problem := describe_array_labels(source):
+        raise PredictionError(problem)
     try:
         source = _detach_tensors(source)
-        has_masks = isinstance(source, list | tuple) and any(map(np.ma.isMaskedArray, source))
-        array = np.ma.array(source) if has_masks else np.asanyarray(source)
+        has_masks = is_row_sequence(source) and any(map(np.ma.isMaskedArray, source))
+        array = np.ma.array(list(source)) if has_masks else np.asanyarray(source)
     except ValueError as error:
         raise PredictionError("the predictions are not a rectangular array") from error
     except (TypeError, RuntimeError) as error:
