@@ -5,8 +5,10 @@ import pytest
 
 from petrel.protocol.errors import ApiError
 from petrel.protocol.proxy_set import join_image_ids
+from tests.admin.operator_support import wait_until
 from tests.admin.small_network import SHAPE, SITE_INDICES, start_small_network
 from tests.admin.test_proxy_set_update import OLD_FINDINGS
+from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 
@@ -59,3 +61,85 @@ def test_gap_is_due_to_an_earlier_set_only_if_that_lacks_images(tmp_path, image_
             network.publish_round(change=omit_images)
         findings = network.operator.get_status().findings
         assert {finding.gap_reason for finding in findings} == {gap_reason}
+
+
+def accept_newest_set(network):
+    for index in SITE_INDICES:
+        with network.create_client(index) as client:
+            client.accept_proxy_set()
+
+
+def download_labels(network, version):
+    with network.create_client() as client:
+        return client.get_teacher(version).labels
+
+
+def test_large_growth_in_the_first_round_keeps_the_labels(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        update_proxy_set(network, 20 * SHAPE[0])
+        network.publish_round()
+        labels = download_labels(network, network.publish_round())
+        assert np.isfinite(labels[: SHAPE[0]]).mean() > 0.9
+
+
+def test_growth_in_the_first_round_must_leave_kept_images_in_the_sample(tmp_path):
+    with (
+        start_small_network(tmp_path, 1) as network,
+        pytest.raises(ApiError, match="expected at least 1 in 48"),
+    ):
+        update_proxy_set(network, 200 * SHAPE[0])
+
+
+def test_growth_keeps_the_labels_of_a_finding_that_is_scored_on_half_of_the_images(tmp_path):
+    def omit_odd_images(_, values):
+        values[1::2, 1] = np.nan
+        return values
+
+    with start_small_network(tmp_path, 1) as network:
+        network.publish_round(change=omit_odd_images)
+        update_proxy_set(network, 6 * SHAPE[0])
+        network.publish_round(change=omit_odd_images)
+        labels = download_labels(network, network.publish_round(change=omit_odd_images))
+        assert np.isfinite(labels[: SHAPE[0] : 2, 1]).mean() > 0.9
+
+
+def publish_after_accepted_withdrawal(network, kept_count):
+    network.publish_round()
+    update_proxy_set(network, kept_count)
+    accept_newest_set(network)
+    return download_labels(network, network.publish_round(change=lambda _, v: v[:kept_count]))
+
+
+@pytest.mark.parametrize(
+    "kept_count",
+    [30, pytest.param(2, marks=expect_failure("too few kept images are in the sample"))],
+)
+def test_withdrawal_that_sites_accept_early_keeps_the_labels(tmp_path, kept_count):
+    with start_small_network(tmp_path, 1) as network:
+        labels = publish_after_accepted_withdrawal(network, kept_count)
+        assert np.isfinite(labels[:kept_count]).mean() > 0.8
+
+
+@pytest.mark.parametrize("kept_count", [2, 30, 200])
+def test_gap_of_a_withdrawal_that_sites_accept_early_is_due_to_the_proxy_set(tmp_path, kept_count):
+    with start_small_network(tmp_path, 1) as network:
+        publish_after_accepted_withdrawal(network, kept_count)
+        assert {f.gap_reason for f in network.operator.get_status().findings} == {"proxy_set"}
+
+
+def test_gap_reason_is_unchanged_by_a_later_acceptance(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        update_proxy_set(network, 400)
+        for _ in range(2):
+            network.publish_round()
+        accept_newest_set(network)
+        network.cluster.add_sites(["late"])  # Invalidates the cached report.
+        assert {f.gap_reason for f in network.operator.get_status().findings} == {"proxy_set"}
+
+
+def test_uploads_on_a_small_accepted_set_pass_the_screening_before_the_close(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        update_proxy_set(network, 20 * SHAPE[0])
+        network.publish_round()
+        number = network.upload_round()[0].round
+        wait_until(lambda: not network.operator.get_round(number).awaits_screening, timeout=60)

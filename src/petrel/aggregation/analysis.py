@@ -38,7 +38,6 @@ from petrel.aggregation.tracking import CalibratedSample
 from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.noise_schedule import get_update_precision
 
-MIN_VOTE_SHARE = 1 / 8
 MIN_CORRELATION = 0.15
 
 
@@ -131,7 +130,7 @@ def find_quorum(
     votes = sample.votes[is_counted]
     [quorum] = inputs.get_cell_quorums([len(votes)])
     has_quorum = bool((np.count_nonzero(votes != NAN_CODE, axis=0) >= quorum).any())
-    return is_counted & (scores.vote_shares >= MIN_VOTE_SHARE), has_quorum
+    return is_counted & (scores.vote_shares >= inputs.min_vote_shares), has_quorum
 
 
 def merge_analyses(inputs: RoundInputs, analyses: list[bytes]) -> SiteStatistics:
@@ -190,7 +189,7 @@ def _screen_without_references(inputs: RoundInputs, scores: StandardScores) -> _
     categories = np.full(len(scores.deviations), Category.ELIGIBLE, np.uint8)
     if inputs.settings.enable_screening:
         categories[scores.deviations < MIN_DEVIATION_LOGITS] = Category.CONSTANT
-        categories[scores.vote_shares < MIN_VOTE_SHARE] = Category.ABSTAINED
+        categories[scores.vote_shares < inputs.min_vote_shares] = Category.ABSTAINED
     categories[~inputs.may_vote[:, 0] & (categories != Category.ABSTAINED)] = Category.NOT_PERMITTED
     is_candidate = categories == Category.ELIGIBLE
     screening = _screen_sites(inputs, scores, categories, MAX_WEIGHT * is_candidate)

@@ -27,6 +27,10 @@ MIN_COVERAGE = 0.75
 """In a provisional finding, an image counts if it has this share of the most votes on any."""
 MIN_QUORUM_SHARE = 1 / 8
 """If this share of the sampled images has a cell's quorum, no other image counts."""
+MIN_VOTE_SHARE = 1 / 8
+"""A site counts for a finding if it votes on this share of the images that it could score."""
+MIN_IMAGE_SHARE = 1 / 16
+"""A lower image share counts as this one: calibration needs about 16 of 2,000 sampled images."""
 
 
 @dataclass(frozen=True)
@@ -41,6 +45,14 @@ class RoundInputs:
     fault_budgets: list[int]
     is_limited: NDArray[np.bool_]
     """[site, finding]: the site is in a group that the collusion scan has limited."""
+    image_shares: Sequence[float] | None = None
+    """[site]: the share of the round's images that the scored proxy set has. None is 1 for all."""
+
+    @cached_property
+    def min_vote_shares(self) -> NDArray[np.float64]:
+        """[site]: the share of the sample on which the site must vote to pass screening."""
+        shares = np.ones(len(self.may_vote)) if self.image_shares is None else self.image_shares
+        return np.asarray(MIN_VOTE_SHARE * np.maximum(shares, MIN_IMAGE_SHARE))
 
     @cached_property
     def group_sizes(self) -> list[int]:

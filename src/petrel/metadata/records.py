@@ -253,6 +253,10 @@ class SavedUpload(Struct, frozen=True):
     holders: list[int]
     data_fragment_count: int
     vote_digest: str
+    scored_set_number: int | None = None
+    """The proxy set that the site scored. Formats 1 to 3 did not record it."""
+    image_share: float = 1.0
+    """The share of the round's images that this set has."""
 
 
 class Version(Struct, frozen=True, dict=True):

@@ -220,6 +220,8 @@ class RoundInputsReport(Struct, frozen=True):
     """What determines a round's teacher besides the votes, the rosters and the cluster secret.
 
     `exclusions` lists the (site index, finding index) pairs that the collusion scan limited.
+    `image_shares` has, for each of `site_indices`, the share of the round's images in the proxy set
+    that the site scored.
     """
 
     settings: AggregationSettings
@@ -227,6 +229,7 @@ class RoundInputsReport(Struct, frozen=True):
     fault_budgets: list[int]
     exclusions: list[tuple[int, int]]
     parent_state_sha256: str | None
+    image_shares: list[float] | None = None
 
 
 class RoundReport(Struct, frozen=True):

@@ -1,21 +1,23 @@
 """Limits the growth of the proxy set beyond the sets that the sites have accepted.
 
-Screening reads a sample of the round's set. A site votes only on its accepted images, so it would
-count on none of them if they were a small share of the set.
+Screening reads a sample of the round's set. A site votes only on its accepted images, so too few
+of its votes would be in the sample if those were a small share of the set.
 """
 
 from collections.abc import Mapping
 
 import numpy as np
 
-from petrel.aggregation.analysis import MIN_VOTE_SHARE
 from petrel.aggregation.inputs import compute_fault_budgets, get_trusted_vote_count
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import rounds
+from petrel.metadata.publication import get_latest_teacher
 from petrel.protocol.errors import ConflictError
 
-MAX_GROWTH_FACTOR = round(0.75 / MIN_VOTE_SHARE)
-"""The margin is five standard errors of a site's share of the default sample."""
+MAX_GROWTH_FACTOR = 6
+"""The default sample then keeps over 300 accepted images, which a rare finding needs."""
+MAX_INITIAL_GROWTH_FACTOR = 48
+"""Applies before the first version. The default sample keeps about 40 accepted images."""
 
 
 def check_growth(snapshot: Snapshot, image_count: int, kept_counts: Mapping[str, int]) -> None:
@@ -27,7 +29,8 @@ def check_growth(snapshot: Snapshot, image_count: int, kept_counts: Mapping[str,
     _, rosters = rounds.get_rosters(snapshot, round_)
     names = rounds.get_enrolled_sites(snapshot, round_.number)
     counts = np.array([kept_counts.get(name, 0) for name in names], np.int64)
-    is_dropped = (counts > 0) & (MAX_GROWTH_FACTOR * counts < image_count)
+    max_factor = MAX_GROWTH_FACTOR if get_latest_teacher(snapshot) else MAX_INITIAL_GROWTH_FACTOR
+    is_dropped = (counts > 0) & (max_factor * counts < image_count)
     if not (settings.enable_screening and is_dropped.any()):
         return
     for roster, budget in zip(rosters.T, compute_fault_budgets(rosters, settings), strict=True):
@@ -36,8 +39,8 @@ def check_growth(snapshot: Snapshot, image_count: int, kept_counts: Mapping[str,
         if len(dropped) > budget and voter_count - len(dropped) < quorum + budget:
             raise ConflictError(
                 f"the new set has {image_count:,} images, of which {len(dropped)} sites have "
-                f"accepted at most {dropped.max():,}; expected at least 1 in {MAX_GROWTH_FACTOR}. "
+                f"accepted at most {dropped.max():,}; expected at least 1 in {max_factor}. "
                 "Their votes would not count, and the kept images would lose their labels. Add "
-                f"the images in steps of at most {MAX_GROWTH_FACTOR} times the accepted ones, and "
+                f"the images in steps of at most {max_factor} times the accepted ones, and "
                 "have the sites run `petrel proxy-set accept` after each"
             )

@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from petrel.aggregation.keys import get_pool_size
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata.proxy_sets import select_used_sets
-from petrel.metadata.publication import get_latest_teacher
 from petrel.metadata.records import ProxySet, Round
 from petrel.metadata.rounds import get_expected_sites, get_newest_round
 from petrel.protocol.aggregation_settings import AggregationSettings
@@ -80,8 +79,8 @@ class SuccessorPlanner:
 
     async def check_accepted_sets(self, snapshot: Snapshot, successor: Successor) -> None:
         """Raise ApiError if kept images would lose their labels until the sites accept the set."""
-        latest, record = get_latest_teacher(snapshot), successor.record
-        if latest is None or record.id == self.proxy_sets.get_current_set().id:
+        record = successor.record
+        if record.id == self.proxy_sets.get_current_set().id:
             return
         names = get_expected_sites(snapshot, get_newest_round(snapshot).number)
         numbers = {name: self.proxy_sets.get_accepted_set(name).number for name in names}

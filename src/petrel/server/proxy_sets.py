@@ -29,13 +29,14 @@ from petrel.protocol.proxy_set import (
     create_synthetic_image_ids,
     match_keys,
 )
-from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
+from petrel.server.blobs.replicated_blobs import LostFileError, ReplicatedBlobs
 from petrel.server.concurrency import SingleFlight, run_on_cpu, run_on_disk, run_with_fsync
 from petrel.server.config import IMAGE_IDS_FILE, NodeDirectory
 from petrel.storage.blob_store import BlobName
 
 KEY_DTYPE = np.dtype("<i4")
 CACHED_MAPPING_COUNT = 3
+CACHED_SHARE_COUNT = 1024
 STAGING_ROUND_COUNT = 100
 
 logger = structlog.get_logger()
@@ -69,6 +70,7 @@ class ProxySets:
         self._blobs = blobs
         self._mappings = LRUCache[tuple[int, int], CellMapping](CACHED_MAPPING_COUNT)
         self._mapping_loads = SingleFlight[tuple[int, int], CellMapping]()
+        self._image_shares = LRUCache[tuple[str, str], float](CACHED_SHARE_COUNT)
         self._supply = SingleFlight[None, None]()
         self._may_have_first_image_ids = True
 
@@ -135,6 +137,21 @@ class ProxySets:
             compute = partial(self._compute_mapping, source, target)
             mapping = self._mappings[key] = await self._mapping_loads.run(key, compute)
         return mapping
+
+    async def load_image_share(self, source: ProxySet, target: ProxySet) -> float:
+        """Return the share of the images of `target` that `source` has. Raises ApiError.
+
+        It is 1 if a restore has lost the keys of `source`.
+        """
+        if source.id == target.id:
+            return 1.0
+        if (share := self._image_shares.get((source.id, target.id))) is None:
+            try:
+                rows = (await self.load_mapping(source, target)).rows
+            except LostFileError:
+                return 1.0
+            share = self._image_shares[source.id, target.id] = float((rows >= 0).mean())
+        return share
 
     async def _compute_mapping(self, source: ProxySet, target: ProxySet) -> CellMapping:
         keys = await self.read_image_keys(source), await self.read_image_keys(target)

@@ -65,6 +65,7 @@ def load_closed_round(snapshot: Snapshot, number: int, keyring: Keyring) -> Clos
         may_vote,
         closure.fault_budgets,
         is_limited,
+        [upload.image_share for upload in ordered],
     )
     return ClosedRound(round_, ordered, inputs)
 

@@ -110,7 +110,10 @@ class Screener:
         uploads.sort(key=lambda upload: upload.site_index)
         may_vote = rosters[[rows[upload.site_index] for upload in uploads]]
         indices, is_limited = [upload.site_index for upload in uploads], np.zeros_like(may_vote)
-        inputs = RoundInputs(round_.number, settings, indices, may_vote, budgets, is_limited)
+        image_shares = [upload.image_share for upload in uploads]
+        inputs = RoundInputs(
+            round_.number, settings, indices, may_vote, budgets, is_limited, image_shares
+        )
         plan, outcome = planner.get_plan(round_), (False, 0, list[int]())
         if uploads:
             outcome = await self._tiles.run_on_tile(
@@ -151,7 +154,9 @@ def _screen_samples(
         if has_passed.sum() < sufficient_count and not has_passed.all():
             # An upload that agrees with a fault budget of others agrees with an honest one.
             rows = np.flatnonzero(inputs.may_vote[:, index])
-            has_passed[rows] |= screen_finding(votes[rows, index], min(budget, min_uploads - 1))
+            has_passed[rows] |= screen_finding(
+                votes[rows, index], min(budget, min_uploads - 1), inputs.min_vote_shares[rows]
+            )
     passed_count, quorum_count, at_risk_indices = int(has_passed.sum()), 0, []
     for index, budget in enumerate(budgets):
         if 2 * quorum_count >= len(budgets) and not min_uploads <= passed_count < sufficient_count:

@@ -7,7 +7,7 @@ never makes one fail, and faulty sites within the budget cannot pass by agreeing
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.analysis import MIN_VOTE_SHARE
+from petrel.aggregation.inputs import MIN_VOTE_SHARE
 from petrel.protocol.codes import NAN_CODE, Codes
 
 MIN_PAIR_CORRELATION = 0.1
@@ -17,13 +17,15 @@ CHANCE_DEVIATIONS = 4.5
 ROWS_PER_BATCH = 256
 
 
-def screen_finding(codes: Codes, min_peer_count: int) -> NDArray[np.bool_]:
+def screen_finding(
+    codes: Codes, min_peer_count: int, min_vote_shares: NDArray[np.float64] | float = MIN_VOTE_SHARE
+) -> NDArray[np.bool_]:
     """Return whether each row of `codes` [site, image] passes.
 
     It passes if its votes vary, and correlate beyond chance with `min_peer_count` other rows.
     """
     has_voted = codes != NAN_CODE
-    has_voted &= has_voted.mean(axis=1, keepdims=True) >= MIN_VOTE_SHARE
+    has_voted &= (has_voted.mean(axis=1) >= min_vote_shares)[:, None]
     scores = _normalize_votes(codes, has_voted)
     deviations = has_voted.sum(axis=1, dtype=np.float32).clip(min=1) ** -0.5
     skewnesses = (scores * scores * scores).sum(axis=1) / deviations

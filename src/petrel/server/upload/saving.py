@@ -10,7 +10,7 @@ from petrel.etcd.store import MetadataStore
 from petrel.metadata import attempts
 from petrel.metadata.attempts import AlreadySaved, UploadRequest
 from petrel.metadata.epochs import Acknowledgements
-from petrel.metadata.records import SavedUpload
+from petrel.metadata.records import ProxySet, SavedUpload
 from petrel.protocol.errors import ApiError, ErrorCode, NotFoundError, OutcomeUnconfirmedError
 from petrel.protocol.messages import Receipt
 from petrel.rpc.peers import Peers
@@ -62,7 +62,8 @@ class UploadSaver:
         """Return the receipt, unless another attempt has saved the idempotency key."""
         acknowledgements = await self._sync_holders(upload, body.holders)
         # The receipt counts only if its round is still the open one.
-        current_id = self._proxy_sets.get_current_set().id
+        current = self._proxy_sets.get_current_set()
+        image_share, scored_set_number = await self._find_scored_set(request, proxy_set_id, current)
         unsigned = Receipt(
             request.site_name,
             request.round_number,
@@ -70,7 +71,7 @@ class UploadSaver:
             proxy_set_id,
             sha256,
             datetime.now(UTC),
-            None if current_id == proxy_set_id else current_id,
+            None if current.id == proxy_set_id else current.id,
         )
         document = msgspec.json.encode(self._keys.sign_document(unsigned))
         saved = SavedUpload(
@@ -82,6 +83,8 @@ class UploadSaver:
             list(upload.layout.holders),
             upload.layout.data_fragment_count,
             body.vote_digest,
+            scored_set_number,
+            image_share,
         )
         try:
             earlier = await self._store.run_optimistic_transaction(
@@ -99,6 +102,17 @@ class UploadSaver:
                 return archived
             raise
         return earlier or document
+
+    async def _find_scored_set(
+        self, request: UploadRequest, proxy_set_id: str, current: ProxySet
+    ) -> tuple[float, int]:
+        """Return the scored set's share of the images of `current`, and its number.
+
+        The SDK converts scores on the accepted set, so the body's set may be a larger one.
+        """
+        sets = self._proxy_sets
+        candidates = sets.get_accepted_set(request.site_name), sets.find_set(proxy_set_id)
+        return min([(await sets.load_image_share(s, current), s.number) for s in candidates if s])
 
     async def find_archived_upload(self, request: UploadRequest) -> AlreadySaved | None:
         number = await self._receipts.find_saved_round(request.site_name, request.idempotency_key)

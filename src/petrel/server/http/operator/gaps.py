@@ -31,7 +31,8 @@ GAP_REMEDIES: dict[GapReason, str] = {
     "uploads": "Ask the missing sites to upload; `petrel round show {round}` lists them.",
     "suspensions": "Resume the suspended sites with `petrel site resume` once their uploads are "
     "correct.",
-    "proxy_set": "Ask the sites to score the new proxy set, and to run `petrel proxy-set accept`.",
+    "proxy_set": "Ask the sites that have not accepted the newest proxy set to score it, and to "
+    "run `petrel proxy-set accept`. Then publish a round on that set.",
     "retraction": "Publish the next round; `petrel status` then explains any gap that remains.",
     "abstentions": "Ask the sites to score what they omit, or enrol more sites that can.",
     "screening": "`petrel site categories` names the sites that failed; ask them to run "

@@ -1,7 +1,5 @@
 """The site categories and coverage gaps of the latest version, computed once per version."""
 
-from collections.abc import Iterable
-from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -93,18 +91,17 @@ class PublicationReader:
             findings.append(replace(finding, limited_groups=found + finding.limited_groups))
         return Publication(publication.manifest, findings, publication.sites)
 
-    async def _load_earlier_sets(
-        self, proxy_set: ProxySet, site_names: Iterable[str]
+    async def _load_scored_sets(
+        self, snapshot: Snapshot, round_number: int, proxy_set: ProxySet
     ) -> dict[str, reports.AcceptedSet]:
-        """Omit a site if a restore has lost the keys of its set."""
-        numbers = {name: self._proxy_sets.get_accepted_set(name).number for name in site_names}
-        sets = {}
-        for number in {number for number in numbers.values() if number < proxy_set.number}:
-            accepted = self._proxy_sets.get_set(number)
-            with suppress(LostFileError):
-                rows = (await self._proxy_sets.load_mapping(accepted, proxy_set)).rows
-                sets[number] = reports.AcceptedSet(accepted.findings, float((rows >= 0).mean()))
-        return {name: sets[number] for name, number in numbers.items() if number in sets}
+        """Return the proxy set that each upload scored, by site name."""
+        sets, scored_sets = self._proxy_sets, {}
+        for name, upload in snapshot.get_all(records.UPLOADS.select_round(round_number)).items():
+            number = upload.scored_set_number
+            scored = sets.get_accepted_set(name) if number is None else sets.get_set(number)
+            image_share = await sets.load_image_share(scored, proxy_set)
+            scored_sets[name] = reports.AcceptedSet(scored.findings, image_share)
+        return scored_sets
 
     async def _describe_version(self, snapshot: Snapshot, manifest: Manifest) -> Publication:
         number = manifest.round
@@ -117,14 +114,14 @@ class PublicationReader:
         if not categories:
             return Publication(manifest, [], {})
         proxy_set = self._proxy_sets.get_set(round_.proxy_set_number)
-        earlier_sets = await self._load_earlier_sets(proxy_set, categories)
+        scored_sets = await self._load_scored_sets(snapshot, number, proxy_set)
         statistics = await read_statistics(snapshot, number, self._blobs, self._keyring)
         rows = zip(
             list_uploader_indices(snapshot, number), statistics.get_categories(), strict=True
         )
         refined = reports.refine_categories(snapshot, number, categories, dict(rows))
         described = reports.describe_published_findings(
-            round_, proxy_set.findings, manifest, closure, refined, earlier_sets
+            round_, proxy_set.findings, manifest, closure, refined, scored_sets
         )
         counts = statistics.is_in_limited_family.sum(axis=0)
         for index in np.flatnonzero(counts):

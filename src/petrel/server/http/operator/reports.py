@@ -28,7 +28,7 @@ from petrel.metadata.rounds import (
 from petrel.protocol.admin_messages import FindingReport, GapReason, RoundReport, SiteDetails
 from petrel.protocol.messages import Manifest
 from petrel.server.http.operator.gaps import GAP_REMEDIES, SUSPENDED_WITHOUT_VOTES, describe_finding
-from petrel.server.proxy_set_growth import MAX_GROWTH_FACTOR
+from petrel.server.proxy_set_growth import MAX_INITIAL_GROWTH_FACTOR
 from petrel.server.publishing.site_categories import (
     ABSTAINED,
     COUNTED_CATEGORIES,
@@ -42,14 +42,14 @@ RETRACTION_DETAIL = "The retraction restored a version that lacks these labels."
 
 
 class AcceptedSet(NamedTuple):
-    """A site's earlier proxy set. `image_share` is the share of the round's images that it has."""
+    """A site's scored proxy set. `image_share` is the share of the round's images that it has."""
 
     findings: Collection[str]
     image_share: float
 
     def explains_abstentions(self, finding: str, category: str) -> bool:
         if category == ABSTAINED:
-            return finding not in self.findings or MAX_GROWTH_FACTOR * self.image_share < 1
+            return finding not in self.findings or MAX_INITIAL_GROWTH_FACTOR * self.image_share < 1
         return category in COUNTED_CATEGORIES and finding in self.findings and self.image_share < 1
 
 
@@ -155,18 +155,18 @@ def describe_published_findings(
     manifest: Manifest,
     closure: Closure,
     categories: dict[str, list[str]],
-    earlier_sets: Mapping[str, AcceptedSet],
+    scored_sets: Mapping[str, AcceptedSet],
 ) -> list[FindingReport]:
     """`findings` are the round's. After a retraction, `manifest` may have a later proxy set.
 
-    `earlier_sets` has the sites that have not accepted the round's set, by name.
+    `scored_sets` has the sites with an upload, by name.
     """
     reports = []
     for index, finding in enumerate(findings):
         counts = Counter(row[index] for row in categories.values())
         outdated_counts = Counter(
             categories[name][index]
-            for name, accepted in earlier_sets.items()
+            for name, accepted in scored_sets.items()
             if accepted.explains_abstentions(finding, categories[name][index])
         )
         outdated_count = outdated_counts.total()
@@ -180,8 +180,8 @@ def describe_published_findings(
             current_count = sum(counts[c] - outdated_counts[c] for c in COUNTED_CATEGORIES)
             if current_count < report.quorum <= current_count + outdated_count:
                 detail = (
-                    f"The quorum is {report.quorum}; {outdated_count} sites are on an earlier "
-                    "proxy set, and abstain on what it lacks."
+                    f"The quorum is {report.quorum}; {outdated_count} sites scored another "
+                    "proxy set than the round's, and abstained on what it lacks."
                 )
                 report = _replace_gap(report, "proxy_set", detail)
         reports.append(report)

@@ -116,12 +116,16 @@ class StatusHandlers:
                 raise
             archived_report: RoundReport = await self.get_round(round)
             return archived_report
+        site_indices = list_uploader_indices(snapshot, round)
+        uploads = snapshot.get_all(records.UPLOADS.select_round(round)).values()
+        image_shares = {upload.site_index: upload.image_share for upload in uploads}
         inputs = messages.RoundInputsReport(
             round_.settings.aggregation,
-            list_uploader_indices(snapshot, round),
+            site_indices,
             closure.fault_budgets,
             exclusions,
             round_.parent_state_sha256,
+            [image_shares[index] for index in site_indices],
         )
         return replace(report, inputs=inputs)
 
