@@ -3,14 +3,18 @@
 groups:
   - name: petrel
     rules:
+      # A pause or a fork explains a delay, and has its own alert.
       - alert: PetrelRoundLate
-        expr: max(petrel_round_overdue_seconds) > 600
+        expr: max(petrel_round_overdue_seconds) > 600 unless max(max_over_time(petrel_paused[2m])) > 0
         labels: {severity: warning}
         annotations:
           summary: The open round is over 10 minutes past its deadline.
 
       - alert: PetrelPublicationLate
-        expr: max(petrel_publication_delay_seconds) > 120
+        expr: >-
+          max(petrel_publication_delay_seconds) > 120
+          unless max(max_over_time(petrel_paused[2m])) > 0
+          unless max(max_over_time(petrel_teacher_fork[2m])) > 0
         labels: {severity: critical}
         annotations:
           summary: A round closed over 2 minutes ago and is not published.
@@ -66,8 +70,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is unreachable or not ready."
 
+      # A node that is being removed is not in petrel_nodes, but still counts in etcd's quorum.
       - alert: PetrelRedundancyLost
-        expr: sum(petrel_node_ready) <= max(petrel_nodes - petrel_fault_tolerance) < max(petrel_nodes)
+        expr: >-
+          sum(petrel_node_ready) <= max(petrel_nodes - petrel_fault_tolerance) < max(petrel_nodes)
+          or sum(petrel_node_ready) <= floor(max(petrel_voters) / 2) + 1 < max(petrel_voters)
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -99,6 +106,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has lacked some of its data for 30 minutes."
+
+      - alert: PetrelDiskFull
+        expr: petrel_disk_full > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, so that node stores no upload."
 
       # The minimum over an hour hides the fragments that each round writes and deletes.
       - alert: PetrelDiskForecast

@@ -27,7 +27,7 @@ tests:
         eval_time: 33m
         exp_samples: [*node_down, *no_redundancy, {labels: '{alertname="PetrelUnavailable"}', value: 1}]
 
-  - name: a healthy single node, then every threshold is passed
+  - name: a healthy single node, then every threshold is passed during a pause
     interval: 1m
     input_series:
       - {series: petrel_nodes, values: 1x120}
@@ -51,8 +51,6 @@ tests:
       - expr: *firing
         eval_time: 110m
         exp_samples:
-          - {labels: '{alertname="PetrelRoundLate"}', value: 1}
-          - {labels: '{alertname="PetrelPublicationLate"}', value: 1}
           - {labels: '{alertname="PetrelMetadataFull"}', value: 1}
           - {labels: '{alertname="PetrelPaused"}', value: 1}
           - {labels: '{alertname="PetrelTeacherFork"}', value: 1}
@@ -74,3 +72,23 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="PetrelDiskForecast", alertstate="firing"})
         eval_time: 40h
         exp_samples: [{labels: '{instance="small"}', value: 1}]
+
+  - name: a pause and then a fork explain the delays, until 2 minutes after their end
+    interval: 1m
+    input_series:
+      - {series: petrel_node_ready, values: 1x50}
+      - {series: petrel_round_overdue_seconds, values: 0+60x50}
+      - {series: petrel_publication_delay_seconds, values: 0+60x50}
+      - {series: petrel_paused, values: 1x20 0x29}
+      - {series: petrel_teacher_fork, values: 0x30 1x19}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - {expr: *firing, eval_time: 21m, exp_samples: []}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - &round_late {labels: '{alertname="PetrelRoundLate"}', value: 1}
+          - {labels: '{alertname="PetrelPublicationLate"}', value: 1}
+      - expr: *firing
+        eval_time: 40m
+        exp_samples: [*round_late, {labels: '{alertname="PetrelTeacherFork"}', value: 1}]

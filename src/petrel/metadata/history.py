@@ -89,9 +89,19 @@ def replace_files(transaction: Transaction, changes: Mapping[str, FileChange]) -
 
 
 def record_versions(
-    transaction: Transaction, changes: Mapping[str, FileChange], quality: TeacherQuality
+    transaction: Transaction,
+    changes: Mapping[str, FileChange],
+    quality: TeacherQuality,
+    first_kept_version: int | None,
 ) -> None:
-    """Like `replace_files`; also raises CONFLICT after an operator has accepted another version."""
+    """Like `replace_files`; also raises CONFLICT after an operator has accepted another version.
+
+    `first_kept_version` is the one with which new alerts were dated, or None without any.
+    """
+    if first_kept_version and first_kept_version < (
+        transaction.get(records.FIRST_KEPT_VERSION) or 1
+    ):
+        raise ConflictError(f"version {first_kept_version} was pruned while an alert was dated")
     current = transaction.get(TEACHER_QUALITY)
     if current is not None and current.accepted_version != quality.accepted_version:
         raise ConflictError(f"version {current.accepted_version} was accepted meanwhile")

@@ -1,14 +1,33 @@
-"""Which teacher versions are older than the retention period."""
+"""Which teacher versions are older than the retention period, and which retractions are due."""
 
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from itertools import pairwise
 
+from petrel.etcd.transaction import Snapshot, Transaction
+from petrel.metadata.history import TEACHER_QUALITY, list_alerts
+from petrel.metadata.lost_retractions import LOST_RETRACTIONS
+from petrel.protocol.errors import UnavailableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.settings import RoundSettings
 
 # Without a period, one round counts for at most this fraction of the retention period.
 MAX_RETENTION_FRACTION_PER_ROUND = 0.1
+
+
+def list_pending_retractions(snapshot: Snapshot) -> set[int]:
+    """Return the first version of each alert and of each lost retraction."""
+    lost_versions = {each.first_version for each in snapshot.get_all(LOST_RETRACTIONS).values()}
+    return lost_versions | {alert.version for alert in list_alerts(snapshot)}
+
+
+def require_known_retractions(transaction: Transaction, checked_snapshot: Snapshot) -> None:
+    """Raise UnavailableError if `checked_snapshot` lacks a retraction that is now pending."""
+    transaction.require_unchanged(TEACHER_QUALITY)
+    transaction.require_no_puts(LOST_RETRACTIONS)
+    versions = list_pending_retractions(transaction.snapshot)
+    if added := versions - list_pending_retractions(checked_snapshot):
+        raise UnavailableError(f"version {min(added)} was reported as wrong during the prune")
 
 
 def find_first_kept_version(

@@ -6,14 +6,15 @@ Invariant: every step ends in a conditional transaction, so any number of nodes 
 from datetime import timedelta
 
 from petrel.etcd.store import MetadataStore
-from petrel.etcd.transaction import Snapshot
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import history, publication, rounds
 from petrel.metadata.lost_changes import is_recovery_unconfirmed
-from petrel.metadata.retention import find_first_kept_version
+from petrel.metadata.retention import find_first_kept_version, require_known_retractions
 from petrel.metadata.round_ordinals import get_round_ordinal
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import translate_defects
 from petrel.server.blobs.archive import Archive
+from petrel.server.blobs.pruning import find_prune_limit
 from petrel.server.blobs.teacher_codes import TeacherCodes
 from petrel.server.history.sites import SiteRecorder
 from petrel.server.history.versions import VersionRecorder
@@ -117,5 +118,12 @@ class Coordinator:
             first_version = find_first_kept_version(
                 manifests, retention, settings.round, lambda n: get_round_ordinal(snapshot, n)
             )
+            limit = await find_prune_limit(self._archive, snapshot)
+            first_version = min(first_version, limit.version)
             first_version = await self._archive.find_first_needed_version(snapshot, first_version)
-            await self._store.run_transaction(publication.prune_versions, first_version)
+
+            def prune_versions(transaction: Transaction) -> None:
+                require_known_retractions(transaction, snapshot)
+                publication.prune_versions(transaction, first_version)
+
+            await self._store.run_transaction(prune_versions)

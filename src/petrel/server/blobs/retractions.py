@@ -1,8 +1,11 @@
-"""Every retraction of a history, although a manifest lists only the last ones."""
+"""All retractions, although a manifest lists only the last ones, and what a new one restores."""
 
 from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot
+from petrel.metadata import high_water_marks, publication
+from petrel.metadata.records import Version
+from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest
 from petrel.server.blobs.archive import Archive
 
@@ -17,3 +20,30 @@ async def complete_retractions(
         listed = earlier.retractions if earlier else []
         retractions = [*listed, *retractions]
     return replace(manifest, retractions=retractions)
+
+
+async def find_restored_version(
+    archive: Archive, snapshot: Snapshot, latest: Manifest, first_version: int
+) -> Version | None:
+    """Return the last version before `first_version` that is not retracted, if any."""
+    latest = await complete_retractions(archive, snapshot, latest)
+    number: int | None = first_version
+    while number is not None:
+        if (version := await archive.find_version(snapshot, number)) is None:
+            if high_water_marks.is_in_lost_page(snapshot, number):
+                if first_version == 1:
+                    return None
+                raise ConflictError(
+                    f"a restore has lost the record of version {number}; retract a later "
+                    "version, or version 1 to withhold every label"
+                )
+            raise ApiError(ErrorCode.NO_TEACHER, f"version {number} is not published")
+        if number < first_version and latest.find_retraction(number) is None:
+            if number < (first_kept := publication.get_first_kept_version(snapshot)):
+                raise ConflictError(
+                    f"version {number} would be restored, but the versions before "
+                    f"{first_kept} are pruned; retract version 1 to withhold every label"
+                )
+            return version
+        number = version.manifest.parent_version
+    return None

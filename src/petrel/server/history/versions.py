@@ -118,7 +118,8 @@ class VersionRecorder:
             for file, content in [(name, summaries), (BASELINE_FILE, baseline)]
         }
         result = TeacherQuality(summaries[-1], list(alerts.values()), accepted_version)
-        await self.store.run_transaction(history.record_versions, changes, result)
+        first_kept = publication.get_first_kept_version(snapshot) if new_alerts else None
+        await self.store.run_transaction(history.record_versions, changes, result, first_kept)
         for alert in new_alerts:
             logger.warning("teacher alert", **msgspec.structs.asdict(alert))
 

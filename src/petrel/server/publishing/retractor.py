@@ -8,16 +8,15 @@ from msgspec.structs import replace
 
 from petrel.aggregation.state import has_later_first_release
 from petrel.etcd.transaction import Snapshot
-from petrel.metadata import high_water_marks, publication
+from petrel.metadata import high_water_marks
 from petrel.metadata.epochs import Acknowledgements
 from petrel.metadata.records import Version
 from petrel.placement.geometry import Geometry
 from petrel.protocol.accounting import describe_retraction_privacy
-from petrel.protocol.errors import ApiError, ConflictError, ErrorCode
 from petrel.protocol.messages import MAX_LISTED_RETRACTION_COUNT, Manifest, Retraction
 from petrel.server.blobs.archive import Archive
 from petrel.server.blobs.replicated_blobs import ReplicatedBlobs
-from petrel.server.blobs.retractions import complete_retractions
+from petrel.server.blobs.retractions import find_restored_version
 from petrel.server.cluster_keys import ClusterKeys
 from petrel.server.concurrency import run_on_cpu, run_with_fsync
 from petrel.server.methods import TeacherDigests
@@ -46,7 +45,7 @@ class Retractor:
         self, snapshot: Snapshot, latest: Manifest, first_version: int, reason: str, now: datetime
     ) -> tuple[Version, Acknowledgements]:
         """Return the signed child of `latest`, and the nodes that synced it. Raises ApiError."""
-        restored = await self._find_restored_version(snapshot, latest, first_version)
+        restored = await find_restored_version(self._archive, snapshot, latest, first_version)
         proxy_set = self._parents.get_next_proxy_set()
         state_file = await self._parents.write_state(restored, proxy_set) if restored else None
         parent = await self._parents.load_state(latest.version, proxy_set.number)
@@ -72,32 +71,6 @@ class Retractor:
         )
         document = msgspec.Raw(msgspec.json.encode(self._keys.sign_replacement(manifest)))
         return Version(document, digests.files["residuals"], restored_number), acknowledgements
-
-    async def _find_restored_version(
-        self, snapshot: Snapshot, latest: Manifest, first_version: int
-    ) -> Version | None:
-        """Return the last version before `first_version` that is not retracted, if any."""
-        latest = await complete_retractions(self._archive, snapshot, latest)
-        number: int | None = first_version
-        while number is not None:
-            if (version := await self._archive.find_version(snapshot, number)) is None:
-                if high_water_marks.is_in_lost_page(snapshot, number):
-                    if first_version == 1:
-                        return None
-                    raise ConflictError(
-                        f"a restore has lost the record of version {number}; retract a later "
-                        "version, or version 1 to withhold every label"
-                    )
-                raise ApiError(ErrorCode.NO_TEACHER, f"version {number} is not published")
-            if number < first_version and latest.find_retraction(number) is None:
-                if number < (first_kept := publication.get_first_kept_version(snapshot)):
-                    raise ConflictError(
-                        f"version {number} would be restored, but the versions before "
-                        f"{first_kept} are pruned; retract version 1 to withhold every label"
-                    )
-                return version
-            number = version.manifest.parent_version
-        return None
 
     async def _write_files(
         self, state_file: BlobWriter | None, parent: ParentState, round_number: int

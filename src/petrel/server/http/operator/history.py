@@ -1,22 +1,29 @@
 """The operator API for past versions, their privacy loss, and the audit log."""
 
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Annotated
 
 from msgspec import Meta
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import administration
 from petrel.metadata.high_water_marks import get_current_privacy
-from petrel.metadata.publication import get_latest_teacher
+from petrel.metadata.history import BASELINE_FILE, HISTORY_FILES, get_last_number
+from petrel.metadata.publication import get_latest_teacher, get_latest_version
+from petrel.metadata.retention import require_known_retractions
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.accounting import PrivacyReport, build_privacy_report
 from petrel.protocol.admin_messages import Ordinal
-from petrel.protocol.errors import NotFoundError
+from petrel.protocol.errors import ConflictError, NotFoundError
 from petrel.protocol.messages import Manifest
 from petrel.server.blobs.archive import Archive, get_live_audit_records, list_pointers
+from petrel.server.blobs.pruning import find_prune_limit
 from petrel.server.http.access import Caller
 from petrel.server.http.operator.actions import OperatorActions, operator_route
+
+HISTORY_TIMEOUT_SECONDS = 20
 
 
 @dataclass(frozen=True)
@@ -39,11 +46,37 @@ class HistoryHandlers:
     async def prune_teachers(
         self, caller: Caller, body: messages.PruneRequest
     ) -> messages.PruneResult:
-        """Delete the files of old versions. Their manifests and receipts are kept."""
-        snapshot = await self.actions.store.read_snapshot()
+        """Delete the files of old versions. Their manifests and receipts are kept.
+
+        Answers 409 if a retraction that the status offers would restore one of them.
+        """
+        snapshot = await self._check_prune_limit(body.first_kept_version)
         number = await self.archive.find_first_needed_version(snapshot, body.first_kept_version)
-        kept_version = await self.actions.run_action(caller, administration.prune_teachers, number)
-        return messages.PruneResult(kept_version)
+
+        def prune_teachers(transaction: Transaction, actor: str, now: datetime) -> int:
+            kept_version = administration.prune_teachers(transaction, number, actor, now)
+            require_known_retractions(transaction, snapshot)
+            return kept_version
+
+        return messages.PruneResult(await self.actions.run_action(caller, prune_teachers))
+
+    async def _check_prune_limit(self, first_kept_version: int) -> Snapshot:
+        """Return the checked snapshot. Raises ConflictError."""
+        snapshot = await self.store.read_snapshot()
+        if first_kept_version > get_latest_version(snapshot):
+            return Snapshot()  # Nothing is checked, and the transaction refuses the version.
+        await self.store.wait_until(
+            [HISTORY_FILES],
+            lambda each: get_last_number(each, BASELINE_FILE) >= first_kept_version,
+            HISTORY_TIMEOUT_SECONDS,
+        )
+        limit = await find_prune_limit(self.archive, snapshot := self.store.snapshot)
+        if first_kept_version > limit.version:
+            raise ConflictError(
+                f"version {limit.version} must stay while {limit.reason}; "
+                f"`petrel teacher prune --before {limit.version}` deletes only the earlier ones"
+            )
+        return snapshot
 
     @operator_route("GET", "privacy")
     async def get_privacy_report(self) -> PrivacyReport | None:

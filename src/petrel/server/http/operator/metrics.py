@@ -92,6 +92,7 @@ class MetricsHandlers:
         yield _create_gauge(
             "fault_tolerance", "Nodes that may fail.", get_fault_tolerance(self.store.snapshot)
         )
+        yield _create_gauge("voters", "Voting nodes.", len(peers.registry.node_list.voters))
         operational_count = len(peers.list_operational_nodes())
         yield _create_gauge("operational_nodes", "Serving nodes within reach.", operational_count)
         quota = self.quota
@@ -104,6 +105,7 @@ class MetricsHandlers:
             "cache_peak_bytes", "Their maximum.", self.slice_cache.peak_memory_bytes
         )
         yield _create_gauge("disk_free_bytes", "Free on the data volume.", report.disk_free_bytes)
+        yield _create_gauge("disk_full", "1 if only the reserve is free.", report.is_disk_full)
         yield _create_gauge("disk_total_bytes", "Size of the volume.", report.disk_total_bytes)
         yield _create_labelled_gauge(
             "certificate_expiry_timestamp_seconds",
