@@ -3,8 +3,10 @@
 import shutil
 from pathlib import Path
 
+import click
 import pytest
 
+from petrel.files.atomic_writes import replace_private_file
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import run_command, wait_for_histories, wait_until
 from tests.admin.small_network import start_small_network
@@ -80,6 +82,25 @@ def test_interrupted_first_backup_is_continued_and_cleaned_up(network, tmp_path)
     create_backup(network, tmp_path)
 
     assert not any((tmp_path / name).exists() for name in names)
+
+
+@pytest.mark.parametrize("unwritten_name", ["index.json", "copies/index.json", "checks.json"])
+def test_interrupted_first_backup_is_not_reported_as_damaged(
+    network, tmp_path, monkeypatch, unwritten_name
+):
+    def write_file(path, content):
+        if path == tmp_path / unwritten_name:
+            raise click.Abort
+        replace_private_file(path, content)
+
+    monkeypatch.setattr("petrel.client.backup_directory.replace_private_file", write_file)
+    create_backup(network, tmp_path, exit_code=1)
+
+    arguments = [network.cluster.admin_credentials_path, "backup", "verify", tmp_path]
+    if unwritten_name == "index.json":
+        assert "was interrupted" in run_command(*arguments, exit_code=1)
+    else:
+        run_command(*arguments)
 
 
 def test_undeletable_file_is_reported_and_stops_no_other_deletion(network, tmp_path, monkeypatch):

@@ -300,3 +300,19 @@ def test_narrower_kept_retraction_does_not_replace_a_lost_one(network):
     present_manifest(network, lost)
 
     assert "retracted version 2" in run_operator_command(network, *CONFIRM, exit_code=1)
+
+
+def test_lost_retraction_is_repeated_although_the_backup_ends_with_a_replacement(network):
+    network.operator.retract_teachers(2, "narrower")
+    create_backup(network)
+    network.publish_round()
+    lost = network.operator.retract_teachers(2, "wider")
+    restore_backup(network, should_resume=False)
+    present_manifest(network, lost)
+
+    follow_remedy(network, "lost_retraction", "teacher retract")
+
+    run_operator_command(network, *CONFIRM)
+    [latest] = network.operator.list_teachers(1)
+    assert latest.find_retraction(3).restored_version == 1
+    assert network.operator.retract_teachers(2, "repeated") == latest

@@ -40,6 +40,16 @@ def test_replacement_has_the_settings_of_its_labels(network):
     assert replacement.privacy_settings == restored.privacy_settings
 
 
+def test_retraction_of_a_replacement_names_the_command_that_withdraws_its_labels(network):
+    source_version = network.publish_round()
+    command = ["teacher", "retract", "--reason=test"]
+    assert "same labels" not in run_operator_command(network, *command, network.publish_round())
+
+    output = run_operator_command(network, *command, source_version + 2)
+
+    assert "same labels" in output and f"teacher retract {source_version} " in output
+
+
 def reserve_memory_for_cache(cluster):
     """Restart node 0 without any memory besides its cache."""
     node = NodeDirectory(cluster.get_node_directory(0))

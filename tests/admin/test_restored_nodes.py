@@ -11,9 +11,10 @@ from petrel.client.endpoint import Endpoint
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.admin_messages import ClusterStatus
+from petrel.protocol.node_messages import EndpointList
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import wait_until
-from tests.admin.recovery_support import create_backup, run_operator_command
+from tests.admin.recovery_support import create_backup, restore_backup, run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_node_commands import add_node
 from tests.expected_failures import expect_failure
@@ -83,6 +84,30 @@ def test_restarted_removed_node_serves_the_list_after_a_restore_and_a_rotation(t
         assert wait_until(lambda: fetch_list(1), 60) == expected
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("witness", ["backup", "cluster directory"])
+def test_restore_keeps_the_id_and_the_retired_endpoint_of_an_erased_node(tmp_path, witness):
+    with start_small_network(tmp_path, 1, spare_node_count=2) as network:
+        cluster = network.cluster
+        original_paths = set(cluster.directory.iterdir())
+        create_backup(network)
+        add_node(cluster)
+        run_operator_command(network, "node", "remove", 1)
+        cluster.kill_node(1)
+        shutil.rmtree(cluster.get_node_directory(1))
+        if witness == "backup":
+            create_backup(network)
+            for path in set(cluster.directory.glob("*.json")) - original_paths:
+                path.unlink()
+
+        restore_backup(network)
+
+        response = network.operator.transport.send_request("GET", "/v1/endpoints")
+        assert response.decode(EndpointList).retired_endpoints == [cluster.addresses[1].endpoint]
+        output = run_operator_command(network, "node", "add", cluster.directory)
+        assert "Node 2 is registered" in output
+
+
 def roll_back_past_node_move(network, tmp_path):
     cluster, node_path = network.cluster, network.cluster.get_node_directory(0)
     cluster.kill_node(0)
@@ -108,7 +133,8 @@ def test_operator_resolves_a_rollback_past_a_move_of_all_nodes(tmp_path):
         with network.create_client() as client, pytest.raises(PetrelError) as raised:
             client.transport.send_request("GET", "/v1/rounds/current", retry_seconds=3)
 
-        output = run_operator_command(network, "teacher", "acknowledge-fork", "--dry-run")
+        option = f"--removed-endpoint={network.cluster.addresses[0].endpoint}"
+        output = run_operator_command(network, "teacher", "acknowledge-fork", "--dry-run", option)
         run_operator_command(network, "site", "revoke", "site-7")
         run_operator_command(network, "teacher", "acknowledge-fork")
 
@@ -116,6 +142,26 @@ def test_operator_resolves_a_rollback_past_a_move_of_all_nodes(tmp_path):
         assert "acknowledge-fork --dry-run" in str(raised.value)
         with network.create_client() as client:
             client.transport.send_request("GET", "/v1/rounds/current")
+
+
+@pytest.mark.slow
+def test_dry_run_sends_no_token_to_a_removed_node_that_it_does_not_name(tmp_path, monkeypatch):
+    with start_small_network(tmp_path, 1, spare_node_count=1) as network:
+        roll_back_past_node_move(network, tmp_path)
+        removed_url, tokens = network.cluster.addresses[0].endpoint, set()
+
+        def create_endpoint(url, token, tls_context):
+            if url == removed_url:
+                tokens.add(token)
+            return Endpoint(url, token, tls_context)
+
+        monkeypatch.setattr("petrel.client.transport.Endpoint", create_endpoint)
+        output = run_operator_command(
+            network, "teacher", "acknowledge-fork", "--dry-run", exit_code=1
+        )
+
+        assert tokens == {"none"}
+        assert f"--removed-endpoint {removed_url}" in output
 
 
 @pytest.mark.slow

@@ -109,3 +109,18 @@ def test_token_alone_cannot_shorten_a_retention_during_a_recovery(network):
                 token_only.set_settings(settings)
             network.operator.set_settings(settings)
         token_only.set_settings({days: None, count: 2})
+
+
+def test_acknowledgement_invalidates_revived_tokens_on_a_stale_node(network):
+    command = ["teacher", "acknowledge-fork", "--declare"]
+    network.publish_round()
+    copy_disks(network.cluster)
+    # An acknowledgement raises the endpoint list's version, as a change of the nodes does.
+    run_operator_command(network, *command)
+    run_operator_command(network, "site", "revoke", "site-7")
+    roll_back_disks(network.cluster)
+
+    run_operator_command(network, *command)
+
+    with network.create_client(7) as client, pytest.raises(ProblemError, match="invalid_token"):
+        client.get_latest_teacher()

@@ -44,6 +44,14 @@ from petrel.provisioning.directory_lock import lock_cluster_directory
     help="You know that the data directories are old copies; do not wait for evidence.",
 )
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Only show what was lost.")
+@click.option(
+    "--removed-endpoint",
+    "removed_urls",
+    metavar="URL",
+    multiple=True,
+    help="With --dry-run: send your token to this removed node, because a rollback has undone its "
+    "removal and no current node answers. Can be repeated.",
+)
 @yes_option
 @pass_operator_client
 def acknowledge_fork(
@@ -52,6 +60,7 @@ def acknowledge_fork(
     last_common_version: int | None,
     is_declared: bool,
     is_dry_run: bool,
+    removed_urls: tuple[str, ...],
 ) -> Output:
     """Resume publication after the cluster has lost versions or keys.
 
@@ -60,10 +69,12 @@ def acknowledge_fork(
     """
     if is_declared and is_dry_run:
         raise click.UsageError("--declare stops publication, so it cannot be a dry run")
+    if removed_urls and not is_dry_run:
+        raise click.UsageError("--removed-endpoint needs --dry-run")
     if is_declared:
         client.declare_fork()
     if is_dry_run:
-        _allow_stale_nodes(client)
+        _allow_stale_nodes(client, [url.rstrip("/") for url in removed_urls])
     cluster_path = _find_cluster_directory()
     if cluster_path is not None and not is_dry_run:
         click.get_current_context().with_resource(lock_cluster_directory(cluster_path))
@@ -120,19 +131,29 @@ def dismiss_fork(client: OperatorClient) -> Output:
     return None, "Dismissed."
 
 
-def _allow_stale_nodes(client: OperatorClient) -> None:
+def _allow_stale_nodes(client: OperatorClient, removed_urls: list[str]) -> None:
     """Let the operator's next commands reach a cluster that has lost a change of its nodes.
 
     A cut-off branch looks the same, so this takes a command, and that no current node answers.
+    So does a removed machine with a new owner, so only those of `removed_urls` get the token.
     """
     try:
         client.transport.send_request("GET", "/v1/admin/settings")
     except (ProblemError, TransportError) as error:
         if isinstance(error, ProblemError) and error.code is not ErrorCode.STALE_NODE:
             raise
-        if isinstance(error, TransportError) and not client.transport.stale_retired_urls:
-            raise
-        client.transport.begin_rollback_review()
+        stale_urls = client.transport.stale_retired_urls
+        trusted_urls = [url for url in stale_urls if url in removed_urls]
+        if isinstance(error, TransportError) and not trusted_urls:
+            if not stale_urls:
+                raise
+            options = " ".join(f"--removed-endpoint {url}" for url in stale_urls)
+            raise click.ClickException(
+                "Only removed nodes answer, and your token was not sent to them. If the current "
+                "nodes are only down, start them. If the cluster was rolled back, and you still "
+                f"control the removed machines, add {options}"
+            ) from error
+        client.transport.begin_rollback_review(trusted_urls)
         click.echo(
             "Every node that answers lacks a change of the nodes, or a recovery, that this machine "
             f"has seen. For {ROLLBACK_REVIEW_SECONDS // 60} minutes, commands with these "

@@ -76,10 +76,19 @@ def retract_teachers(client: OperatorClient, version: int, reason: str) -> Outpu
     *_, retraction = (r for r in latest.retractions if r.first_version <= version <= r.last_version)
     restored = retraction.restored_version
     labels = f"the labels of version {restored}" if restored else "no labels"
-    return latest, (
+    text = (
         f"Versions {retraction.first_version} to {retraction.last_version} are retracted, and "
         f"their successor has {labels}. The latest version is {latest.version}."
     )
+    if restored and any(
+        each.restored_version == restored and each.last_version < retraction.first_version
+        for each in latest.retractions
+    ):
+        text += (
+            f"\nThe retracted versions include a replacement with the same labels. If those are "
+            f"wrong too, run `petrel teacher retract {restored} --reason=REASON`."
+        )
+    return latest, text
 
 
 @teacher.command("prune")

@@ -3,7 +3,7 @@
     index.json    a BackupIndex, followed by a line with the SHA-256 of the text before it
     files/        the files that it names; each name ends with the file's SHA-256
     copies/       a second copy of the index, and of the few files that many others depend on
-    checks.json   when each file was last hashed; it only saves work
+    checks.json   when each file was last hashed; a restore does not need it
 
 Invariant: the index is replaced only after all its files are synced, and files are deleted only
 after that. So an interruption leaves the previous backup whole. Only files with generated names
@@ -89,7 +89,10 @@ class BackupDirectory:
         """Return the first intact copy."""
         paths = self._list_index_paths()
         if not any(path.exists() for path in paths):
-            raise BackupError(f"{self.path} is no backup: {paths[0]} does not exist")
+            message = f"{self.path} is no backup: {paths[0]} does not exist"
+            if all((self.path / name).exists() for name in (FILES_DIRECTORY, LOCK_FILE)):
+                message += ". The first `petrel backup create` was interrupted, or is still running"
+            raise BackupError(message)
         document = next(filter(None, map(_read_index_document, paths)), None)
         if document is None:
             raise BackupError(f"{paths[0]} is damaged; back up to another directory")
@@ -120,8 +123,9 @@ class BackupDirectory:
     def verify_files(self, on_progress: FileProgress) -> BackupIndex:
         """Hash every copy of every file, and return the index."""
         index = self.read_index()
-        # Release 0.2.0 made no second copies.
-        copy_count = 2 if (self.path / COPIES_DIRECTORY).exists() else 1
+        # Release 0.2.0 made no second copies, and an interrupted run may not have finished them.
+        final_paths = [self._list_index_paths()[-1], self.path / CHECKS_FILE]
+        copy_count = 2 if any(path.exists() for path in final_paths) else 1
         index_paths = self._list_index_paths()[:copy_count]
         damaged_paths = [path for path in index_paths if _read_index_document(path) is None]
         for count, name in enumerate(index.files, 1):

@@ -280,12 +280,12 @@ class Transport:
         self.stale_retired_urls = stale_urls
         self._next_retired_probe_at = time.monotonic() + RETIRED_PROBE_INTERVAL_SECONDS
 
-    def begin_rollback_review(self) -> None:
-        """Let this token use stale nodes, and present its evidence to the retired ones."""
-        self.endpoint_store.begin_rollback_review(self.stale_retired_urls)
+    def begin_rollback_review(self, retired_urls: list[str]) -> None:
+        """Let this token use stale nodes and `retired_urls`, and present its evidence to those."""
+        self.endpoint_store.begin_rollback_review(retired_urls)
         self._update_endpoints()
         for endpoint in self.endpoints:
-            if endpoint.url in self.stale_retired_urls:
+            if endpoint.url in retired_urls:
                 self._present_evidence(endpoint)
 
     def demote_endpoint(self, endpoint: Endpoint) -> None:
@@ -325,6 +325,9 @@ class Transport:
         for url in order_endpoints(credentials):
             known = previous.pop(url.rstrip("/"), None)
             current.append(known or Endpoint(url, credentials.token, self.tls_context))
+        # A current node that answers again takes precedence over those of a rollback review.
+        if endpoint_list := self.endpoint_store.endpoint_list:
+            current.sort(key=lambda each: each.url in endpoint_list.retired_endpoints)
         self.endpoints = [*current, *previous.values()]
         for endpoint in self.endpoints:
             endpoint.is_retired = endpoint.url in previous

@@ -79,6 +79,12 @@ def record_lost_retraction(transaction: Transaction, evidence: Fork, lost: LostH
     )
 
 
+def would_repeat_lost_retraction(snapshot: Snapshot, first_version: int) -> bool:
+    """Whether a retraction from `first_version` to the latest version covers a lost one."""
+    retractions = snapshot.get_all(LOST_RETRACTIONS).values()
+    return any(first_version <= each.first_version for each in retractions)
+
+
 def delete_repeated_retractions(transaction: Transaction, repetition: Retraction) -> None:
     for name, each in transaction.get_all(LOST_RETRACTIONS).items():
         if _is_range_covered(each.first_version, each.last_version, [repetition]):

@@ -19,6 +19,7 @@ from petrel.metadata.privacy_spending import SpendingBound
 from petrel.metadata.rounds import RoundRule, create_round, get_settings, list_backlog, list_rounds
 from petrel.placement.membership import Membership
 from petrel.protocol.admin_messages import HighWaterMarks, KeyGeneration, LostHistory, Pause
+from petrel.rpc.addresses import NodeAddress
 
 BACKUP_PURPOSE = "backup"
 RESTORE_ACTOR = "restore"
@@ -44,6 +45,8 @@ class ExportedMetadata(msgspec.Struct, frozen=True):
     files: list[str]
     removed_nodes: list[int] = []
     """The nodes whose removal has begun, which cannot be undone."""
+    node_addresses: list[NodeAddress] = []
+    """By ID, with those of removed nodes. Empty until the nodes have changed."""
 
     def to_snapshot(self) -> Snapshot:
         return Snapshot().apply_changes(KeyChange(*item, 1) for item in self.values.items())
@@ -62,10 +65,11 @@ class RestorePlan(msgspec.Struct, frozen=True):
 def export_metadata(snapshot: Snapshot, files: list[str], now: datetime) -> bytes:
     skipped_prefixes = tuple(table.prefix for table in NODE_TABLES)
     values = {k: v for k, v in snapshot.get_values().items() if not k.startswith(skipped_prefixes)}
-    removed_nodes = []
+    metadata = ExportedMetadata(records.FORMAT_VERSION, now, values, files)
     if node_list := snapshot.get(NODE_LIST):
         removed_nodes = sorted(node_list.select_nodes("draining", "drained", "demoting", "removed"))
-    metadata = ExportedMetadata(records.FORMAT_VERSION, now, values, files, removed_nodes)
+        addresses = list(node_list.addresses)
+        metadata = replace(metadata, removed_nodes=removed_nodes, node_addresses=addresses)
     return msgspec.msgpack.encode(metadata)
 
 

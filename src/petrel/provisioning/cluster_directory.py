@@ -6,6 +6,7 @@ authorities/        the site-facing and the peer certificate authority; no node 
 image-ids.txt       the first proxy set's image IDs, if they are too large for a node directory
 node-0/, ...        the node directories of petrel.server.config
 node-I/removed      marks the directory of a node that `petrel node remove` has removed
+node-addresses.json the address of every node ID that `petrel node add` has seen, for a restore
 """
 
 import secrets

@@ -17,6 +17,7 @@ from petrel.server import config
 from petrel.server.config import ConfigError, NodeConfig, NodeDirectory
 
 SHARED_FILES = (config.SECRETS_FILE, config.SETTINGS_FILE)
+ADDRESSES_FILE = "node-addresses.json"
 REMOVING_FILE = "removing"
 """Marks a node whose removal has begun. It may still vote, so only a restore omits it."""
 
@@ -64,6 +65,7 @@ def create_node_directory(
     path = get_node_path(cluster_path, node_index)
     try:
         files |= {name: (template.path / name).read_bytes() for name in SHARED_FILES}
+        replace_private_file(cluster_path / ADDRESSES_FILE, msgspec.json.encode(addresses))
         with tempfile.TemporaryDirectory(prefix=".add-", dir=cluster_path) as staging_directory:
             staged_path = Path(staging_directory) / path.name
             cluster_directory.write_directory(staged_path, files)
@@ -102,12 +104,27 @@ def move_lost_nodes(cluster_path: Path, node_count: int, suffix: str) -> None:
     sync_directory(cluster_path)
 
 
-def reset_node_list(cluster_path: Path) -> None:
-    """Make the current node directories the founders of a new history. Raises ConfigError."""
+def read_node_addresses(cluster_path: Path) -> list[NodeAddress]:
+    """Return, by ID, the addresses at the last `petrel node add`. Raises ConfigError."""
+    path = cluster_path / ADDRESSES_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=list[NodeAddress])
+    except FileNotFoundError:
+        return []
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read {path}: {error}") from error
+
+
+def reset_node_list(cluster_path: Path, known_addresses: Sequence[NodeAddress]) -> None:
+    """Make the current node directories the founders of a new history. Raises ConfigError.
+
+    The other IDs of `known_addresses` become removed nodes, even if their directories are erased.
+    """
     nodes = [NodeDirectory(path) for path in list_node_paths(cluster_path)]
     paths = cluster_path.glob(f"node-*/{config.CONFIG_FILE}")
     configs: list[NodeConfig] = [NodeDirectory(path.parent).config for path in paths]
     addresses = max((each.nodes for each in configs), key=len)
+    addresses = [*addresses, *known_addresses[len(addresses) :]]
     removed_nodes = set(range(len(addresses))) - {node.config.node_index for node in nodes}
     has_changed = bool(removed_nodes) or any(each.node_list_version != 1 for each in configs)
     for node in nodes:

@@ -31,6 +31,7 @@ from petrel.provisioning.damaged_backups import (
     parse_file_names,
     salvage_backup,
 )
+from petrel.rpc.addresses import NodeAddress
 from petrel.server import config
 from petrel.server.config import ConfigError, KeyPair, NodeDirectory
 from petrel.storage.blob_store import parse_blob_name
@@ -54,6 +55,7 @@ class Restore:
     node_indices: list[int]
     deleted_tokens: set[str]
     """The SHA-256 of each token of the backup that was revoked or replaced since."""
+    node_addresses: list[NodeAddress]
 
     def write_nodes(self, on_progress: FileProgress) -> None:
         """Can be repeated until a node starts. Raises PetrelError."""
@@ -71,7 +73,7 @@ class Restore:
             )
             # The lost history's nodes may still exist. They must never reach these.
             cluster_directory.replace_peer_authority(self.cluster_path)
-            node_changes.reset_node_list(self.cluster_path)
+            node_changes.reset_node_list(self.cluster_path, self.node_addresses)
             for path in node_paths:
                 node_config = msgspec.structs.replace(
                     NodeDirectory(path).config, restore_id=restore_id
@@ -179,6 +181,7 @@ def prepare_restore(
         restoration.plan_restore(metadata, changes, lost, generations, now),
         list(node_paths),
         deleted_tokens,
+        max(node_changes.read_node_addresses(cluster_path), metadata.node_addresses, key=len),
     )
 
 

@@ -209,7 +209,11 @@ class Operations:
                 if not (match := re.search(r"petrel teacher retract (\d+)", str(error))):
                     raise
                 first_version = int(match[1])
-                assert first_version in [version for _, version in self.record.retractions]
+                assert any(
+                    version == first_version and recovery.may_lose(retracted_at)
+                    for retracted_at, version in self.record.retractions
+                    for recovery in self.record.recoveries
+                ), f"no recovery has lost a retraction of version {first_version}"
                 self.retract_versions(first_version)
 
     def _read_newest_key_pair(self):

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from petrel.etcd.store import MetadataStore
 from petrel.metadata import incidents, records
+from petrel.metadata.lost_retractions import would_repeat_lost_retraction
 from petrel.metadata.publication import get_latest_teacher
 from petrel.protocol.admin_messages import (
     Pause,
@@ -62,7 +63,8 @@ class IncidentHandlers:
             snapshot = await self.store.read_snapshot()
             if (latest := get_latest_teacher(snapshot)) is None:
                 raise ApiError(ErrorCode.NO_TEACHER, "no teacher version is published yet")
-            if _replaces_version(latest.manifest, body.version):
+            is_required = would_repeat_lost_retraction(snapshot, body.version)
+            if _replaces_version(latest.manifest, body.version) and not is_required:
                 return latest.manifest
             replacement, acknowledgements = await self.retractor.build_replacement(
                 snapshot, latest.manifest, body.version, body.reason, self.actions.get_time()
