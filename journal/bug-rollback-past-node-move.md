@@ -9,7 +9,7 @@ that had followed the move failed with `no endpoint answered`, also the operator
 and the node has none until the fork is acknowledged.
 
 **Fix.** The client notices a retired endpoint whose signed, older list names it as current, and its error
-names the command to run. `acknowledge-fork --dry-run` then lets the operator's token use that endpoint for
+names the command to run. `acknowledge-fork --dry-run --removed-endpoint URL` then lets the operator's token use that endpoint for
 an hour, and presents the newer list, which records the fork. After the acknowledgement, sites follow the
 new list by themselves.
 
@@ -21,6 +21,6 @@ operator acts. Each of the two ways is worse than the bug:
 - Without a token, the signing key on a removed node's disk would suffice to stop the real cluster.
 
 **Cost.** One field in the state directory's review file. The dry run sends the operator's token to such
-an endpoint, if no current one answers.
+an endpoint, if no current one answers and the operator [names it](bug-dry-run-sends-token-to-removed-node.md).
 
-**Test.** The last two tests of `tests/admin/test_restored_nodes.py`. The site's is expected to fail.
+**Test.** The last three tests of `tests/admin/test_restored_nodes.py`. The site's is expected to fail.

@@ -16,6 +16,17 @@
 | The checker's `stale_node` | Any request could get it | **Restored** for every request that presents no endpoints version, with a seeded defect in `test_checker.py` |
 | `server/test_byte_workers.py` | The scrubber and `petrel node run` | **Restored** for all but the count of a node's transferred bytes, which cannot tell the scrubber's reads from an upload's, and has its own cluster |
 
+## The recovery harness repeats lost retractions
+
+A model that had not written the change compared `faults/lifetime/operations.py` with its states at 57ced43 and 900b096. The seeds, the steps, the timeouts and the checker's rules for retractions are not part of the change.
+
+| Change | Is it as strict? |
+|---|---|
+| After a recovery, the test's operator repeats a retraction that the cluster names as lost | **It is now.** After 90c4dc7 it still obeyed for any version that the test had ever retracted, so a false pause for a kept retraction would have passed. A recovery must now be able to have lost that retraction. Any other pause or refusal fails the test, as before |
+| The repetition could hide a retraction that a recovery wrongly lost | **Yes.** The checker reports the missing replacement as `lost_version`, whatever follows it |
+| `round resume --confirm-repeated` replaces `round resume` | **Yes.** It is the documented step, and refuses in more cases |
+| A rollback deletes the stamps | **Yes.** The nodes then cannot recognize the copies, as at 900b096, so sites must still reveal the fork |
+
 ## Tests of the rule
 
 Figures are of version 5 of the rule. [The open limits](limits-of-the-rule.md) describe the expected failures.
