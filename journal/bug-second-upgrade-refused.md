@@ -15,11 +15,16 @@ upgrade's copies under the new release.
 **What remains.** A `backup restore` by 0.3.0 starts the timelines again, so the manual says to delete
 `data-stamp` before it.
 
-**Open.** A model that tested this fix returned to the same copies twice. The second return reaches the
-same timeline number as the first, so the third upgrade waits for `node declare-lost`. Nothing is lost.
-Accepting an equal number would miss a rollback to the upgrade's copies. A witness that lists the recovery
-ID of every such timeline could tell them apart; that is untried. The test's second case is expected to fail.
+**Second fix.** A model that tested this fix returned to the same copies twice. The second return reaches the
+same timeline number as the first, so the third upgrade waited for `node declare-lost`.
+Accepting an equal number would miss a rollback to the upgrade's copies. The witness now keeps the first
+upgrade's number, and the number and a checksum of the recovery ID of each later timeline that it found
+without a stamp. A directory is current if its newest timeline is none of those. The list must fit one
+sector, so at over 56 entries it falls back to the highest number, which errs towards a refusal.
 
-**Cost.** One more field in both files. A copy whose stamp was deleted by hand can pass as current.
+The expected failure polled a field that never says that the member serves, so it could not have passed. It
+now polls the supervisor's public status, and asserts the same.
 
-**Test.** The last test of `faults/test_copied_data_directories.py`.
+**Cost.** Both files have 492 bytes. A copy whose stamp was deleted by hand can pass as current.
+
+**Test.** The last two tests of `faults/test_copied_data_directories.py`.

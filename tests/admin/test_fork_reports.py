@@ -14,6 +14,7 @@ from tests.admin.recovery_support import run_operator_command
 from tests.admin.small_network import start_small_network
 from tests.admin.test_high_water_marks import list_key_pairs, rotate_keys
 from tests.admin.test_lost_privacy import NOISE, get_cumulative_rho, lower_noise_for_one_round
+from tests.expected_failures import expect_failure
 
 pytestmark = pytest.mark.slow
 ACKNOWLEDGE = ("teacher", "acknowledge-fork")
@@ -70,6 +71,21 @@ def test_changes_can_be_repeated_after_a_rollback_past_a_newer_list_of_endpoints
     assert "revoked" in run_operator_command(network, "site", "list")
 
 
+def test_operator_recovers_a_token_that_is_newer_than_the_copy_on_a_stale_node(network):
+    recovery = ["operator", "recover", network.cluster.directory]
+    run_operator_command(network, *ACKNOWLEDGE, "--declare")
+    run_operator_command(network, *recovery)
+    roll_back_disks(network.cluster)
+    refusal = run_operator_command(network, *recovery, exit_code=1)
+    assert "invalid_token" in run_operator_command(network, *ACKNOWLEDGE, "--dry-run", exit_code=1)
+
+    run_operator_command(network, *recovery)
+
+    run_operator_command(network, "site", "revoke", "site-0")
+    assert "Acknowledged" in run_operator_command(network, *ACKNOWLEDGE, "--declare")
+    assert "acknowledge-fork --dry-run" in refusal
+
+
 def test_declared_fork_covers_the_lost_history_after_a_second_restart(network):
     lower_noise_for_one_round(network)
     lost_rho = get_cumulative_rho(network)
@@ -97,9 +113,14 @@ def test_repeated_command_records_an_acknowledgement_that_was_interrupted(networ
 
 
 @pytest.fixture(scope="module")
-def unconfirmed(tmp_path_factory):
-    """A lost manifest whose key was retired after the rollback, and the next one published."""
+def unconfirmed(tmp_path_factory, request):
+    """A lost manifest whose key was retired after the rollback, and the next one published.
+
+    The optional parameter is the last round of a site.
+    """
     with start_small_network(tmp_path_factory.mktemp("unconfirmed"), 1) as network:
+        if hasattr(request, "param"):
+            network.operator.schedule_sites(["absent"], last_round=request.param)
         copy_disks(network.cluster)
         for _ in range(3):
             network.publish_round()
@@ -126,6 +147,13 @@ def test_manifest_of_a_retired_key_ends_the_reuse_of_round_numbers(unconfirmed):
 def test_manifest_of_a_retired_key_raises_the_privacy_loss(unconfirmed):
     lost, latest = unconfirmed
     assert latest.privacy.cumulative_rho > lost.privacy.cumulative_rho
+
+
+@expect_failure("a jump of the numbers would let a forged manifest advance the departure")
+@pytest.mark.parametrize("unconfirmed", [100], indirect=True)
+def test_manifest_of_a_retired_key_ends_the_reuse_despite_a_scheduled_departure(unconfirmed):
+    lost, latest = unconfirmed
+    assert latest.round > lost.round
 
 
 def test_dismissal_whose_reply_is_lost_discards_only_one_fork(network, monkeypatch):

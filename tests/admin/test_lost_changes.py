@@ -129,6 +129,16 @@ def test_revoked_token_reads_no_teacher_after_a_recovery(network, is_rollback):
     assert teacher is None
 
 
+@expect_failure("neither the backup nor the cluster directory has the revocation")
+def test_token_that_was_revoked_without_the_cluster_directory_stays_invalid(network):
+    network.operator.add_operator("second")
+    create_backup(network)
+    with OperatorClient(network.operator.credentials) as token_only:
+        token_only.revoke_operator("second")
+
+    assert "second" not in restore_backup(network)["valid_operator_tokens"]
+
+
 def test_pause_with_suspended_votes_still_says_what_its_command_confirms(network):
     create_backup(network)
     restore_backup(network, should_resume=False)

@@ -124,3 +124,12 @@ def test_acknowledgement_invalidates_revived_tokens_on_a_stale_node(network):
 
     with network.create_client(7) as client, pytest.raises(ProblemError, match="invalid_token"):
         client.get_latest_teacher()
+
+
+def test_revoked_token_cannot_be_issued_again(network):
+    token = network.operator.add_operator("second").token
+    network.operator.revoke_operator("second")
+
+    for issue_token in (network.operator.add_operator, network.operator.rotate_site_token):
+        with pytest.raises(ProblemError, match="was revoked"):
+            issue_token("site-7", token=token)

@@ -10,12 +10,12 @@ import urllib3
 from petrel.etcd.supervisor import wal
 from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
 from petrel.etcd.supervisor.states import MemberState
+from petrel.etcd.supervisor.timelines import Timeline
 from petrel.protocol.errors import ConflictError
 from petrel.simulation.local_cluster import LocalCluster
 from tests.admin.disk_copies import copy_disks, declare_lost, roll_back_disks
 from tests.admin.operator_support import run_command, wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, SETTINGS, Network
-from tests.expected_failures import expect_failure
 from tests.metadata.member_cluster import MemberCluster, copy_sparse_file
 
 
@@ -173,9 +173,23 @@ async def test_declaration_of_one_of_two_copies_is_reported_as_not_enough(tmp_pa
         await cluster.check_receipts()
 
 
-@pytest.mark.parametrize(
-    "return_count", [1, pytest.param(2, marks=expect_failure("the timeline numbers are equal"))]
-)
+def test_directory_without_a_stamp_is_current_only_with_a_new_recovery(tmp_path):
+    def is_outdated(recovery_ids):
+        history = {n: Timeline(name, 0, 0, ()) for n, name in enumerate(recovery_ids, 1)}
+        (tmp_path / STAMP_FILE).unlink(missing_ok=True)
+        stamp = DiskStamp(tmp_path / STAMP_FILE, tmp_path / WITNESS_FILE, history)
+        if not stamp.is_outdated:
+            stamp.mark_current()
+        return stamp.is_outdated
+
+    histories = ["ab", "abcd", "abe", "abf", "abf" + "g" * 100]
+    for index, recovery_ids in enumerate(histories):
+        assert not is_outdated(recovery_ids)
+        for earlier_ids in histories[: index + 1]:
+            assert is_outdated(earlier_ids) and is_outdated(earlier_ids[:-1])
+
+
+@pytest.mark.parametrize("return_count", [1, 2])
 async def test_copy_from_before_an_upgrade_is_current_once_the_earlier_release_has_run(
     tmp_path, return_count
 ):
@@ -219,7 +233,7 @@ async def test_copy_from_before_an_upgrade_is_current_once_the_earlier_release_h
             cluster.start(0)
             async with asyncio.timeout(60):
                 final_states = MemberState.SERVING, MemberState.WAITING_FOR_CURRENT_DATA
-                while (state := cluster.supervisors[0]._status.state) not in final_states:
+                while (state := cluster.supervisors[0].get_status().state) not in final_states:
                     await asyncio.sleep(0.05)
             assert state is MemberState.SERVING
             await cluster.kill(0)

@@ -3,6 +3,7 @@
 import logging
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
@@ -50,6 +51,13 @@ class EndpointStore:
         review = _RollbackReview(self.version, expires_at, retired_endpoints)
         self._state.write_record(self._review_path, review)
 
+    def adopt_rollback_review(self) -> None:
+        """Extend another token's review to this one, which is to replace it. Raises StateError."""
+        for path in self._path.parent.glob(f"{self._path.stem}.*.review"):
+            if review := self._read_review(path):
+                self._state.write_record(self._review_path, review)
+                return
+
     def list_endpoints(self) -> list[str]:
         """Keep those of the credentials that the cluster does not know, such as a relay's."""
         own_urls = self._credentials.endpoints
@@ -82,9 +90,9 @@ class EndpointStore:
     def _is_own_cluster(self, endpoint_list: EndpointList) -> bool:
         return self._authority is None or endpoint_list.cluster_id == self._authority.cluster_id
 
-    def _read_review(self) -> _RollbackReview | None:
+    def _read_review(self, path: Path | None = None) -> _RollbackReview | None:
         with suppress(StateError):
-            review = self._state.read_record(self._review_path, _RollbackReview)
+            review = self._state.read_record(path or self._review_path, _RollbackReview)
             if review and review.version == self.version and time.time() < review.expires_at:
                 return review
         return None

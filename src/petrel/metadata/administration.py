@@ -9,6 +9,7 @@ from petrel.metadata import records
 from petrel.metadata.audit_log import record_action
 from petrel.metadata.publication import get_latest_version, prune_versions
 from petrel.metadata.records import Principal
+from petrel.metadata.revoked_tokens import list_revoked_tokens
 from petrel.metadata.rounds import get_settings
 from petrel.protocol.admin_messages import NewOperator, check_new_name
 from petrel.protocol.errors import ConflictError
@@ -29,6 +30,8 @@ def add_token(transaction: Transaction, token_sha256: str, principal: Principal)
     is_pending = f"{records.TOKENS.prefix}{token_sha256}" in transaction.writes
     if is_pending or transaction.get(records.TOKENS, token_sha256) is not None:
         raise ConflictError(f"the token for {principal.name!r} already has another holder")
+    if token_sha256 in list_revoked_tokens(transaction.snapshot):
+        raise ConflictError(f"the token for {principal.name!r} was revoked; use a new one")
     transaction.put(records.TOKENS, token_sha256, principal)
 
 

@@ -33,12 +33,8 @@ def list_revoked_tokens(snapshot: Snapshot) -> list[str]:
 
 
 def repeat_token_deletions(changes: Transaction, digests: Set[str]) -> None:
-    """Delete those of `digests` that were revoked after the backup or copy on which `changes` is.
-
-    One that its snapshot lists as both revoked and valid was issued again.
-    """
-    valid_digests = changes.snapshot.get_all(records.TOKENS).keys()
-    for digest in (valid_digests & digests) - set(list_revoked_tokens(changes.snapshot)):
+    """Delete those of `digests` that are valid in the backup or copy on which `changes` is."""
+    for digest in changes.snapshot.get_all(records.TOKENS).keys() & digests:
         changes.delete(records.TOKENS, digest)
 
 

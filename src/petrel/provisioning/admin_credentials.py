@@ -5,7 +5,10 @@ from pathlib import Path
 
 import msgspec
 
+from petrel.client.endpoint_list import EndpointStore
+from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
+from petrel.client.state import StateDirectory
 from petrel.files.atomic_writes import replace_private_file
 from petrel.metadata.bootstrap import FIRST_OPERATOR_NAME
 from petrel.protocol.cluster_key import find_cluster_key
@@ -15,6 +18,7 @@ from petrel.protocol.credentials import (
     generate_token,
     read_credentials,
 )
+from petrel.protocol.errors import ErrorCode
 from petrel.provisioning import cluster_directory
 from petrel.provisioning.certificate_files import read_certificates
 from petrel.server.config import NodeDirectory
@@ -43,8 +47,17 @@ def replace_operator_tokens(
         signing_public_keys=[nodes[0].secrets.public_key],
         name=FIRST_OPERATOR_NAME,
     )
+    EndpointStore(credentials, StateDirectory()).adopt_rollback_review()
     with OperatorClient(credentials, cluster_key=find_cluster_key(path, cluster_path)) as client:
-        revoked_names = client.recover_operator(keep_other_tokens=keep_other_tokens)
+        try:
+            revoked_names = client.recover_operator(keep_other_tokens=keep_other_tokens)
+        except ProblemError as error:
+            if error.code is not ErrorCode.STALE_NODE:
+                raise
+            raise CredentialsError(
+                f"{error}. If the cluster was rolled back, first run `petrel teacher "
+                "acknowledge-fork --dry-run` on this machine, even with an invalid token"
+            ) from error
         try:
             replace_private_file(path, msgspec.toml.encode(credentials))
         except OSError as error:

@@ -16,13 +16,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 from petrel.etcd.supervisor.resource_errors import is_resource_error
+from petrel.etcd.supervisor.timelines import History
 from petrel.files.directories import sync_directory
 
 STAMP_FILE = "stamp"
 WITNESS_FILE = "data-stamp"
 STAMP_INTERVAL_SECONDS = 2.0
 FS_IOC_GETVERSION = 0x80087601
-STAMP_FIELDS = struct.Struct("<QQQQQ")
+MAX_TIMELINE_COUNT = 56
+STAMP_FIELDS = struct.Struct(f"<QQQQQ{MAX_TIMELINE_COUNT}Q")
+"""With its checksum, a stamp fits one sector of 512 bytes."""
 
 
 class Stamp(NamedTuple):
@@ -30,7 +33,9 @@ class Stamp(NamedTuple):
     position: tuple[int, int] = (0, 0)
     is_copy: bool = False
     unstamped_timeline: int = 0
-    """The highest timeline number with which the node found its data directory without a stamp."""
+    """Up to this timeline number, a data directory without a stamp is a copy."""
+    unstamped_ids: frozenset[int] = frozenset()
+    """The later timelines that the node has found in a data directory without a stamp."""
 
 
 class DiskStamp:
@@ -40,14 +45,22 @@ class DiskStamp:
     from before the copy returned, or None if no original witness has it.
     """
 
-    def __init__(self, path: Path, witness_path: Path, timeline_number: int = 0) -> None:
-        """`timeline_number` is the newest one of the data directory."""
+    def __init__(self, path: Path, witness_path: Path, history: History | None = None) -> None:
+        """`history` is that of the data directory."""
         stamp, witness = _read_stamp(path), _read_stamp(witness_path)
         # Releases before 0.4.0 write no stamp. After a return to one, a copy from before the
         # upgrade has had a further recovery, and is the current directory again.
-        is_continued = not path.exists() and timeline_number > witness.unstamped_timeline
+        timeline_ids = {
+            number << 32 | zlib.crc32(timeline.recovery_id.encode())
+            for number, timeline in (history or {}).items()
+            if number > witness.unstamped_timeline and not path.exists()
+        }
+        is_continued = bool(timeline_ids) and max(timeline_ids) not in witness.unstamped_ids
         self.is_outdated = not is_continued and (stamp.is_copy or stamp.counter < witness.counter)
-        self._unstamped_timeline = timeline_number if is_continued else witness.unstamped_timeline
+        known_ids = witness.unstamped_ids | timeline_ids
+        self._unstamped_fields = witness.unstamped_timeline, known_ids
+        if known_ids and (witness.counter == 0 or len(known_ids) > MAX_TIMELINE_COUNT):
+            self._unstamped_fields = max(known_ids) >> 32, frozenset()
         self.position = max(stamp, witness).position
         is_original = witness.counter >= stamp.counter and not witness.is_copy
         self.witnessed_position = witness.position if is_original else None
@@ -60,13 +73,16 @@ class DiskStamp:
         self.is_outdated = False
         with self._lock, suppress(OSError):
             self._counter += 1
-            stamp = Stamp(self._counter, self.position, unstamped_timeline=self._unstamped_timeline)
+            stamp = Stamp(self._counter, self.position, False, *self._unstamped_fields)
             for path in self._paths:
                 _write_stamp(path, stamp)
 
 
 def _encode_stamp(stamp: Stamp, generation: int) -> bytes:
-    fields = STAMP_FIELDS.pack(stamp.counter, *stamp.position, stamp.unstamped_timeline, generation)
+    ids = sorted(stamp.unstamped_ids) + [0] * (MAX_TIMELINE_COUNT - len(stamp.unstamped_ids))
+    fields = STAMP_FIELDS.pack(
+        stamp.counter, *stamp.position, stamp.unstamped_timeline, generation, *ids
+    )
     return fields + zlib.crc32(fields).to_bytes(4, "little")
 
 
@@ -75,9 +91,9 @@ def _read_stamp(path: Path) -> Stamp:
     try:
         with path.open("rb") as file:
             content = file.read()
-            counter, term, index, timeline, generation = STAMP_FIELDS.unpack_from(content)
+            counter, term, index, timeline, generation, *ids = STAMP_FIELDS.unpack_from(content)
             is_copy = generation != _read_inode_generation(file.fileno())
-            stamp = Stamp(counter, (term, index), is_copy, timeline)
+            stamp = Stamp(counter, (term, index), is_copy, timeline, frozenset(ids) - {0})
             if content.startswith(_encode_stamp(stamp, generation)):
                 return stamp
     except (OSError, struct.error) as error:

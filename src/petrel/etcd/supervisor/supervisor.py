@@ -215,8 +215,8 @@ class MemberSupervisor:
                 self._options.cluster_id,
                 self._peers.node_index,
             )
-            timeline = max(self._directory.read_history(), default=0)
-            stamp = DiskStamp(self._directory.path / STAMP_FILE, self._witness_path, timeline)
+            history = self._directory.read_history()
+            stamp = DiskStamp(self._directory.path / STAMP_FILE, self._witness_path, history)
             member = LocalMember(self._options, self._directory, stamp, binary, lock_descriptor)
             address = self._peers.registry.node_list.addresses[self._peers.node_index]
             self._client = EtcdClient(address.etcd_client_url, self._ssl_context)
