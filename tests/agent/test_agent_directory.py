@@ -24,6 +24,11 @@ RecordingLearner.evaluate = lambda self: json.loads(Path("scores").read_text())[
 STOP_DURING_TRAINING = """
 RecordingLearner.distill = lambda self, teacher: os.kill(os.getpid(), signal.SIGSTOP)
 """
+WAIT_WITHOUT_TIMEOUT = """
+from petrel.client import teacher_wait
+from petrel.client.agent import loop
+loop.MAX_WAIT_SECONDS, teacher_wait.POLL_SECONDS = 3600, 1
+"""
 FORK_INSIDE_LOCK = """
 import os, sys
 from pathlib import Path
@@ -130,6 +135,31 @@ def run_until_prediction(site):
 
 
 @pytest.mark.slow
+def test_damaged_best_is_copied_again_at_a_start(network, site):
+    version = train_for_one_round(network, site)
+    (site.agent_directory / "best" / "model.json").unlink()
+    run_until_prediction(site)
+    assert site.read_json("best/model.json") == [version]
+    path = write_file(site.agent_directory / "best" / "export.onnx")
+    run_until_prediction(site)
+    assert path.exists()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("directory", ["best", "checkpoints/2"])
+def test_running_agent_keeps_best_intact_if_either_copy_is_damaged(network, site, directory):
+    versions = [train_for_one_round(network, site) for _ in range(2)]
+    site.start_agent()
+    number = wait_for_uploads(network, [site])
+    # The damaged model loads, and has a lower score.
+    write_file(site.agent_directory / directory / "model.json", "[]")
+    network.upload_round()
+    network.close_round(number)
+    wait_for_uploads(network, [site])
+    assert site.read_json("best/model.json") == versions
+
+
+@pytest.mark.slow
 def test_damaged_earlier_checkpoint_does_not_stop_a_new_evaluation(network, site):
     versions = [train_for_one_round(network, site) for _ in range(2)]
     write_file(site.agent_directory / "checkpoints" / "1" / "model.json", "[")
@@ -213,8 +243,33 @@ def test_running_agent_keeps_every_version_that_a_rollback_keeps(tmp_path, reque
     roll_back_disks(network.cluster)
     wait_until(lambda: "acknowledge-fork" in (site.read_json("health.json")["error"] or ""))
     run_command(network.cluster.admin_credentials_path, "teacher", "acknowledge-fork")
-    wait_until(lambda: len(site.read_json("report.json")["checkpoints"]) < 4)
+    wait_until(lambda: len(site.read_json("report.json").get("checkpoints", [])) == 3)
     assert site.list_saved_models() == [[], kept[:1], kept, kept]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("event", ["fork", "retraction"])
+def test_changed_history_ends_the_wait_for_a_teacher(tmp_path, request, event):
+    request.addfinalizer((cleanup := ExitStack()).close)
+    network = cleanup.enter_context(start_small_network(tmp_path, 1))
+    site = AgentSite(tmp_path / "site", network.credentials[0], cleanup)
+    kept = [train_for_one_round(network, site)]
+    copy_disks(network.cluster)
+    version = train_for_one_round(network, site)
+    with (site.directory / "recording_learner.py").open("a") as file:
+        file.write(WAIT_WITHOUT_TIMEOUT)
+    site.start_agent()
+    wait_until(lambda: site.read_json("health.json")["activity"] == "waiting for the teacher")
+    if event == "fork":
+        site.process.send_signal(signal.SIGSTOP)
+        roll_back_disks(network.cluster)
+        arguments = ("teacher", "acknowledge-fork", "--declare")
+        run_command(network.cluster.admin_credentials_path, *arguments)
+        site.process.send_signal(signal.SIGCONT)
+    else:
+        network.operator.retract_teachers(version, "poisoned")
+    wait_until(lambda: len(site.read_json("report.json").get("checkpoints", [])) == 2)
+    assert site.list_saved_models() == [[], kept, kept]
 
 
 def test_forked_worker_of_a_killed_agent_does_not_hold_its_lock(tmp_path):

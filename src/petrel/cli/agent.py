@@ -73,8 +73,8 @@ def agent(
             raise
         runner = Agent(client, learner, directory, max_checkpoint_count)
         runner.run_rounds(round_count or math.inf)
-    if runner.storage_error:
-        raise click.ClickException(runner.storage_error)
+    if problem := runner.storage_error or runner.repair_error:
+        raise click.ClickException(problem)
     report = directory.build_report(runner.state.lineage)
     if as_json:
         print_json(report)

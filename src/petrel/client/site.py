@@ -25,7 +25,7 @@ from petrel.client.site_report import fetch_report
 from petrel.client.state import StateDirectory
 from petrel.client.submission import Submitter
 from petrel.client.teacher import Teacher
-from petrel.client.teacher_reader import TeacherReader
+from petrel.client.teacher_reader import PollCallback, TeacherReader
 from petrel.client.transport import Transport
 from petrel.client.validation import ValidationReport
 from petrel.protocol.credentials import Credentials, CredentialsError, read_credentials
@@ -271,6 +271,7 @@ class Client:
         *,
         include_provisional: bool = False,
         on_progress: ProgressCallback = ignore_progress,
+        on_poll: PollCallback = lambda _: None,
     ) -> Teacher:
         """Return the verified teacher of `round_number` or a later round.
 
@@ -279,10 +280,11 @@ class Client:
         and HistoryForkError if the cluster has lost a version and no operator has acknowledged it.
 
         `include_provisional` adds labels whose voters could be mostly faulty; `is_provisional` of
-        the result marks them.
+        the result marks them. `on_poll` gets the cluster's latest manifest, or None, after each
+        answer that does not end the wait. It may raise to end it.
         """
         teacher = self._teachers.wait_for_teacher(
-            round_number, timeout, include_provisional, on_progress
+            round_number, timeout, include_provisional, on_progress, on_poll
         )
         return self._deliver_teacher(teacher)
 

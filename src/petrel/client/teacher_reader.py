@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import replace
 
@@ -23,6 +24,8 @@ from petrel.client.transport import Transport
 from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import ErrorCode, VerificationError
 from petrel.protocol.messages import Manifest
+
+PollCallback = Callable[[Manifest | None], object]
 
 logger = logging.getLogger(__name__)
 
@@ -124,16 +127,18 @@ class TeacherReader:
         timeout: float | None = None,
         include_provisional: bool = False,
         on_progress: ProgressCallback = ignore_progress,
+        on_poll: PollCallback = lambda _: None,
     ) -> Teacher:
+        def check_answer(latest: Manifest | None) -> bool:
+            is_usable = self._get_lost_version(latest, 0) is None
+            if latest is None or latest.round < round_number or not is_usable:
+                on_poll(latest)
+            return is_usable
+
         # Whatever does not depend on the new version is loaded before the wait.
         with suppress(ProblemError, TransportError), self._transport.override_retry_seconds(0):
             self._enrolments.preload_sets()
-        waiter = ManifestWaiter(
-            self._transport,
-            round_number,
-            lambda latest: self._get_lost_version(latest, 0) is None,
-            self._prepare_base,
-        )
+        waiter = ManifestWaiter(self._transport, round_number, check_answer, self._prepare_base)
         served = waiter.wait_for_manifest(math.inf if timeout is None else timeout)
         with closing(served):
             manifest = self._state.record_manifest(served.manifest, served.document)

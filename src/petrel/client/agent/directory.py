@@ -181,15 +181,13 @@ class AgentDirectory:
 
     def has_different_copy(self, number: int) -> bool:
         """Whether `best` was copied from the checkpoint, and one of its files now differs."""
-        if self._read_best_number() != number:
-            return False
-        paths = (path for path in self.best_path.rglob("*") if path.name != NUMBER_FILE_NAME)
-        names = [str(path.relative_to(self.best_path)) for path in paths if path.is_file()]
-        filecmp.clear_cache()
-        comparison = filecmp.cmpfiles(
-            self.best_path, self.get_checkpoint_path(number), names, False
-        )
-        return comparison[0] != names
+        path = self.get_checkpoint_path(number)
+        return self._read_best_number() == number and not _contains_files(path, self.best_path)
+
+    def has_incomplete_copy(self, number: int) -> bool:
+        """Whether `best` was copied from the checkpoint, and lacks an equal copy of some file."""
+        path = self.get_checkpoint_path(number)
+        return self._read_best_number() == number and not _contains_files(self.best_path, path)
 
     def delete_descendants(self, lineage: Lineage, last_number: int) -> None:
         """Delete the checkpoints after `last_number`, also in `best`. It needs no disk space."""
@@ -236,17 +234,21 @@ class AgentDirectory:
         }
 
     def _update_best(self, number: int) -> None:
-        """`best` is whole or, between two renames, absent."""
         if (previous_number := self._read_best_number()) == number:
             return
         if previous_number is None and os.path.lexists(self.best_path):
             raise StateError(
                 f"{self.best_path} lacks {NUMBER_FILE_NAME}, so it is not the agent's; move it"
             )
+        self.replace_best(number)
+
+    def replace_best(self, number: int) -> None:
+        """`best` is whole or, between two renames, absent."""
+        delete_tree(self._deleted_path)
         with self._copy_tree(self.get_checkpoint_path(number)) as copy_path:
             (copy_path / NUMBER_FILE_NAME).write_text(str(number))
             sync_tree(copy_path)
-            if previous_number is not None:
+            if self._read_best_number() is not None:
                 self.best_path.rename(self._deleted_path)
             copy_path.rename(self.best_path)
         delete_tree(self._deleted_path)
@@ -298,6 +300,14 @@ class AgentDirectory:
     def _write_json(self, name: str, document: object, should_sync: bool = True) -> None:
         with replace_atomically(self.path / name, should_sync=should_sync) as file:
             file.write(msgspec.json.format(msgspec.json.encode(document)) + b"\n")
+
+
+def _contains_files(directory: Path, source: Path) -> bool:
+    """Whether `directory` has an equal copy of each of the model's files in `source`."""
+    paths = (path for path in source.rglob("*") if path.name != NUMBER_FILE_NAME)
+    names = [str(path.relative_to(source)) for path in paths if path.is_file()]
+    filecmp.clear_cache()
+    return filecmp.cmpfiles(source, directory, names, shallow=False)[0] == names
 
 
 @contextmanager

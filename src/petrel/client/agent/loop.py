@@ -5,6 +5,7 @@ import math
 import time
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -57,6 +58,10 @@ class AgentError(PetrelError):
     """The agent has stopped, because no retry can help."""
 
 
+class _HistoryChangedError(Exception):
+    """A retraction, a restore or a fork may have happened during the wait for a teacher."""
+
+
 class Agent:
     """The caller must hold the directory's lock."""
 
@@ -72,6 +77,8 @@ class Agent:
         """The teachers on which every attempt of the learner failed."""
         self.storage_error: str | None = None
         """Set while the directory does not agree with `state`. The site votes regardless."""
+        self.repair_error: str | None = None
+        """Set while a damaged `best` cannot be replaced."""
         self._client = client
         self._history = HistoryChecker(client.transport, client.state)
         self._directory = directory
@@ -109,6 +116,7 @@ class Agent:
                 self._check_history()
             if self._is_prepared:
                 self._commit_state(lineage=self._model.verify_best(self.state.lineage))
+                self._repair_best()
         finally:
             self._write_health("stopped")
 
@@ -117,7 +125,7 @@ class Agent:
             self._prepare_state()
         elif self.storage_error:
             self._store_state()
-        self._check_history()
+        latest = self._check_history()
         self._drop_missing_checkpoints()
         self._commit_state(lineage=self._model.verify_best(self.state.lineage))
         current = self._client.get_current_round()
@@ -139,8 +147,10 @@ class Agent:
             case Step.WAIT_FOR_TEACHER:
                 self._commit_state(round=number)
                 self._predictions = None
-                with suppress(TeacherTimeoutError, RoundAbandonedError):
-                    self._use_teacher(self._client.wait_for_teacher(number, MAX_WAIT_SECONDS))
+                with suppress(TeacherTimeoutError, RoundAbandonedError, _HistoryChangedError):
+                    check = partial(_require_same_manifest, latest)
+                    teacher = self._client.wait_for_teacher(number, MAX_WAIT_SECONDS, on_poll=check)
+                    self._use_teacher(teacher)
             case Step.LEAVE_ROUND:
                 logger.warning("Round %d %s.", number, "was abandoned" if receipt else "was missed")
                 self._commit_state(round=None)
@@ -165,6 +175,18 @@ class Agent:
         lineage = self._model.prepare_lineage(self.state.lineage)
         self._commit_state(cluster_id=site.cluster_id, site=site.site, lineage=lineage)
         self._is_prepared = True
+        self._repair_best()
+
+    def _repair_best(self) -> None:
+        """It reads the whole model twice, so it runs once per round, and not at each step."""
+        best, self.repair_error = self.state.lineage.best, None
+        try:
+            if self._directory.has_incomplete_copy(best.number) and self._model.is_intact(best):
+                logger.warning("best/ differs from checkpoint %d; copying it again.", best.number)
+                self._directory.replace_best(best.number)
+        except OSError as error:
+            self.repair_error = f"cannot repair {self._directory.best_path}: {error}"
+            logger.error("%s", self.repair_error)
 
     def _drop_missing_checkpoints(self) -> None:
         """A rollback that was not committed has deleted them, or a person has."""
@@ -180,14 +202,18 @@ class Agent:
             self._predictions = None
             self._commit_state(lineage=remaining)
 
-    def _check_history(self) -> None:
-        """After a restore, the site must vote before a version follows the newest one seen."""
+    def _check_history(self) -> Manifest | None:
+        """Return the cluster's latest manifest, even if it is older than the newest one seen.
+
+        After a restore, the site must vote before a later version exists.
+        """
         latest, document = fetch_latest_manifest(self._client.transport)
         try:
             self._roll_back(latest)
         finally:
             if latest is not None:
                 self._history.record_latest(latest, document)
+        return latest
 
     def _roll_back(self, latest: Manifest | None) -> None:
         """Raises HistoryForkError while the operator could still bring a missing version back."""
@@ -214,6 +240,7 @@ class Agent:
         self._commit_state(lineage=lineage)
 
     def _predict_scores(self) -> None:
+        self._repair_best()
         proxy_set = self._client.get_proxy_set()
         self._warnings = list_lasting_problems(self._client.transport)
         if fetch_proxy_set_info(self._client.transport).id != proxy_set.id:
@@ -279,7 +306,7 @@ class Agent:
         self._write_health("retrying")
 
     def _write_health(self, activity: str) -> None:
-        error = self._error or self._distill_error or self.storage_error
+        error = self._error or self._distill_error or self.storage_error or self.repair_error
         rounds = self.state.last_round, self.state.last_round_at
         warnings = [*self._warnings, *self._model.warnings]
         health = Health(error is None, activity, datetime.now(UTC), *rounds, error, warnings)
@@ -287,6 +314,11 @@ class Agent:
             self._directory.write_health(health)
         except OSError as write_error:
             logger.warning("Cannot write the health file: %s", write_error)
+
+
+def _require_same_manifest(expected: Manifest | None, latest: Manifest | None) -> None:
+    if latest != expected:
+        raise _HistoryChangedError
 
 
 def _wait_for_window(current: RoundInfo) -> None:

@@ -5,6 +5,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -95,6 +96,26 @@ class CheckpointedModel:
                 ]
                 lineage = replace(lineage, checkpoints=checkpoints)
         return lineage
+
+    def is_intact(self, checkpoint: Checkpoint) -> bool:
+        """Whether the checkpoint, and not its differing copy in `best`, is the undamaged one.
+
+        Damaged weights can still load, so it must not score below both that copy and its record.
+        """
+        score = self._score_directory(self._directory.get_checkpoint_path(checkpoint.number))
+        return math.isfinite(score) and (
+            score >= checkpoint.score or score >= self._score_directory(self._directory.best_path)
+        )
+
+    def _score_directory(self, path: Path) -> float:
+        """Return minus infinity after a failure."""
+        self._loaded_number = None
+        try:
+            with translate_learner_errors(f"load({path})"):
+                self._learner.load(path)
+            return self._evaluate_learner()
+        except LearnerError:
+            return -math.inf
 
     def _find_load_error(self, checkpoint: Checkpoint) -> LearnerError | None:
         try:
