@@ -197,3 +197,19 @@ def test_waiting_ends_the_notice_of_repairs(tmp_path):
         path.rmdir()
         run_operator_command(network, *shlex.split(command)[1:])
         assert path.read_bytes() == expected
+
+
+def test_acknowledgement_ends_an_unconfirmed_fork_and_charges_its_privacy_loss(new_network):
+    network = new_network
+    rotate_keys(network)
+    network.publish_round()
+    network.publish_round()
+    lost = replace(network.operator.list_teachers(2)[0], version=9)
+    lost = sign_document(lost, list_key_pairs(network)[0].private_key)
+    present_manifest(network, lost, "no current key")
+    follow_remedy(network, "unconfirmed_fork", "teacher acknowledge-fork")
+    assert find_problem(network, "unconfirmed_fork")
+    run_operator_command(network, "teacher", "acknowledge-fork")
+    assert not find_problem(network, "unconfirmed_fork")
+    assert network.publish_round() > lost.version
+    assert network.operator.list_teachers(1)[0].privacy.lost_history_rho

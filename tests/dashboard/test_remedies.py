@@ -159,3 +159,32 @@ def test_offered_retraction_undoes_a_gradual_change(scenario):
     scenario.follow_remedy("pause")
     assert "yes: REASON" in scenario.follow_remedy("retraction")
     assert scenario.list_problem_keys() == ["retraction"]
+
+
+def test_round_that_suspensions_block_is_offered_only_their_resumption(scenario):
+    scenario.operator.suspend_sites(NAMES[:15])
+    for upload in scenario.create_uploads(range(23)):
+        support.upload_predictions(*upload)
+    problem = scenario.read_problem("stalled_round")
+    pause, resumption, end = problem.locator(".remedy p code").all_text_contents()
+    for command in (pause, f"{resumption} {shlex.join(NAMES[:15])}", end):
+        scenario.run_command(command)
+    support.wait_until(lambda: scenario.operator.get_round(1).teacher_version)
+    assert scenario.operator.list_teachers(1)[0].coverage == [1, 1]
+
+
+def test_overdue_round_without_a_quorum_is_not_offered_a_close(scenario):
+    operator = scenario.operator
+    operator.set_settings({"round.window_seconds": 3})
+    scenario.publish_round(range(10))
+    for index, (site, predictions) in enumerate(scenario.create_uploads(range(10))):
+        support.upload_predictions(site, predictions if index > 3 else np.full(SHAPE, 0.3, "f4"))
+    support.wait_until(lambda: "no trusted label" in (operator.get_round(2).remedy or ""))
+    problem = scenario.read_problem("stalled_round")
+    expect(problem).to_contain_text("no trusted label")
+    assert "round close" not in problem.text_content()
+    assert NAMES[10] in scenario.follow_remedy("stalled_round")
+    for upload in scenario.create_uploads(range(10, 14)):
+        support.upload_predictions(*upload)
+    support.wait_until(lambda: operator.get_round(2).teacher_version)
+    assert all(operator.list_teachers(1)[0].coverage)

@@ -39,7 +39,7 @@ def report(client: Client, round_count: int, as_json: bool) -> None:
     for problem in result.problems:
         click.echo(f"Problem: {format_problem(problem)}")
     if not result.problems:
-        click.echo("No lasting problem is known.")
+        click.echo("No lasting problem is known. Findings without trusted labels are not checked.")
 
 
 def _format_row(receipt: Receipt) -> str:

@@ -3,8 +3,10 @@
 from collections import Counter
 
 import numpy as np
+from msgspec.structs import replace
 
 from petrel.aggregation.inputs import compute_fault_budgets, get_trusted_vote_count
+from petrel.aggregation.network_size import MIN_CONTRIBUTORS
 from petrel.metadata.records import Round
 from petrel.protocol.admin_messages import FindingReport, GapReason
 from petrel.protocol.aggregation_settings import AggregationSettings
@@ -26,8 +28,7 @@ ROSTER_REMEDY = (
 )
 GAP_REMEDIES: dict[GapReason, str] = {
     "roster": "Enrol more sites with `petrel site add`, or approve more with "
-    "`petrel site approve --add --finding FINDING NAME...`. A small network can lower "
-    "`aggregation.min_contributors`, which weakens privacy.",
+    "`petrel site approve --add --finding FINDING NAME...`.",
     "uploads": "Ask the missing sites to upload; `petrel round show {round}` lists them.",
     "suspensions": "Resume the suspended sites with `petrel site resume` once their uploads are "
     "correct.",
@@ -35,8 +36,9 @@ GAP_REMEDIES: dict[GapReason, str] = {
     "run `petrel proxy-set accept`. Then publish a round on that set.",
     "retraction": "Publish the next round; `petrel status` then explains any gap that remains.",
     "abstentions": "Ask the sites to score what they omit, or enrol more sites that can.",
-    "screening": "`petrel site categories` names the sites that failed; ask them to run "
-    "`petrel report`.",
+    "screening": "`petrel site categories` names the sites that failed. If that lasts, ask them to "
+    "check their model and their column for the finding; `petrel validate FILE` finds constant "
+    "scores.",
 }
 
 
@@ -58,6 +60,11 @@ def describe_finding(
     )
     reason, detail = _explain_gap(counts, quorum, resumed_quorum)
     remedies = [GAP_REMEDIES[reason]]
+    if reason == "roster" and _needs_only_fewer_contributors(roster_size, fault_budget, settings):
+        remedies.append(
+            f"Or accept less privacy: `petrel config set aggregation.min_contributors={roster_size}` "
+            f"makes {roster_size} votes a quorum from the next round on."
+        )
     if reason in ("abstentions", "screening"):
         if counts[NO_UPLOAD]:
             remedies.insert(0, GAP_REMEDIES["uploads"])
@@ -77,6 +84,14 @@ def _count_uploads(counts: Counter[str]) -> int:
     """Count the approved sites that uploaded and are not suspended."""
     absent = (NO_UPLOAD, SUSPENDED, SUSPENDED_WITHOUT_VOTES)
     return _count_approved(counts) - sum(counts[category] for category in absent)
+
+
+def _needs_only_fewer_contributors(
+    roster_size: int, fault_budget: int, settings: AggregationSettings
+) -> bool:
+    """Whether the roster is a quorum if `min_contributors` is `roster_size`."""
+    lowered = replace(settings, min_contributors=max(roster_size, MIN_CONTRIBUTORS))
+    return get_trusted_vote_count(roster_size, fault_budget, lowered) <= roster_size
 
 
 def _has_quorum_on_smaller_roster(
