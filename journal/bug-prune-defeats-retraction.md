@@ -15,4 +15,4 @@ prune and a new alert cannot overtake each other, because each one's transaction
 up to 20 s for the check of a new version. A gradual change that began before the oldest kept version
 still cannot be undone in full.
 
-**Test.** `tests/history/test_pruning.py`.
+**Test.** `tests/history/test_pruning.py` on a real node, and `tests/history/test_prune_races.py`.

@@ -62,7 +62,8 @@ def describe_finding(
     remedies = [GAP_REMEDIES[reason]]
     if reason == "roster" and _needs_only_fewer_contributors(roster_size, fault_budget, settings):
         remedies.append(
-            f"Or accept less privacy: `petrel config set aggregation.min_contributors={roster_size}` "
+            "Or accept less privacy: "
+            f"`petrel config set aggregation.min_contributors={roster_size}` "
             f"makes {roster_size} votes a quorum from the next round on."
         )
     if reason in ("abstentions", "screening"):
