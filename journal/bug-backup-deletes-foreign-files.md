@@ -17,3 +17,5 @@ of the completion.
 
 **Test.** `test_directory_with_foreign_files_is_refused_and_unchanged` and the three tests after it,
 in `tests/admin/test_backup_deletions.py`.
+
+The finder's script now exits with 2, because `cluster init` refuses three sites. With four, it passes.

@@ -30,3 +30,6 @@ highest term, so it outranked the intact log in every later recovery.
 **Test.** `faults/test_blank_founder.py`, with a slow link, a killed leader and a paused one. All three
 fail on 900b096.
 The finder's script passes.
+
+The script now exits with 2, because the descriptions with which it fills the log need the cluster key.
+With that key, it passes.

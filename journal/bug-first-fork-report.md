@@ -16,3 +16,6 @@ which broke the tested rule that they may call only the GET routes under `/v1/ad
 
 **Test.** `test_first_fork_is_reported_and_recorded_as_it_is_acknowledged` in
 `tests/admin/test_fork_reports.py`.
+
+The finder's case now exits with 2, because nodes recognize copied data directories. It passes if the
+stamps are deleted, which hides the copy as a snapshot of the whole machine does.

@@ -22,3 +22,6 @@ more small file.
 
 **Test.** `test_changes_can_be_repeated_after_a_rollback_past_a_newer_list_of_endpoints` in
 `tests/admin/test_fork_reports.py`.
+
+The finder's case now exits with 2, because nodes recognize copied data directories. It passes if the
+stamps are deleted, which hides the copy as a snapshot of the whole machine does.

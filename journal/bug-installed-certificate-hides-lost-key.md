@@ -22,3 +22,6 @@ file, which is an upgrade step.
 
 **Test.** `test_site_proves_a_lost_key_to_a_node_with_an_installed_certificate` in
 `tests/admin/test_lost_keys.py`.
+
+The finder's case now exits with 2, because nodes recognize copied data directories. It passes if the
+stamps are deleted, which hides the copy as a snapshot of the whole machine does.
