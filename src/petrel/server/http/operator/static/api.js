@@ -35,12 +35,15 @@ export class Session {
       });
     const { version = 0, round = 0 } = status.latest_teacher ?? {};
     const enrolmentKey = `${status.round.round} ${status.sites_checksum}`;
+    // A restore and the acknowledgement of a fork add the loss of the lost versions. A site's lost
+    // manifest can raise it without any change of the status, so it is also fetched once a minute.
+    const recoveryState = [status.pause?.paused_at, status.fork?.detected_at, status.unconfirmed_fork?.detected_at];
+    const privacyKey = `${version} ${recoveryState} ${Math.floor(Date.parse(status.server_time) / 60000)}`;
     const [sites, nextFindings, categories, privacy] = await Promise.all([
       getDocument("sites", [], enrolmentKey),
       getDocument("findings", [], enrolmentKey),
       getDocument("sites/categories", { sites: {} }, version),
-      // The acknowledgement of a fork adds the loss of the lost versions.
-      getDocument("privacy", null, `${version} ${Boolean(status.fork)}`),
+      getDocument("privacy", null, privacyKey),
     ]);
     // A version enters the histories a few seconds after its publication.
     const hasVersion = (history) => (history.versions.at(-1)?.version ?? 0) >= version;
