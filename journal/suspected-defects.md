@@ -43,7 +43,7 @@ No row here is a run.
 
 | Lead | Outcome |
 |---|---|
-| A key proof that writes nothing stays valid | True by reading: only a change replaces the challenge. It is valid for that same request, and at most one change. Not fixed |
+| A key proof that writes nothing stays valid | True by reading: only a change replaces the challenge. [Fixed](bug-unused-proof-stays-valid.md) |
 | `GET /v1/admin/rounds/N` lists the limited sites | True, for operators and read-only tokens, because a replay needs them. Sites cannot call it |
 | `round show` has no inputs once the round is archived | True, and the API describes it. A replay must record them in time, as it must the uploads |
 | A receipt's SHA-256 gives the last unknown score | Still true. [A token alone](bug-token-can-remove-one-site.md) no longer gets another site's receipts |

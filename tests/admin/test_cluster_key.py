@@ -96,7 +96,7 @@ def test_command_with_other_credentials_takes_the_cluster_directory(cluster, tmp
 
 def test_a_proof_authorizes_one_request_once(cluster):
     key = cluster_key.find_cluster_key(cluster.admin_credentials_path)
-    path, name = "/v1/admin/settings", "aggregation.min_contributors"
+    path, name = "/v1/admin/settings", "round.window_seconds"
 
     def sign_request(key, challenge, value):
         body = json.dumps({"values": {name: value}}, separators=(",", ":")).encode()
@@ -124,9 +124,9 @@ def test_a_proof_authorizes_one_request_once(cluster):
     send_request(proof, 20)  # A retry after a lost reply changes nothing, and succeeds.
     assert cluster.operator.get_settings().values[name] == 20
 
-    cluster.token_only.set_settings({name: 30})
+    cluster.token_only.set_settings({name: 3600})
     assert get_refusal(proof, 20).code == "stale_challenge"
-    assert cluster.operator.get_settings().values[name] == 30
+    assert cluster.operator.get_settings().values[name] == 3600
 
 
 def test_commands_find_the_key_beside_the_admin_credentials(cluster, tmp_path):

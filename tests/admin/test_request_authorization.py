@@ -15,6 +15,7 @@ from petrel.protocol.credentials import hash_token
 from petrel.protocol.privacy_events import read_privacy_events
 from tests.admin.operator_support import run_command
 from tests.admin.small_network import SHAPE, start_small_network
+from tests.admin.test_key_proofs import fetch_challenge
 from tests.admin.test_proxy_set_recovery import update_proxy_set
 from tests.admin.test_proxy_set_update import OLD_FINDINGS, OLD_IDS
 from tests.server.api_routes import list_routes, prepare_request
@@ -215,16 +216,18 @@ def test_unused_image_ids_have_a_quota_that_only_the_key_lifts(network, token_on
     key = find_cluster_key(network.cluster.admin_credentials_path)
     path = "/v1/admin/proxy-set/image-ids?sha256="
     headers = {"Expect": "100-continue", "Content-Length": 2**30}
-    proof = {PROOF_HEADER: create_proof(key, "", path + "a" * 64, b"")}
+
+    def sign_request():
+        return {PROOF_HEADER: create_proof(key, fetch_challenge(network), path + "a" * 64, b"")}
 
     def get_status(sha256, headers, body=b""):
         with RawConnection(token_only.credentials) as connection:
             return connection.send_request(f"PUT {path}{sha256}", headers, body)[0]
 
     assert get_status("a" * 64, headers) == 403
-    assert get_status("a" * 64, headers | proof) == 100
-    assert get_status("b" * 64, headers | proof) == 403
-    assert get_status("a" * 64, proof, b"other\n") == 400
+    assert get_status("a" * 64, headers | sign_request()) == 100
+    assert get_status("b" * 64, headers | sign_request()) == 403
+    assert get_status("a" * 64, sign_request(), b"other\n") == 400
 
 
 def test_new_token_does_not_resume_an_upload_that_cannot_commit(network):

@@ -1,7 +1,7 @@
 """Writing new credentials so that no interruption loses a token that the cluster accepted.
 
 A token is saved in NAME.toml.pending before its hash is sent, and a repeated command sends the
-same token again. NAME.toml appears only after the cluster has confirmed it.
+same token again, unless it was revoked. NAME.toml appears only after the cluster has confirmed it.
 """
 
 from collections.abc import Callable, Sequence
@@ -58,7 +58,9 @@ def issue_credentials(
     def stage_token(name: str, path: Path, pending_path: Path) -> str:
         token = read_own_token(client, path, name)
         if token is None or is_rotation:
-            token = read_own_token(client, pending_path, name)
+            confirmed_token, token = token, read_own_token(client, pending_path, name)
+            if token and (token == confirmed_token or client.is_token_revoked(token)):
+                token = None
         if token is None:
             credentials = client.create_credentials(name)
             replace_private_file(pending_path, msgspec.toml.encode(credentials))

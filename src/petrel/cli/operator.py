@@ -54,8 +54,11 @@ def list_operators(client: OperatorClient) -> Output:
 @click.argument("name")
 @pass_operator_client
 def revoke_operator(client: OperatorClient, name: str) -> Output:
-    """Invalidate an operator's token at once."""
-    if all(other.name != name for other in client.list_operators()):
+    """Invalidate an operator's token at once. Safe to repeat after an interruption."""
+    if all(other.name != name for other in client.list_operators()) and not any(
+        entry.action == "operator.revoke" and entry.details["name"] == name
+        for entry in client.iterate_audit_entries()
+    ):
         raise click.ClickException(f"no operator is named {name!r}")
     return _format_operators(client.revoke_operator(name))
 

@@ -1,6 +1,6 @@
 """`petrel site`: the operator's commands on enrolments."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -28,7 +28,7 @@ from petrel.protocol.admin_messages import (
     check_new_name,
 )
 from petrel.protocol.credentials import Credentials
-from petrel.protocol.names import match_findings
+from petrel.protocol.names import compose_name, fold_name, match_findings
 from petrel.tables.options import ColumnOptions
 
 names_argument = click.argument("names", metavar="NAME...", nargs=-1, required=True)
@@ -79,17 +79,17 @@ def add_sites(
 ) -> Output:
     """Enrol sites and write their credentials. Safe to repeat after an interruption."""
     rosters = _collect_rosters(client, names, findings, csv_path, column_options)
-    enrolled = {site.name.casefold(): site for site in client.list_sites()}
+    enrolled = {fold_name(site.name): site for site in client.list_sites()}
     owners: dict[str, str] = {}
     for name in rosters:
         _check_addition(
-            client, output_directory, name, enrolled.get(name.casefold()), reuses_credentials
+            client, output_directory, name, enrolled.get(fold_name(name)), reuses_credentials
         )
         file_name = get_credentials_path(output_directory, name).name
-        if (owner := owners.setdefault(file_name.casefold(), name)) != name:
+        if (owner := owners.setdefault(fold_name(file_name), name)) != name:
             raise click.ClickException(f"{owner!r} and {name!r} would share the file {file_name}")
 
-    new_names = [name for name in rosters if name.casefold() not in enrolled]
+    new_names = [name for name in rosters if fold_name(name) not in enrolled]
     # A note below a list of names can look like a name.
     listing = "".join(f"  {name}\n" for name in new_names) if csv_path else ""
     if listing and needs_confirmation():
@@ -125,7 +125,7 @@ def list_sites(client: OperatorClient) -> Output:
 @pass_operator_client
 def revoke_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
     """Invalidate the sites' tokens at once and for ever. Saved uploads still count."""
-    _check_enrolled(client, names)
+    names = _check_enrolled(client, names)
     if needs_confirmation():
         click.confirm(f"Revoke {', '.join(names)}? A revoked name is never reused.", abort=True)
     return _format_sites(client.revoke_sites(names))
@@ -136,7 +136,7 @@ def revoke_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
 @pass_operator_client
 def suspend_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
     """Ignore the sites' votes from the open round on. They can still upload and download."""
-    _check_enrolled(client, names)
+    names = _check_enrolled(client, names)
     return _format_sites(client.suspend_sites(names))
 
 
@@ -145,7 +145,7 @@ def suspend_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
 @pass_operator_client
 def resume_sites(client: OperatorClient, names: tuple[str, ...]) -> Output:
     """Count the votes of suspended sites again, from the open round on."""
-    _check_enrolled(client, names)
+    names = _check_enrolled(client, names)
     return _format_sites(client.resume_sites(names))
 
 
@@ -159,7 +159,7 @@ def rotate_tokens(client: OperatorClient, names: tuple[str, ...], output_directo
     def rotate_token(name: str, tokens: list[str]) -> list[Credentials]:
         return [client.rotate_site_token(name, tokens[0])]
 
-    _check_enrolled(client, names)
+    names = _check_enrolled(client, names)
     for name in dict.fromkeys(names):
         rotate = partial(rotate_token, name)
         issue_credentials(client, output_directory, [name], rotate, is_rotation=True)
@@ -222,7 +222,7 @@ def schedule_sites(
         raise click.UsageError(
             "expected --first-round, or one of --last-round and --cancel-departure"
         )
-    _check_enrolled(client, names)
+    names = _check_enrolled(client, names)
     sites = client.schedule_sites(
         names, first_round=first_round, last_round=last_round, cancel_departure=cancel_departure
     )
@@ -239,7 +239,7 @@ def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
     """Show whose votes were missing or failed a check in the latest version."""
     report = client.get_site_categories()
     if names:
-        _check_enrolled(client, names)
+        names = _check_enrolled(client, names)
         sites = {name: row for name, row in report.sites.items() if name in names}
         report = msgspec.structs.replace(report, sites=sites)
     rows = []
@@ -268,11 +268,15 @@ def _collect_rosters(
     if csv_path:
         from petrel.tables.site_lists import read_site_list  # pyarrow is slow to import.
 
-        return read_site_list(csv_path, known_findings, column_options)
+        rosters = read_site_list(csv_path, known_findings, column_options)
+        return dict(
+            zip(_resolve_names(client.list_sites(), rosters), rosters.values(), strict=True)
+        )
     if column_options != ColumnOptions():
         raise click.UsageError("the column options need --from-csv")
-    if len({name.casefold() for name in names}) < len(names):
+    if len({fold_name(name) for name in names}) < len(names):
         raise click.UsageError("a site name is repeated")
+    names = _resolve_names(client.list_sites(), names)
     return dict.fromkeys(names, match_findings(findings, known_findings) if findings else None)
 
 
@@ -310,12 +314,21 @@ def _check_addition(
         )
 
 
-def _check_enrolled(client: OperatorClient, names: Sequence[str]) -> None:
-    """Refuse a misspelt name before the first of several requests."""
-    known_names = {site.name for site in client.list_sites()}
+def _resolve_names(sites: Sequence[SiteDetails], names: Iterable[str]) -> tuple[str, ...]:
+    """Give each of `names` the Unicode composition with which its site was enrolled, if any."""
+    spellings = {compose_name(site.name): site.name for site in sites}
+    spellings |= {site.name: site.name for site in sites}
+    return tuple(spellings.get(name) or spellings.get(compose_name(name), name) for name in names)
+
+
+def _check_enrolled(client: OperatorClient, names: Sequence[str]) -> tuple[str, ...]:
+    """Return the enrolled spellings. Refuse an unknown name before any change."""
+    sites = client.list_sites()
+    known_names, names = {site.name for site in sites}, _resolve_names(sites, names)
     for name in names:
         if name not in known_names:
             raise click.ClickException(f"no site is named {name!r}")
+    return names
 
 
 def _describe_files(

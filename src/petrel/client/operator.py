@@ -109,16 +109,15 @@ class OperatorClient:
 
     def prepare_proxy_set_update(self, image_id_file: bytes, findings: list[str]) -> ProxySetUpdate:
         """Send a successor's image IDs, each with a newline. That changes nothing yet."""
-        predecessor, headers = self.get_proxy_set(), {}
-        path = f"/v1/admin/proxy-set/image-ids?sha256={hashlib.sha256(image_id_file).hexdigest()}"
-        if self._cluster_key:
-            headers[PROOF_HEADER] = create_proof(self._cluster_key, PROBE_CHALLENGE, path, b"")
-        response = self.transport.call_with_retries(
-            lambda endpoint: self.transport.send_once(
-                endpoint, "PUT", path, headers=headers, body=image_id_file
-            )
-        )
-        return ProxySetUpdate(predecessor.id, response.decode(StoredImageIds).name, findings)
+        predecessor, challenge = self.get_proxy_set(), PROBE_CHALLENGE
+        while True:
+            try:
+                stored = self._send_image_ids(image_id_file, challenge)
+                return ProxySetUpdate(predecessor.id, stored.name, findings)
+            except ProblemError as error:
+                if error.headers.get(CHALLENGE_HEADER, challenge) == challenge:
+                    raise
+                challenge = error.headers[CHALLENGE_HEADER]
 
     def update_proxy_set(self, update: ProxySetUpdate, is_preview: bool = False) -> ProxySetChange:
         """Replace the proxy set from the next round, or only describe that."""
@@ -438,6 +437,28 @@ class OperatorClient:
             page = self._get(f"audit?page={page_index}", messages.AuditPage)
             yield from page.entries
             page_index = page.next_page
+
+    def is_token_revoked(self, token: str) -> bool:
+        """Whether the cluster or its directory lists `token` as revoked. Raises OSError too."""
+        digest, key = hash_token(token), self._cluster_key
+        if key and digest in read_revoked_tokens(key.cluster_path):
+            return True
+        try:
+            return digest in self._fetch_revoked_tokens()
+        except ProblemError as error:
+            if error.code is not ErrorCode.NOT_FOUND:  # Release 0.3.0 keeps no list.
+                raise
+            return False
+
+    def _send_image_ids(self, image_id_file: bytes, challenge: str) -> StoredImageIds:
+        path = f"/v1/admin/proxy-set/image-ids?sha256={hashlib.sha256(image_id_file).hexdigest()}"
+        key = self._cluster_key
+        headers = {PROOF_HEADER: create_proof(key, challenge, path, b"")} if key else {}
+        return self.transport.call_with_retries(
+            lambda endpoint: self.transport.send_once(
+                endpoint, "PUT", path, headers=headers, body=image_id_file
+            )
+        ).decode(StoredImageIds)
 
     def _fetch_successor_keys(self) -> list[SigningKey]:
         try:

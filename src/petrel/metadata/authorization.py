@@ -3,9 +3,9 @@
 It inspects the transaction's writes, not the request, so it covers every command that changes a
 setting, a round, the privacy loss or one of PROTECTED_TABLES.
 
-Invariant: each change that needs the key replaces the challenge. A proof is therefore valid for at
-most one change, and only in the state for which it was signed. A token alone replaces only the
-challenge for settings, so it cannot postpone another change.
+Invariant: each change that needs the key replaces the challenge, and so does any other final answer
+to a current proof. A proof is therefore valid for one request, and only in the state for which it
+was signed. A token alone replaces only the challenge for settings, so it postpones no other change.
 """
 
 import hashlib
@@ -63,7 +63,7 @@ def authorize_writes(
     challenge = state.challenge + (state.settings_suffix if has_settings else "")
     if signed_challenge not in (None, challenge):
         raise StaleChallengeError(challenge)
-    nonce = hashlib.sha256(f"{challenge} {now.isoformat()}".encode()).hexdigest()
+    nonce = _derive_nonce(challenge, now)
     if reasons:
         _record_key_use(transaction, reasons)
     state = ClusterKeyState(nonce) if reasons else replace(state, settings_suffix=nonce)
@@ -78,6 +78,23 @@ def authorize_read(snapshot: Snapshot, signed_challenge: str | None, reason: str
     state = snapshot.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
     if signed_challenge != state.challenge:
         raise StaleChallengeError(state.challenge)
+
+
+def is_current_challenge(snapshot: Snapshot, challenge: str) -> bool:
+    state = snapshot.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
+    return challenge in (state.challenge, state.challenge + state.settings_suffix)
+
+
+def invalidate_challenge(transaction: Transaction, challenge: str, now: datetime) -> None:
+    """Replace `challenge` if it is current. Idempotent."""
+    transaction.require_unchanged(records.CLUSTER_KEY_STATE)
+    if is_current_challenge(transaction.snapshot, challenge):
+        state = ClusterKeyState(_derive_nonce(challenge, now))
+        transaction.put(records.CLUSTER_KEY_STATE, "", state)
+
+
+def _derive_nonce(challenge: str, now: datetime) -> str:
+    return hashlib.sha256(f"{challenge} {now.isoformat()}".encode()).hexdigest()
 
 
 def create_key_error(reason: str) -> ApiError:
@@ -118,6 +135,9 @@ def _list_key_reasons(transaction: Transaction) -> list[str]:
 
 def _list_setting_reasons(previous: Settings, settings: Settings) -> list[str]:
     weakened_names = list_weakened_settings(previous, settings)
+    if settings.aggregation.min_contributors > previous.aggregation.min_contributors:
+        # At the count of the uploads, the withheld labels are the abstentions of single sites.
+        weakened_names.append("aggregation.min_contributors")
     return [f"this change of {name} can weaken privacy" for name in weakened_names] + [
         f"a lower limits.{name} can exclude the uploads of sites with slow connections"
         for name, value in asdict(settings.limits).items()

@@ -26,6 +26,7 @@ from petrel.protocol.admin_messages import (
     check_new_name,
 )
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotFoundError
+from petrel.protocol.names import fold_name
 
 MAX_SITE_COUNT = 10_000
 
@@ -54,7 +55,7 @@ def enrol_sites(
     """Enrol all sites or none. A site that exists with the same token and roster is skipped."""
     sites = transaction.get_all(records.SITES)
     read_newest_round(transaction)
-    names = {name.casefold(): name for name in sites}
+    names = {fold_name(name): name for name in sites}
     first_round = request.first_round or get_current_round_number(transaction.snapshot)
     order = create_initial_order(transaction.snapshot, first_round, now)
     added_sites = {}
@@ -71,7 +72,7 @@ def enrol_sites(
                     "has a token that a recovery invalidated; run `petrel site rotate` for it",
                 )
             continue
-        if existing_name := names.get(new_site.name.casefold()):
+        if existing_name := names.get(fold_name(new_site.name)):
             raise _create_conflict(existing_name, "is already enrolled; a name is never reused")
         if len(names) >= MAX_SITE_COUNT:
             raise _create_conflict(new_site.name, f"exceeds the limit of {MAX_SITE_COUNT} sites")
@@ -79,7 +80,7 @@ def enrol_sites(
         add_token(transaction, new_site.token_sha256, Principal("site", new_site.name))
         site = Site(len(names), new_site.token_sha256, roster, first_round, initial_order=order)
         transaction.put(records.SITES, new_site.name, site)
-        names[new_site.name.casefold()] = new_site.name
+        names[fold_name(new_site.name)] = new_site.name
         added_sites[new_site.name] = roster
     if added_sites:
         details = {"sites": list(added_sites), "rosters": list(added_sites.values())}

@@ -220,6 +220,7 @@ class RoundInputsReport(Struct, frozen=True):
     """What determines a round's teacher besides the votes, the rosters and the cluster secret.
 
     `exclusions` lists the (site index, finding index) pairs that the collusion scan limited.
+    The scan before a first release adds its pairs when the round is published.
     `image_shares` has, for each of `site_indices`, the share of the round's images in the proxy set
     that the site scored.
     """

@@ -23,6 +23,15 @@ def normalize_name(name: str) -> str:
     return re.sub(r"[\s_-]+", "_", unicodedata.normalize("NFKC", name).casefold()).strip("_")
 
 
+def compose_name(name: str) -> str:
+    return unicodedata.normalize("NFC", name)
+
+
+def fold_name(name: str) -> str:
+    """Return what identifies a site or an operator: no letter case or Unicode composition."""
+    return compose_name(compose_name(name).casefold())
+
+
 def is_unnamed(name: str) -> bool:
     """Whether `name` is empty, or what pandas substitutes for an empty name."""
     return UNNAMED_COLUMN.fullmatch(normalize_name(name)) is not None

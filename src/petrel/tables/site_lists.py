@@ -9,7 +9,7 @@ from pathlib import Path
 
 from petrel.protocol.admin_messages import Rosters, check_name
 from petrel.protocol.errors import ApiError
-from petrel.protocol.names import match_findings, normalize_name
+from petrel.protocol.names import fold_name, match_findings, normalize_name
 from petrel.tables.columns import (
     Selection,
     find_value_name,
@@ -97,7 +97,7 @@ def _check_site_names(table: SourceTable, site_names: list[str]) -> None:
             check_name(name)
         except ApiError as error:
             raise TableError(f"{table.describe_row(row_index)}: {error}") from error
-        if (first_row := first_rows.setdefault(name.casefold(), row_index)) != row_index:
+        if (first_row := first_rows.setdefault(fold_name(name), row_index)) != row_index:
             raise TableError(
                 f"{table.describe_row(row_index)}: the name {name!r} repeats "
                 f"{table.describe_row(first_row)}; keep one row per site"

@@ -18,6 +18,7 @@ from tests.faults.predictions import Upload
 OPERATOR = "operator"
 ENDPOINTS_HEADER = "Petrel-Endpoints-Version"
 PROOF_HEADER = "Petrel-Key-Proof"
+MAX_PROOF_COUNT = 100
 REQUEST_TIMEOUT_SECONDS = 30
 """Longer than a pause, so that the late responses of a resumed node are recorded."""
 
@@ -61,7 +62,7 @@ class Recorder:
     async def _exchange(self, operation, url, headers, data):
         """Return the response and its body. An operator's POST first obtains its challenge."""
         challenge = "none" if (operation.site, operation.method) == (OPERATOR, "POST") else None
-        while True:
+        for _ in range(MAX_PROOF_COUNT):
             if challenge is not None:
                 message = f"{PROOF_HEADER}\n{challenge}\n{operation.path}\n".encode()
                 algorithm = ec.ECDSA(hashes.SHA256())
@@ -73,6 +74,7 @@ class Recorder:
                 body = await response.read()
             if (challenge := response.headers.get("Petrel-Challenge")) is None:
                 return response, body
+        raise AssertionError(f"{operation.path} refused {MAX_PROOF_COUNT} proofs as stale")
 
     def _record_response(self, operation, response, body):
         operation.status = response.status

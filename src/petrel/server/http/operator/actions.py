@@ -9,7 +9,12 @@ from typing import Any, TypeVar
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import operator_requests
-from petrel.metadata.authorization import authorize_read, authorize_writes
+from petrel.metadata.authorization import (
+    authorize_read,
+    authorize_writes,
+    invalidate_challenge,
+    is_current_challenge,
+)
 from petrel.metadata.revoked_tokens import record_token_deletions
 from petrel.protocol.cluster_key import PROOF_HEADER
 from petrel.protocol.errors import ApiError, ErrorCode
@@ -42,11 +47,34 @@ class OperatorActions:
     async def run_request(
         self, caller: Caller | None, handle_request: Callable[[], Awaitable[Result]]
     ) -> Result:
+        """Invalidate the request's proof before a final answer, also if nothing has changed."""
+        try:
+            result = await self._run_and_record_refusal(caller, handle_request)
+        except ApiError as error:
+            if _is_final_refusal(error):
+                await self._invalidate_proof(caller)
+            raise
+        await self._invalidate_proof(caller)
+        return result
+
+    async def _invalidate_proof(self, caller: Caller | None) -> None:
+        challenge = caller.signed_challenge if caller else None
+        if challenge is None or not is_current_challenge(self.store.snapshot, challenge):
+            return
+        try:
+            await self.store.run_transaction(invalidate_challenge, challenge, self.get_time())
+        except ApiError as error:
+            if error.code is not ErrorCode.INVALID_TOKEN:  # A token may revoke itself.
+                raise
+
+    async def _run_and_record_refusal(
+        self, caller: Caller | None, handle_request: Callable[[], Awaitable[Result]]
+    ) -> Result:
         """Record a refusal before it is sent, so that no delayed copy of the request commits."""
         try:
             return await handle_request()
         except ApiError as error:
-            is_final = error.code.status < 500 and error.code not in REPEATABLE_CODES
+            is_final = _is_final_refusal(error)
             # A copy without an action count cannot commit.
             if not (
                 is_final and caller and caller.request_id and caller.seen_action_count is not None
@@ -108,6 +136,10 @@ def require_cluster_key(caller: Caller, snapshot: Snapshot, reason: str) -> None
     """Call it before work whose result or error would reveal a secret. Raises ApiError."""
     with _announce_action_count(snapshot):
         authorize_read(snapshot, caller.signed_challenge, reason)
+
+
+def _is_final_refusal(error: ApiError) -> bool:
+    return error.code.status < 500 and error.code not in REPEATABLE_CODES
 
 
 @contextmanager

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
-from petrel.metadata.authorization import create_key_error
 from petrel.metadata.proxy_sets import (
     LabelConversion,
     add_successor,
@@ -84,12 +83,14 @@ class ProxySetUpdateHandlers:
                 f"expected a Content-Length of at most {MAX_IMAGE_ID_FILE_BYTES}",
             )
         if caller.signed_challenge is not None and sha256:
+            await self._check_staging_quota(caller, request.content_length)
             return await self._receive_image_ids(request, caller, sha256)
         async with self.unsigned_staging_lock:
-            await self._check_staging_quota(request.content_length)
+            token_only = Caller(caller.name, caller.token_sha256)
+            await self._check_staging_quota(token_only, request.content_length)
             return await self._receive_image_ids(request, caller, sha256)
 
-    async def _check_staging_quota(self, byte_count: int) -> None:
+    async def _check_staging_quota(self, caller: Caller, byte_count: int) -> None:
         snapshot = self.store.snapshot
         names = await run_on_disk(self.blobs.store.list_blobs)
         used = map(list_proxy_set_blobs, snapshot.get_all(records.PROXY_SETS).values())
@@ -100,7 +101,7 @@ class ProxySetUpdateHandlers:
                 f"the nodes would keep over {MAX_IMAGE_ID_FILE_BYTES} bytes or "
                 f"{MAX_UNUSED_FILE_COUNT} files of unused image IDs"
             )
-            raise create_key_error(reason)
+            require_cluster_key(caller, snapshot, reason)
 
     async def _receive_image_ids(
         self, request: web.Request, caller: Caller, sha256: str | None
