@@ -137,6 +137,17 @@ def test_acceptance_of_an_undo_holds_on_another_machine(ordered):
     ordered.check_upload(site, 0, template)
 
 
+def test_accepted_undo_does_not_change_the_body_of_an_upload(ordered):
+    ordered.abandon_round()
+    site, template = enrol_site(ordered)
+    scores = ordered.create_scores(template, 0)
+    expected = ordered.call_client(site, 0, "upload_predictions", scores)
+    ordered.abandon_round()
+    for table in (None, (template.image_ids, template.findings)):
+        ordered.call_client(site, 0, "accept_proxy_set", ordered.update_proxy_set(table))
+    assert ordered.call_client(site, 0, "upload_predictions", scores).sha256 == expected.sha256
+
+
 @pytest.mark.parametrize("machine", [0, 1])
 def test_acceptance_without_id_refuses_a_set_that_replaced_the_exported_one(ordered, machine):
     site, template = enrol_site(ordered)

@@ -129,6 +129,14 @@ def test_round_through_nginx_that_refuses_large_bodies_and_idle_requests(
     assert " 413 " in access_log.read_text()
 
 
+def test_chunks_shrink_without_a_retry_period(credentials, tmp_path, port):
+    with run_nginx(tmp_path, port, credentials.endpoints[0], "client_max_body_size 100k;") as url:
+        credentials = msgspec.structs.replace(credentials, endpoints=[url])
+        client = Client(credentials, ca_file=tmp_path / "ca.pem", retry_seconds=0)
+        receipt = client.upload_predictions(create_predictions(1000, IMAGE_COUNT))
+    assert receipt.site == credentials.name and " 413 " in (tmp_path / "access.log").read_text()
+
+
 def test_size_limit_below_the_smallest_chunk_is_named(credentials, tmp_path, port):
     with run_nginx(tmp_path, port, credentials.endpoints[0], "client_max_body_size 10k;") as url:
         credentials = msgspec.structs.replace(credentials, endpoints=[url])

@@ -12,6 +12,7 @@ import pytest
 
 from petrel import Client, HistoryForkError, NotSavedError, OutcomeUnknownError, PetrelError
 from petrel.client.upload_transfer import UploadRecord
+from petrel.protocol.messages import Manifest
 from tests.admin.operator_support import wait_until
 from tests.admin.small_network import start_small_network
 from tests.client.network import SiteShell, wait_for_process
@@ -271,6 +272,21 @@ def test_verified_receipt_has_no_unsigned_field(ordered, client):
     receipt = client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
     edited = msgspec.structs.replace(receipt, round_state="abandoned", teacher_version=99)
     assert client.verify_receipt(msgspec.json.encode(edited)) == receipt
+
+
+def test_receipt_verifies_in_any_encoding_of_json(ordered, client):
+    receipt = client.upload_predictions(ordered.create_scores(client.get_proxy_set(), 0))
+    text = msgspec.json.encode(receipt).decode() + "\r\n"
+    for encoding in ("utf-8-sig", "utf-16"):
+        assert client.verify_receipt(text.encode(encoding)) == receipt
+
+
+@pytest.mark.parametrize("document", [b"", b"\xff", b'{"a":' * 10_000], ids=len)
+def test_unreadable_signed_document_is_malformed(client, document):
+    with pytest.raises(PetrelError, match="malformed"):
+        client.verify_receipt(document)
+    with pytest.raises(PetrelError, match="malformed"):
+        client.transport.verifier.verify_document(document, Manifest)
 
 
 def test_interrupted_download_keeps_the_cached_teacher(ordered, site, client):

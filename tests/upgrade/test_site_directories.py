@@ -87,3 +87,34 @@ def test_cache_follows_a_job_of_release_0_3_in_the_same_state_directory(tmp_path
             assert wait_for_process(process).returncode == 0
     assert shell.run_petrel("download", "--cached", "--output=new.npy").returncode == 0
     assert (tmp_path / "new.npy").read_bytes() == (tmp_path / "old.npy").read_bytes()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("event", ["acceptance", "earlier failure"])
+def test_unresolved_upload_of_release_0_3_counts_once(tmp_path, event):
+    python = install_release(tmp_path, commit=RELEASE_0_3)
+    with start_ordered_network(tmp_path) as ordered:
+        site = ordered.add_site()
+        shell = SiteShell(tmp_path, ordered.interceptor.route(site))
+        scores = ordered.create_scores(ordered.call_client(site, 0, "get_proxy_set"), 0)
+        np.save(tmp_path / "scores.npy", scores)
+        upload_arguments = ("upload", "scores.npy", "--retry-seconds=0")
+
+        def run_release(*arguments):
+            return wait_for_process(shell.start(python, "-m", "petrel", *arguments)).returncode
+
+        if event == "acceptance":
+            ordered.update_proxy_set()
+            ordered.abandon_round()
+        else:
+            with ordered.intercept_requests(lambda each: each.command == "GET" and each.relay()):
+                assert shell.run_petrel(*upload_arguments).returncode == 1
+        with ordered.intercept_requests(drop_receipt):
+            assert run_release(*upload_arguments) == 75
+        expected_round = ordered.get_round_number()
+        ordered.network.publish_round()
+        if event == "acceptance":
+            assert run_release("proxy-set", "accept") == 0
+
+        receipt = json.loads(shell.run_petrel("upload", "scores.npy", "--json").stdout)
+        assert receipt["round"] == expected_round

@@ -136,6 +136,20 @@ class EnrolmentReader:
             self._store_set_info(info)
         return load_proxy_set(info, self._transport, self._state)
 
+    def list_cached_set_ids(self) -> list[str]:
+        """Releases before 0.4.0 cached an accepted set without its ID, which the cluster has."""
+        if self._state.has_undescribed_proxy_set():
+            try:
+                response = self._transport.send_request("GET", "/v1/proxy-sets")
+            except ProblemError as error:
+                if error.status != 404:
+                    raise
+            else:
+                for info in response.decode(list[ProxySetInfo]):
+                    if self._state.get_proxy_set_path(info.id).exists():
+                        self._store_set_info(info)
+        return self._state.list_proxy_set_ids()
+
     def load_mapping(self, source_id: str, target: ProxySet) -> CellMapping:
         if (key := (source_id, target.id)) not in self._mappings:
             self._mappings = {key: self.load_set(source_id).build_mapping(target)}
@@ -221,7 +235,7 @@ class EnrolmentReader:
             current if is_current else fetch_proxy_set_info(self._transport, site.proxy_set)
         )
         later_ids = [current.successor] if current.successor else []
-        if accepted.number > current.number:
+        if accepted.number > current.number and not is_current:
             later_ids.append(accepted.id)
         current_id = None if is_current else current.id
         return Enrolment(

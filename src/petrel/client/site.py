@@ -1,9 +1,11 @@
 """The site SDK."""
 
+import json
 import logging
 import os
 import re
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
@@ -164,6 +166,9 @@ class Client:
 
         Raises VerificationError.
         """
+        # PowerShell saves a command's output with a byte order mark, or as UTF-16.
+        with suppress(ValueError, RecursionError):
+            document = json.dumps(json.loads(document)).encode()
         try:
             receipt = self._verifier.verify_document(document, Receipt, retry_seconds=0)
         except (ProblemError, TransportError) as error:

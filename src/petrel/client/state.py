@@ -97,6 +97,10 @@ class StateDirectory:
         paths = sorted(self.root.glob("proxy-sets/*.json"))
         return [info.id for path in paths if (info := self.read_record(path, ProxySetInfo))]
 
+    def has_undescribed_proxy_set(self) -> bool:
+        paths = self.root.glob("proxy-sets/[!.]*")
+        return not all(path.with_suffix(".json").exists() for path in paths)
+
     def get_site_directory(self, cluster_id: str, site_name: str) -> Path:
         return self._get_cluster_directory(cluster_id) / "sites" / _hash_name(site_name)
 

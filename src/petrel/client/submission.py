@@ -194,7 +194,7 @@ class Submitter:
         """Yield the other sets on which the predictions of `records` may have been read."""
         set_ids = {record.scored_set or record.proxy_set for record in records}
         if any(record.scored_set is None for record in records):
-            set_ids.update(self._state.list_proxy_set_ids())
+            set_ids.update(self._enrolments.list_cached_set_ids())
         for set_id in sorted(set_ids - {accepted_id}):
             try:
                 yield self._enrolments.load_set(set_id)

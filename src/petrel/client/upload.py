@@ -54,12 +54,13 @@ def select_body(
     that sent it. Its record is named after its body. Another body would get a new idempotency
     key, and could count a second time.
     """
+    unresolved = [record for record in pending_records if record.unresolved_round is not None]
+    for set_id in sorted({record.proxy_set for record in unresolved}):
+        digests = {record.sha256 for record in unresolved if record.proxy_set == set_id}
+        body = build_body(convert_predictions(set_id), site, digests)
+        if hashlib.sha256(body).hexdigest() in digests:
+            return set_id, body
     pending_digests = {record.sha256 for record in pending_records}
-    pending_set_ids = {r.proxy_set for r in pending_records if r.unresolved_round is not None}
-    for pending_set_id in sorted(pending_set_ids - {proxy_set_id}):
-        body = build_body(convert_predictions(pending_set_id), site, pending_digests)
-        if hashlib.sha256(body).hexdigest() in pending_digests:
-            return pending_set_id, body
     predictions = convert_predictions(proxy_set_id)
     return proxy_set_id, build_body(predictions, site, pending_digests, is_later_set)
 

@@ -100,7 +100,8 @@ class UploadTransfer:
             if progress.offset == len(self._body):
                 time.sleep(COMMIT_POLL_SECONDS)
             started_at = time.monotonic()
-            response = self._send_chunk(endpoint, chunk_size)
+            if (response := self._send_chunk(endpoint, chunk_size)) is None:
+                continue
             if response.status != 202:
                 self._on_progress(len(self._body), len(self._body))
                 return response.body
@@ -137,7 +138,8 @@ class UploadTransfer:
         path = f"/v1/rounds/{self.record.round}/uploads"
         return self._send_once(endpoint, "POST", path, headers=headers, may_duplicate=True)
 
-    def _send_chunk(self, endpoint: Endpoint, chunk_size: int) -> Response:
+    def _send_chunk(self, endpoint: Endpoint, chunk_size: int) -> Response | None:
+        """Return None if a proxy refused the chunk, and a smaller one may pass."""
         chunk = memoryview(self._body)[self._offset : self._offset + chunk_size]
         fallback = next(
             (other for other in self._transport.endpoints if other is not endpoint), None
@@ -186,7 +188,8 @@ class UploadTransfer:
                         f"{MIN_CHUNK_BYTES // 1024} KiB, and refused {len(chunk)} bytes",
                         is_permanent=True,
                     ) from error
-                error.is_permanent = False
+                endpoint.close_connections()
+                return None
             raise
         finally:
             sender.stop_sending()

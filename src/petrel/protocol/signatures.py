@@ -38,7 +38,7 @@ def decode_document(body: bytes, document_type: type[Signed]) -> Signed:
     try:
         document = msgspec.json.decode(body, type=document_type)
         bytes.fromhex(document.signature)
-    except (msgspec.DecodeError, ValueError) as error:
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise VerificationError(f"the {_get_name(document_type)} is malformed: {error}") from error
     return document
 

@@ -66,6 +66,11 @@ class ProxySetHandlers:
         snapshot = await self.store.read_snapshot()
         return snapshot.get(records.PROXY_SET_DESCRIPTION) or ProxySetDescription()
 
+    @route("GET", "/v1/proxy-sets", ALL_ROLES)
+    async def list_proxy_sets(self) -> list[ProxySetInfo]:
+        """All proxy sets of the cluster, by number."""
+        return list(map(self.proxy_sets.describe_set, self.proxy_sets.list_sets()))
+
     @route("GET", "/v1/proxy-sets/{id}", ALL_ROLES)
     async def get_proxy_set(self, id: ProxySetId) -> ProxySetInfo:
         """Any proxy set that the cluster has had, or will have from the next round."""
