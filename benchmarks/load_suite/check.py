@@ -311,6 +311,7 @@ def release_images(
     levels = [compute_levels(get_ranges(part)) for part in parts]
     tables = list(map(statistics.build_tables, levels))
     raw_tables = list(map(build_raw_tables, levels))
+    signs = list(map(_compute_saturation_signs, levels))
     thresholds = np.concatenate(
         [
             _compute_saturation_thresholds(logits, table).repeat(part.shape[2] - RANGE_SIZE, -1)
@@ -343,6 +344,7 @@ def release_images(
             decode_votes(tables, rows, index),
             decode_votes(raw_tables, rows, index),
             thresholds[:, rows, index],
+            decode_votes(signs, rows, index).view(np.int8),
             int(statistics.flat_voter_counts[index]),
             statistics.weights[rows, index].astype(np.int64),
             statistics.sites["prior"][rows, index].astype(np.int64),
@@ -358,6 +360,13 @@ def release_images(
         )
         state[:, index] = finding.release_cells(parent_state[:, index])
     return state
+
+
+def _compute_saturation_signs(levels: NDArray[np.float32]) -> Rows:
+    """Return the bytes of `ReferenceFinding.saturation_signs` as tables [site, finding, level]."""
+    signs = np.zeros(levels.shape, np.int8)
+    signs[levels[..., 0] > -3, 0], signs[levels[..., 14] < 3, 14] = -1, 1
+    return signs.view(np.uint8)
 
 
 def _compute_saturation_thresholds(

@@ -33,6 +33,8 @@ class ReferenceFinding:
     saturation_thresholds: NDArray[np.float64]
     """[lower or upper end, counted site, image]: the calibrated code from which a vote saturates.
     NaN if that vote's level is beyond -3 or 3 logits, respectively."""
+    saturation_signs: NDArray[np.int8]
+    """Like `votes`: 1 or -1 for a vote that saturates at the upper or the lower end, or else 0."""
     flat_voter_count: int
     weights: Integers
     priors: Integers
@@ -56,7 +58,9 @@ class ReferenceFinding:
         """Return the state [image] that follows `parent_state`."""
         parent = parent_state.astype(np.int64)
         codes, was_trusted, was_released = parent // 256, parent // 4 % 2 == 1, parent != 0
-        centers = np.where(was_released, 8 * codes + parent // 8 % 32 - 16, 0)
+        was_saturated = was_released & (parent % 4 == SATURATED)
+        offsets = np.where(was_saturated, parent // 8 % 8 - 4, parent // 8 % 32 - 16)
+        centers = np.where(was_released, 8 * codes + offsets, 0)
         counts = (self.votes != NAN_CODE).sum(axis=0)
         is_trusted = counts >= self.quorum
         is_unverified = is_trusted & ~was_trusted & (counts < self.safe_vote_count)
@@ -67,11 +71,10 @@ class ReferenceFinding:
         moved, shifts = self._move_centers(centers, self.step, self.precision, 0)
         lower_limit, upper_limit = (min(8 * radius // 3, 32) for radius in self.window)
         is_converged = (shifts >= -lower_limit) & (shifts <= upper_limit)
-        if self.round_number % 2 == 0:
-            is_retested = is_unverified & was_released
+        is_retested = is_unverified & was_released & (self.round_number % 2 == 0)
+        if is_retested.any():
             is_trusted |= is_retested & (self._release_support(centers, self.precision, 0) >= 4864)
             moved = np.where(is_retested, centers, moved)
-            is_converged &= ~is_retested
         is_updated = is_trusted | (has_contributors & ~was_trusted)
         centers = np.where(is_updated, moved, centers)
         if is_first.any():
@@ -83,19 +86,27 @@ class ReferenceFinding:
         deadband = {1: 6, 2: 11, 3: 16}[self.stride]
         moves = self.stride * _divide_rounding(offsets, 8 * self.stride)
         moves[(offsets >= -deadband) & (offsets < deadband)] = 0
-        codes = np.where(is_first, _divide_rounding(centers, 8), (codes + moves).clip(0, 254))
+        rounded = _divide_rounding(centers, 8)
+        codes = np.where(is_first | was_saturated, rounded, (codes + moves).clip(0, 254))
         tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
-        was_saturated = was_released & (parent % 4 == SATURATED)
-        tiers[was_saturated & ~is_first & ~(is_updated & is_converged)] = SATURATED
+        is_moved, converged_counts = is_updated & ~is_first & ~is_retested, parent // 64 % 4
+        converged_counts[is_moved] = ((converged_counts + 1) * is_converged)[is_moved]
+        tiers[was_saturated & (converged_counts < 4) & (centers * 18 / 254 / 8 - 12 < 3)] = (
+            SATURATED
+        )
         for sign, thresholds in zip((-1, 1), self.saturation_thresholds, strict=True):
-            is_saturated = (sign * codes >= sign * thresholds) & (self.votes != NAN_CODE)
+            is_saturated = (sign * rounded >= sign * thresholds) & (self.votes != NAN_CODE)
             saturated_counts = is_saturated.sum(axis=0)
             is_unknown = saturated_counts > self.fault_budget
-            is_unknown &= 2 * (saturated_counts + self.fault_budget) >= counts
-            tiers[is_unknown & (sign * (codes * 18 / 254 - 12) < 3)] = SATURATED
-        state = (
-            256 * codes + 8 * (centers - 8 * codes + 16) + 4 * (was_trusted | is_trusted) + tiers
+            is_unknown &= was_saturated | (2 * (saturated_counts + self.fault_budget) >= counts)
+            is_unknown &= sign * (rounded * 18 / 254 - 12) < 3
+            tiers[is_unknown], converged_counts[is_unknown] = SATURATED, 0
+        state = np.where(
+            tiers == SATURATED,
+            256 * rounded + 64 * converged_counts + 8 * (centers - 8 * rounded + 4),
+            256 * codes + 8 * (centers - 8 * codes + 16),
         )
+        state += 4 * (was_trusted | is_trusted) + tiers
         return np.where(was_released | is_first, state, 0).astype(np.uint16)
 
     def _search_centers(self, is_unverified: NDArray[np.bool_]) -> Integers:
@@ -156,6 +167,7 @@ class ReferenceFinding:
     def _compute_pulls(self, codes: Integers, radii: tuple[int, int]) -> Integers:
         distances, has_voted = self.votes - codes.astype(np.int16), self.votes != NAN_CODE
         clipped = distances.clip(-radii[0], radii[1]) * has_voted
+        clipped[self.saturation_signs * clipped < 0] = 0
         counts, budget, width = has_voted.sum(axis=0), self.fault_budget, sum(radii)
         is_limited = self.is_in_family | self.is_excluded
         pulls, joint_pulls = (
@@ -173,17 +185,16 @@ class ReferenceFinding:
         low_counts = (has_voted & (distances <= radii[1])).sum(axis=0)
         high_counts = (has_voted & (distances >= -radii[0])).sum(axis=0)
         max_change = MAX_WEIGHT * sum(radii)
-        raw_rank = np.maximum(rank, budget + majority // 4)
-        raw_distances = self.raw_votes - codes.astype(np.int16)
-        radius = max(7 + width // 2, width)
-        raw_low_sum = (has_voted * (radius - raw_distances).clip(0, width)).sum(axis=0)
-        raw_high_sum = (has_voted * (radius + raw_distances).clip(0, width)).sum(axis=0)
+        raw_rank = np.maximum(rank, budget + majority // 4) if width == 2 else rank
         min_low_counts = np.minimum(raw_rank + self.flat_voter_count, counts - rank)
         raw_rank = np.minimum(raw_rank, counts - min_low_counts)
-        guarded = pulls.clip(
-            MAX_WEIGHT * (min_low_counts * width - raw_low_sum),
-            MAX_WEIGHT * (raw_high_sum - raw_rank * width),
-        )
+        ramp_width, raw_limits = width - width // 4, []
+        for offset, high_count in ((7, counts - min_low_counts), (-7, raw_rank)):
+            ramp_starts = codes + offset - high_count * ramp_width // np.maximum(counts, 1)
+            raw_distances = self.raw_votes - ramp_starts.astype(np.int16)
+            high_sum = (has_voted * raw_distances.clip(0, ramp_width)).sum(axis=0)
+            raw_limits.append((high_sum - high_count * ramp_width) * width // ramp_width)
+        guarded = pulls.clip(MAX_WEIGHT * raw_limits[0], MAX_WEIGHT * raw_limits[1])
         guarded = guarded.clip((rank - low_counts) * max_change, (high_counts - rank) * max_change)
         return np.asarray(np.where(counts >= self.quorum, guarded, pulls))
 

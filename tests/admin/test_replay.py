@@ -8,7 +8,7 @@ import pytest
 from scipy.special import expit
 
 from petrel.aggregation import Aggregator
-from petrel.aggregation.vote_conversion import round_predictions
+from petrel.aggregation.vote_conversion import compute_fixed_ranges, round_predictions
 from petrel.protocol.proxy_set import join_image_ids
 from petrel.protocol.upload_body import build_votes_body, get_media_type
 from petrel.protocol.votes import get_rounding_phase
@@ -129,9 +129,12 @@ def test_replay_follows_votes_on_another_proxy_set_than_that_of_the_round(tmp_pa
 
 
 @pytest.mark.slow
-def test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label(tmp_path):
+@pytest.mark.parametrize("positive_indices", [(0, 200), (0, 127)])
+def test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label(tmp_path, positive_indices):
+    """Images 0 and 127 share a block only in the round's order, where they would set its range."""
     rng = np.random.default_rng(0)
-    is_positive, order = np.arange(SHAPE[0]) % 200 == 0, np.roll(np.arange(SHAPE[0]), 1)
+    is_positive = np.isin(np.arange(SHAPE[0]), positive_indices)
+    order = np.roll(np.arange(SHAPE[0]), 1)
     predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
     truth = rng.normal(np.where(is_positive, 5.5, -9), 0.7)
     for values in predictions.values():
@@ -154,6 +157,12 @@ def test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label(tmp_path):
     assert np.isfinite(labels[~is_positive, 0]).mean() > 0.9
     aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
     aggregator.vote_versions = dict.fromkeys(predictions, 1)
+    aggregator.fixed_ranges = {
+        index: compute_fixed_ranges(
+            values[order], get_rounding_phase(index), np.argsort(order), range(SHAPE[1])
+        )
+        for index, values in predictions.items()
+    }
     replayed = {
         index: round_predictions(values[order], get_rounding_phase(index), 1)[np.argsort(order)]
         for index, values in predictions.items()

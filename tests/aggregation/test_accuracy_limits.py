@@ -103,6 +103,33 @@ def test_attack_on_added_images_has_at_most_half_of_its_effect_on_a_median():
     assert relative_shift <= 0.5
 
 
+def test_attack_on_sampled_images_at_their_quorum_does_not_move_the_calibration():
+    """15 faulty and 17 honest sites vote on a tenth of the images."""
+    rng = np.random.default_rng(0)
+    logits = rng.normal(rng.normal(-4, 1, 8000), 0.5, (100, 8000))
+    logits[:15, ::10], logits[32:, ::10] = 6, np.nan
+
+    labels = combine_logits(Aggregator(100, 8000, 1, secret=SECRET), logits)
+
+    assert np.mean(labels[::10] > logits[15:32, ::10].max(axis=0) + 3) <= 0.01
+
+
+@pytest.mark.parametrize(("site_count", "vote_count"), [(1000, 325), (1000, 353), (800, 264)])
+def test_large_network_keeps_99_percent_of_attacked_labels_near(site_count, vote_count):
+    rng, faulty_count = np.random.default_rng(0), site_count * 15 // 100
+    targets, controls = np.split(list_unsampled_images(5000), [2000])
+    logits = rng.normal(rng.normal(-6, 1, 5000), 0.3, (site_count, 5000))
+    logits[:faulty_count, targets] = 6
+    logits[vote_count:, targets] = logits[vote_count:, controls] = np.nan
+
+    labels = combine_logits(Aggregator(site_count, 5000, 1, secret=SECRET), logits)
+
+    assert (
+        np.mean(labels[targets] > logits[faulty_count:vote_count, targets].max(axis=0) + 3) <= 0.01
+    )
+    assert np.isfinite(labels[controls]).all()
+
+
 def count_far_labels_at_quorum(roster_size, min_contributors):
     """The whole fault budget attacks 10,000 cells that have 2b + 2 votes."""
     rng, rosters = np.random.default_rng(0), np.arange(600)[:, None] < roster_size

@@ -73,3 +73,11 @@ def test_invalid_image_id_file_is_refused(content, message):
 def test_synthetic_image_ids_are_numbered():
     expected = join_image_ids(f"image-{index:07d}" for index in range(12_345))
     assert create_synthetic_image_ids(12_345) == expected
+
+
+def test_added_keys_may_be_an_empty_list_if_no_image_is_added():
+    aggregator = Aggregator(3, 3, 1)
+
+    aggregator.change_proxy_set([2, 0], [0], added_keys=[])
+
+    assert aggregator.get_labels().shape == (2, 1)

@@ -1,11 +1,13 @@
 """A trusted label stays near the raw predictions on which the honest sites agree."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.special import expit, logit
 
 from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
-from petrel.aggregation.vote_conversion import round_predictions
+from petrel.aggregation.vote_conversion import compute_fixed_ranges, round_predictions
 from petrel.protocol.votes import get_rounding_phase
 from tests.aggregation.synthetic_votes import SECRET
 from tests.aggregation.vote_histories import VoteHistory, find_wrong_labels
@@ -40,8 +42,24 @@ def check_honest_rounds(votes):
 
 @pytest.mark.parametrize("seed", [*range(5000, 5096), 20117, 71014, 83019])
 def test_trusted_labels_stay_near_the_honest_predictions_in_any_history(seed):
+    check_history(VoteHistory.from_seed(seed))
+
+
+@pytest.mark.parametrize("seed", range(6000, 6024))
+def test_trusted_labels_stay_near_the_honest_predictions_if_only_the_negatives_scatter(seed):
+    check_history(replace(VoteHistory.from_seed(seed), shape="scattered"))
+
+
+@expect_failure("few honest votes cannot hold a center against faulty ones in a wide window")
+@pytest.mark.parametrize(
+    ("seed", "shape"), [(400543, "trained"), (400596, "scattered"), (400752, "scattered")]
+)
+def test_trusted_labels_with_few_honest_votes_stay_near_their_predictions(seed, shape):
+    check_history(replace(VoteHistory.from_seed(seed), shape=shape))
+
+
+def check_history(history):
     """Positives and negatives each have their own limit, so the rare class must be right too."""
-    history = VoteHistory.from_seed(seed)
     for aggregator, honest_votes in history.combine_rounds():
         labels = aggregator.get_labels()[:, 0]
         is_wrong = find_wrong_labels(labels, honest_votes)
@@ -225,6 +243,24 @@ def test_biases_on_the_negatives_do_not_move_rare_scores_on_which_the_sites_agre
         assert find_wrong_labels(labels, votes[15:]).sum() <= max_count
 
 
+@pytest.mark.parametrize(
+    ("negative_logits", "deviation", "shared_logit", "faulty_count"),
+    [((-5, -9), 3, -2, 0), ((-5, -9), 2, -1, 0), ((-6, -8), 2, -1, 15), ((-5, -9), 3, -2, 15)],
+)
+def test_scatter_on_the_negatives_does_not_move_scores_on_which_the_sites_agree(
+    rng, negative_logits, deviation, shared_logit, faulty_count
+):
+    means = np.resize(negative_logits, (100, 1)) + rng.normal(size=4000)
+    logits = rng.normal(means, deviation)
+    logits[:, ::10] = rng.normal(shared_logit, 0.2, (100, 400))
+    logits[:faulty_count, ::10] = 6
+
+    for labels in combine_rounds([expit(logits)] * 6):
+        is_wrong = find_wrong_labels(labels[::10], expit(logits[faulty_count:, ::10]))
+        assert is_wrong.sum() <= 1 + MAX_NOISY_SHARE * 400
+        assert np.median(logit(labels[::10])) < shared_logit + (1.2 if faulty_count else 0.7)
+
+
 def attack_biased_sites(rng, positive_logit, fallback_count):
     """Yield the positives' labels and true logits. 40 sites and 15 colluders subtract 4 logits.
 
@@ -240,12 +276,7 @@ def attack_biased_sites(rng, positive_logit, fallback_count):
         yield labels[is_positive], truth[is_positive]
 
 
-FREQUENT_FALLBACK_COUNT = pytest.param(
-    1800, marks=expect_failure("fallback scores on most images hide the biases")
-)
-
-
-@pytest.mark.parametrize("fallback_count", [6, 30, 300, 900, FREQUENT_FALLBACK_COUNT])
+@pytest.mark.parametrize("fallback_count", [6, 30, 300, 900, 1800, 2400])
 def test_images_with_a_fallback_score_do_not_restore_real_biases(rng, fallback_count):
     for labels, _ in attack_biased_sites(rng, 1, fallback_count):
         assert (labels > 0.5).mean() > 0.95
@@ -297,11 +328,7 @@ def test_saturated_votes_of_released_sdks_give_no_wrong_label(rng, sign, release
         assert released_sdk_count > 15 or np.isfinite(labels).all()
 
 
-NO_WRONG_LABEL = pytest.param(0, marks=expect_failure("noise hides a center's remaining distance"))
-
-
-@pytest.mark.parametrize("max_wrong_count", [4, NO_WRONG_LABEL])
-def test_labels_of_saturated_votes_return_once_the_sites_have_upgraded(rng, max_wrong_count):
+def test_labels_of_saturated_votes_return_once_the_sites_have_upgraded(rng):
     truth = rng.normal(np.where(np.arange(8000) % 400, -10, 5.5), 0.5)
     votes = expit(rng.normal(truth, 0.3, (100, 8000)))
     aggregator = Aggregator(100, 8000, 1, secret=SECRET)
@@ -313,12 +340,53 @@ def test_labels_of_saturated_votes_return_once_the_sites_have_upgraded(rng, max_
     aggregator.vote_versions = {}
     for _ in range(26):
         labels = aggregator.combine_round(uploads)[:, 0]
-        assert find_wrong_labels(labels, votes).sum() <= max_wrong_count
+        assert find_wrong_labels(labels, votes).sum() == 0
 
     assert np.isfinite(labels).all()
 
 
-@expect_failure("a block whose range images include two saturated votes does not saturate")
+def upgrade_sites(rng, released_sdk_counts, faulty_count, positive_logit=5.5):
+    """Yield the positives' labels and honest votes; one round for each of `released_sdk_counts`."""
+    logits = rng.normal(
+        rng.normal(np.where(np.arange(8000) % 200, -9, positive_logit), 0.5), 0.3, (100, 8000)
+    )
+    honest_count = 100 - faulty_count
+    logits[honest_count:, ::200] = -9
+    votes, aggregator = expit(logits), Aggregator(100, 8000, 1, secret=SECRET)
+    for count in released_sdk_counts:
+        aggregator.vote_versions = dict.fromkeys(range(count), 1)
+        labels = aggregator.combine_round(dict(enumerate(votes[..., None])))
+        yield labels[::200, 0], votes[:honest_count, ::200]
+
+
+@pytest.mark.parametrize(
+    ("released_sdk_count", "faulty_count", "positive_logit"),
+    [(30, 0, 5.5), (30, 15, 5.5), (15, 0, 5.5), (0, 15, 5.5), (15, 0, 2)],
+)
+def test_saturated_labels_return_at_the_votes_after_a_partial_upgrade(
+    rng, released_sdk_count, faulty_count, positive_logit
+):
+    counts = [100] * 3 + [released_sdk_count] * 40
+    for labels, votes in upgrade_sites(rng, counts, faulty_count, positive_logit):
+        assert find_wrong_labels(labels, votes).sum() == 0
+
+    assert np.isfinite(labels).mean() > 0.8
+
+
+def test_saturated_votes_do_not_help_colluders_to_lower_a_label(rng):
+    for labels, votes in upgrade_sites(rng, [33] * 3, 15):
+        assert np.isfinite(labels).all()
+        assert find_wrong_labels(labels, votes).sum() == 0
+
+
+@expect_failure("vote version 1 has the same bytes for a score of 0.05 and one of 0.996")
+def test_rare_positives_keep_their_value_in_the_votes_of_released_sdks(rng):
+    [(labels, votes)] = upgrade_sites(rng, [100], 0)
+
+    assert np.isfinite(labels).all()
+    assert find_wrong_labels(labels, votes).sum() == 0
+
+
 def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
     truth, order = rng.normal(np.where(np.arange(8000) % 125, -10, 5.5), 0.5), rng.permutation(8000)
     votes = expit(rng.normal(truth, 0.3, (100, 8000)))
@@ -326,6 +394,10 @@ def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
     aggregator.vote_versions = dict.fromkeys(range(100), 1)
     uploads = {
         index: round_predictions(values[:, None], get_rounding_phase(index), 1)[order]
+        for index, values in enumerate(votes)
+    }
+    aggregator.fixed_ranges = {
+        index: compute_fixed_ranges(values[:, None], get_rounding_phase(index), order, [0])
         for index, values in enumerate(votes)
     }
 
@@ -398,21 +470,37 @@ def test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds(rng):
     assert np.nanmedian(logit(labels[::400])) > -4 + 0.9 * 6
 
 
-def test_image_type_keeps_the_level_of_most_of_its_voters(rng):
-    """30 sites score both types, and 35 score each type alone.
+def generate_votes_by_image_type(rng):
+    """Return the votes and each type's negatives. 30 sites score both types, and 35 each alone.
 
     The 35 may overstate their type, or it may have more disease, which the 30 miss. Both give these
-    uploads, so the labels follow the raw predictions.
+    uploads, so no rule passes both of the next tests.
     """
     is_adult, is_positive = rng.random(4000) < 0.5, rng.random(4000) < 0.1
     logits = rng.normal(rng.normal(np.where(is_positive, 2, -4), 0.5), 0.3, (100, 4000))
     logits[65:] += 3
     logits[65:, is_adult] = logits[30:65, ~is_adult] = np.nan
+    return expit(logits), [mask & ~is_positive for mask in (is_adult, ~is_adult)]
 
-    *_, labels = combine_rounds([expit(logits)] * 3)
+
+def test_image_type_keeps_the_level_of_most_of_its_voters(rng):
+    votes, masks = generate_votes_by_image_type(rng)
+
+    *_, labels = combine_rounds([votes] * 3)
 
     assert np.isfinite(labels).all()
-    assert find_wrong_labels(labels, expit(logits)).sum() == 0
+    assert find_wrong_labels(labels, votes).sum() == 0
+    errors = logit(labels) - logit(np.nanmedian(votes, axis=0))
+    assert all(abs(np.median(errors[mask])) < 1 for mask in masks)
+
+
+@expect_failure("a bias is measured against the voters of the same images")
+def test_sites_that_score_both_image_types_correct_a_biased_majority_of_one_type(rng):
+    votes, masks = generate_votes_by_image_type(rng)
+
+    *_, labels = combine_rounds([votes] * 3)
+
+    assert np.ptp([np.median(logit(labels[mask])) for mask in masks]) < 0.5
 
 
 WIDE_SCATTER = pytest.param(2, marks=expect_failure("a retest's radius is at most 3.5 logits"))

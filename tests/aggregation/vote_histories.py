@@ -136,6 +136,10 @@ class VoteHistory:
                 logits = logits + 0.6 * shared_errors + rng.choice([0.3, 1]) * errors
             case "confident":
                 logits = np.where(is_reported, 8, -8) + rng.choice([1, 3]) * errors
+            case "scattered":  # The sites differ only in how extreme their clear negatives are.
+                levels = np.resize([-1, 1], (self.site_count, 1)) * rng.uniform(0, 2.5) - 7
+                negatives = levels + shared_errors + rng.uniform(1, 3) * errors
+                logits = np.where(is_positive, rng.uniform(-2.5, 2) + 0.2 * errors, negatives)
             case "trained":
                 features = rng.normal(size=(12, IMAGE_COUNT))
                 model_errors = rng.normal(0, 0.08, (self.site_count, 12)) @ features

@@ -26,7 +26,9 @@ from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
 from petrel.protocol.vote_formats import VOTE_FORMATS, Indices, SliceSplitter, VoteFormat
 from petrel.protocol.votes import (
+    NO_FIXED_RANGE,
     VOTE_VERSION,
+    FixedRanges,
     Probabilities,
     Rows,
     get_block_image_count,
@@ -77,6 +79,8 @@ class Aggregator:
         """Overrides by site index. A site that uploads with the SDK of release 0.2.0 has 0."""
         self.vote_versions: dict[int, int] = {}
         """Overrides by site index. An upload that release 0.2.0 or 0.3.0 encoded has 1."""
+        self.fixed_ranges: dict[int, FixedRanges] = {}
+        """By site index: `vote_conversion.compute_fixed_ranges`, for a converted upload."""
         self.version = 0
         """The number of teachers so far."""
         self.round_number = 0
@@ -141,7 +145,7 @@ class Aggregator:
         added_count = int(is_added.sum())
         next_keys = self._image_key_count + np.arange(added_count)
         new_keys = next_keys if added_keys is None else np.asarray(added_keys)
-        if new_keys.shape != (added_count,) or new_keys.dtype.kind not in "iu":
+        if new_keys.shape != (added_count,) or (added_count and new_keys.dtype.kind not in "iu"):
             raise ValueError(f"added_keys must be a list of {added_count} integers")
         image_keys[is_added] = new_keys
         if image_keys.min() < 0 or len(np.unique(image_keys)) < len(image_keys):
@@ -240,8 +244,11 @@ class Aggregator:
         phases, versions = np.repeat([site_phases, site_versions], finding_count, axis=1)
         splitter = SliceSplitter(self._format, image_count, self._shard_image_count)
         step = get_block_image_count(image_count, finding_count)
-        for block in np.split(values, range(step, image_count, step), axis=1):
-            rows = self._format.encode_block(block, phases, versions)
+        blocks = np.split(values, range(step, image_count, step), axis=1)
+        no_ranges = np.full((len(blocks), finding_count, 2), NO_FIXED_RANGE, np.int32)
+        fixed_ranges = np.hstack([self.fixed_ranges.get(i, no_ranges) for i in sites])
+        for block, ranges in zip(blocks, fixed_ranges, strict=True):
+            rows = self._format.encode_block(block, phases, versions, ranges)
             splitter.add_block(rows.reshape(len(sites), finding_count, -1), block.shape[1])
         return list(splitter.slices)
 

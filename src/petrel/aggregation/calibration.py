@@ -40,13 +40,16 @@ the deviation that the sites share counts: a consensus further out has not shrun
 BIAS_RADIUS_RANGES, BIAS_RADIUS_SCATTERS = 3, 2
 """A site's bias is known within this many interquartile ranges of the votes that measured it, plus
 this many scatters. Sites that differ on their negatives may agree on their positives."""
+UPPER_RADIUS_SHARE = 0.35
+"""Of that radius above the level, because positives can lie just above the negatives. The full
+radius applies only if the sampled images beyond this one confirm the biases."""
 LEVEL_IMPORTANCE_QUANTILE = 0.975
 """Caps the importances in a site's level, so that its errors on a few positives do not set it."""
 
 
 @dataclass(frozen=True)
 class Calibration:
-    """The first six fields are [site], and are those of `build_site_tables`."""
+    """The first seven fields are [site], and are those of `build_site_tables`."""
 
     gains: Doubles
     offsets: Doubles
@@ -54,6 +57,7 @@ class Calibration:
     radii: Doubles
     max_shifts: Doubles
     bias_radii: Doubles
+    upper_bias_radii: Doubles
     deviation: float
     """The median site's distance from its regression line on the consensus, in calibrated codes."""
     score_deviation: float
@@ -98,7 +102,7 @@ def fit_calibration(
     """
     scale = compute_quantile(fit.scales, weights)
     typical_logits = compute_quantile(fit.intercepts, weights) + scale * fit.consensus
-    importances = _compute_importances(typical_logits)
+    importances = np.where(shared.is_fallback, 1, _compute_importances(typical_logits))
     correlation = max(compute_quantile(fit.correlations, weights), 1 / 8)
     deviations = CODES_PER_LOGIT * fit.scales * fit.deviation
     scatters = deviations * np.sqrt(np.maximum(1 - fit.correlations**2, 0))
@@ -111,12 +115,17 @@ def fit_calibration(
         sharpening = MIN_DEVIATION_CODES / score_deviation / correlation
 
     cap = np.quantile(importances[shared.is_covered], LEVEL_IMPORTANCE_QUANTILE, method="lower")
-    level_weights = np.where(shared.hides_biases, 1, np.minimum(importances, cap))
+    level_weights = np.minimum(importances, cap)
     levels, typical_levels, typical_votes = shared.compare_levels(level_weights)
     image_weights = (level_weights * shared.is_covered).astype(np.int64)
     lower, upper = (compute_quantile(typical_votes, image_weights, q) for q in (0.25, 0.75))
     bias_radius = BIAS_RADIUS_RANGES * (upper - lower) / CENTERS_PER_LOGIT
     scatter = max(compute_quantile(scatters, weights), 1) / CODES_PER_LOGIT
+    bias_radius += BIAS_RADIUS_SCATTERS * scatter
+    upper_radius = UPPER_RADIUS_SHARE * bias_radius
+    upper_logit = compute_quantile(typical_levels, weights) + upper_radius
+    if shared.has_biases_above(upper_logit, levels - typical_levels, importances):
+        upper_radius = bias_radius
     ratios = shared.compare_scales(scatter)
     site_gains = ratios.clip(1 / MAX_SCALE_RATIO, MAX_SCALE_RATIO) / ratios
     radii = RADIUS_DEVIATIONS * correlation * deviations / CODES_PER_LOGIT
@@ -130,7 +139,8 @@ def fit_calibration(
         levels,
         radii,
         (MAX_COMMON_SHIFT_LOGITS + np.abs(site_gains - 1) * radii) * CODES_PER_LOGIT,
-        (bias_radius + BIAS_RADIUS_SCATTERS * scatter) * ratios.clip(min=1),
+        bias_radius * ratios.clip(min=1),
+        upper_radius * ratios.clip(min=1),
         compute_quantile(gains * scatters, weights),
         score_deviation,
         fit.consensus,
@@ -141,22 +151,25 @@ def fit_calibration(
     )
 
 
-def estimate_deviation(sampled: SampledVotes, raw: SampledVotes, typical_deviation: float) -> float:
-    """Return `typical_deviation`, or more if the votes on the likely positives scatter further.
+def estimate_deviation(sampled: SampledVotes, raw: SampledVotes, calibration: Calibration) -> float:
+    """Return `calibration.deviation`, or more if the votes on likely positives scatter further.
 
     In a window that misses most of those votes, a center rises slowly from their median, and the
     guard and the support test reject it. Images count by their probability; the ratio is squared
     because the many negatives still dilute it. A scatter that the uncalibrated votes `raw` lack is
-    the calibration's own error, and does not count.
+    the calibration's own error, and does not count. They also lack the sharpening, and so does
+    their radius.
     """
-    radius = ceil(NEAR_DEVIATIONS * typical_deviation)
-    sums, raw_sums = (s.compute_sums(s.medians, Window(radius, radius)) for s in (sampled, raw))
+    radius = ceil(NEAR_DEVIATIONS * calibration.deviation)
+    raw_radius = ceil(NEAR_DEVIATIONS * calibration.deviation / calibration.sharpening)
+    sums = sampled.compute_sums(sampled.medians, Window(radius, radius))
+    raw_sums = raw.compute_sums(raw.medians, Window(raw_radius, raw_radius))
     far_counts = np.minimum(*(s.below_counts + s.above_counts for s in (sums, raw_sums)))
     probabilities = get_decoding_table()[round_centers(sampled.medians)].astype(np.float64)
     weights = np.ceil(probabilities / probabilities.max() * MAX_IMPORTANCE)
     near_count = weights @ (sums.vote_counts - far_counts)
     ratio = NEAR_VOTE_SHARE * (weights @ sums.vote_counts) / max(near_count, 1)
-    return typical_deviation * float(min(max(ratio * ratio, 1), MAX_WIDENING))
+    return calibration.deviation * float(min(max(ratio * ratio, 1), MAX_WIDENING))
 
 
 def _compute_importances(logits: Doubles) -> Doubles:

@@ -104,6 +104,7 @@ def shrink_calibration(
             factor * calibration.gains < CODES_PER_LOGIT, np.inf, calibration.max_shifts
         ),
         bias_radii=np.full(len(priors), np.inf),
+        upper_bias_radii=np.full(len(priors), np.inf),
         deviation=factor * calibration.deviation,
         needs_alignment=False,
     )

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from petrel.protocol.aggregation_settings import AggregationSettings
+from petrel.protocol.noise_schedule import BASE_VOTE_COUNT, FIRST_RELEASE_PRECISION, MAX_VOTE_COUNT
 
 ALGORITHM_VERSION = 5
 COMPATIBLE_ALGORITHM_VERSIONS = (1, 2, 3, 4, 5)
@@ -93,9 +94,11 @@ class RoundInputs:
         budgets, multiplier = np.array(self.fault_budgets, np.int32), _get_multiplier(self.settings)
         capped_multiplier = min(multiplier, _get_multiplier(AggregationSettings()))
         min_testable_counts = budgets + ceil(MARGIN_PER_NOISE_MULTIPLIER * capped_multiplier)
-        safe_counts = 2 * budgets + ceil(SAFE_MARGIN_PER_NOISE_MULTIPLIER * multiplier)
+        safe_counts = [_compute_safe_vote_count(b, multiplier) for b in self.fault_budgets]
         is_testable = self.trusted_vote_counts >= min_testable_counts
-        return np.where(is_testable | (budgets >= ceil(capped_multiplier)), safe_counts, 0)
+        return np.where(is_testable | (budgets >= ceil(capped_multiplier)), safe_counts, 0).astype(
+            np.int32
+        )
 
     def select_finding(self, index: int) -> Self:
         """Return the inputs of a round that has only this finding."""
@@ -167,6 +170,16 @@ def get_group_size(permitted_count: int, fault_budget: int, settings: Aggregatio
 def _get_multiplier(settings: AggregationSettings) -> Fraction:
     """Return the smallest standard deviation of the noise on a sum, in votes."""
     return Fraction(settings.noise_sigma_logits) / Fraction(2 * settings.clip_radius_logits)
+
+
+def _compute_safe_vote_count(fault_budget: int, multiplier: Fraction) -> int:
+    """Return the fewest votes with the safe margin. A first release's noise grows with them."""
+    base_count = BASE_VOTE_COUNT * FIRST_RELEASE_PRECISION
+    margin_per_vote = SAFE_MARGIN_PER_NOISE_MULTIPLIER * multiplier / base_count
+    noise_count = Fraction(MAX_VOTE_COUNT)
+    if margin_per_vote < 1:
+        noise_count = min(2 * fault_budget / (1 - margin_per_vote), noise_count)
+    return 2 * fault_budget + ceil(margin_per_vote * max(noise_count, Fraction(base_count)))
 
 
 def _compute_hypergeometric_quantile(site_count: int, faulty_count: int, member_count: int) -> int:

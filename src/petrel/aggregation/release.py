@@ -5,7 +5,7 @@ are never stored. Arrays of cells are [finding, image], except for states.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import count
 from typing import Self
@@ -13,18 +13,16 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation import noise, support, windows
+from petrel.aggregation import noise, saturation, support, windows
 from petrel.aggregation.clipped_sums import ClippedSums, Integers, Voters, compute_clipped_sums
 from petrel.aggregation.group_limits import sum_with_limits
 from petrel.aggregation.inputs import RoundInputs
 from petrel.aggregation.levels import CODE_LEVELS, Floats, Mask, build_raw_tables
-from petrel.aggregation.saturation import select_converged_cells, withhold_saturated_cells
 from petrel.aggregation.state import (
     CENTER_BITS,
     State,
     Tier,
     get_centers,
-    mark_saturated_cells,
     round_centers,
     select_released_cells,
     select_saturated_cells,
@@ -41,11 +39,11 @@ GUARD_DIVISOR = 8
 VOTES_PER_GUARD_MARGIN = 24
 """Near the quorum, the guard pushes with 0.4 standard deviations of an update's default noise."""
 RAW_GUARD_RADIUS = 7
-"""In codes. An uncalibrated vote at this distance from a center, or at half a width if that is
-more, counts half as reaching it."""
+"""In codes. The guard holds a center at this distance from unanimous uncalibrated votes, whatever
+the window's width."""
 RAW_GUARD_DIVISOR = 4
-"""With 8, noise misdirects some bisections among wrongly calibrated votes. With 3, colluders and
-sites with a real bias outvote the calibration."""
+"""For bisections only: with GUARD_DIVISOR, noise misdirects some among wrongly calibrated votes.
+With 3, colluders and sites with a real bias outvote the calibration."""
 OUTLIER_NOISE = SIGMA * 7 // 4
 MAX_STEP = windows.UNIT_STEP * 9 // 4
 STEP_LIMIT_DIVISOR = 4 * SIGMA * MAX_WEIGHT // windows.UNIT_STEP
@@ -77,6 +75,8 @@ class Tile:
     tables: Codes
     raw_tables: Codes
     """Like `tables`, without the calibration."""
+    saturation_tables: dict[int, Codes] = field(default_factory=dict)
+    """By direction: like `tables`, with only the saturated votes."""
 
     @classmethod
     def from_votes(
@@ -86,7 +86,10 @@ class Tile:
         tables = statistics.tables if levels is None else statistics.build_tables(levels)
         raw_tables = np.empty_like(tables)
         raw_tables[:] = build_raw_tables(CODE_LEVELS if levels is None else levels)
-        return cls(inputs, statistics, votes, tables, raw_tables)
+        saturation_tables = {}
+        if levels is not None and levels.shape[-1] == ABSTENTION + 1:
+            saturation_tables = saturation.build_saturation_tables(levels, tables)
+        return cls(inputs, statistics, votes, tables, raw_tables, saturation_tables)
 
     @cached_property
     def quorums(self) -> Integers:
@@ -106,6 +109,12 @@ class Tile:
             """Return the fields of ClippedSums, with the pull in place of the weighted sum."""
             fields = self._sum_votes(self.tables, groups, *bounds)
             fields[0] += offsets * ClippedSums(*fields).total_weights
+            # A saturated vote's score may lie anywhere beyond its level, so it never pulls inward.
+            for sign, tables in self.saturation_tables.items():
+                inward_radii = (lower_radii, 0) if sign > 0 else (0, upper_radii)
+                starts, stops = windows.get_bounds(codes, *inward_radii)
+                inward = ClippedSums(*self._sum_votes(tables, groups, starts, stops))
+                fields[0] -= inward.weighted_sums + (starts - codes) * inward.total_weights
             return fields
 
         totals = ClippedSums(*sum_with_limits(sum_rows, voters, lower_radii + upper_radii))
@@ -184,18 +193,26 @@ class Tile:
     ) -> Integers:
         """Like `_guard_pulls`, with uncalibrated votes: a calibration can be wrong for an image.
 
-        A vote's count rises from 0 to 1 over one width, so the limits fall as gradually as a pull
-        does. With whole counts, a center would overshoot them by a step.
+        A vote's count rises from 0 to 1 over a ramp of 3/4 of a width. With a shorter one, a center
+        would overshoot the limits; a longer one would hold it near the mean of scattered votes.
         """
         counts, budgets = totals.vote_counts, np.array(self.inputs.fault_budgets, np.int32)[:, None]
         flat_counts = self.statistics.flat_voter_counts[:, None]
-        raw_ranks = np.maximum(ranks, budgets + (counts - 2 * budgets) // RAW_GUARD_DIVISOR)
+        bisection_ranks = budgets + (counts - 2 * budgets) // RAW_GUARD_DIVISOR
+        raw_ranks = np.maximum(ranks, bisection_ranks * (widths == windows.SIGN_WINDOW.width))
         # Sites that never saw the finding must not outvote `ranks` sites with high scores.
         max_above_counts = np.maximum(counts - raw_ranks - flat_counts, ranks)
         raw_ranks = np.minimum(raw_ranks, max_above_counts)
-        radii = np.maximum(RAW_GUARD_RADIUS + widths // 2, widths)
-        lower_sums = self._sum_raw_votes(codes + radii - widths, widths) - max_above_counts * widths
-        upper_sums = self._sum_raw_votes(codes - radii, widths) - raw_ranks * widths
+        ramp_widths = widths - widths // 4
+
+        def compute_limits(offset: int, target_counts: Integers) -> Integers:
+            """The result is 0 if all votes are `offset` codes above the center."""
+            targets = target_counts * ramp_widths
+            starts = codes + offset - targets // np.maximum(counts, 1)
+            return (self._sum_raw_votes(starts, ramp_widths) - targets) * widths // ramp_widths
+
+        lower_sums = compute_limits(RAW_GUARD_RADIUS, max_above_counts)
+        upper_sums = compute_limits(-RAW_GUARD_RADIUS, raw_ranks)
         sums = totals.weighted_sums.clip(MAX_WEIGHT * lower_sums, MAX_WEIGHT * upper_sums)
         return np.where(counts >= self.quorums, sums, totals.weighted_sums)
 
@@ -252,13 +269,15 @@ def combine_shard(
         tiers[:, images] += has_passed
         centers[:, images] = np.where(is_first_release[:, images], found, centers[:, images])
     strides = np.array([finding.stride for finding in findings], np.int32)[:, None]
-    state = update_state(parent, centers, tiers, is_first_release, strides)
-    if (was_saturated := select_saturated_cells(parent)).any():
-        is_converged = is_first_release | is_moved & select_converged_cells(statistics, shifts)
-        state = mark_saturated_cells(state, was_saturated & ~is_converged)
-    if levels is not None:
-        withhold_saturated_cells(
-            state, inputs, statistics, votes, levels, tile.tables, pulls.vote_counts
+    was_saturated = select_saturated_cells(parent)
+    state = update_state(parent, centers, tiers, is_first_release | was_saturated, strides)
+    is_unknown = saturation.select_unknown_cells(
+        state, was_saturated, inputs, statistics, votes, levels, tile.tables, pulls.vote_counts
+    )
+    if (was_saturated | is_unknown).any():
+        is_converged = is_moved & saturation.select_converged_cells(statistics, shifts)
+        state = saturation.withhold_saturated_cells(
+            parent, state, is_unknown, is_converged, is_moved & ~is_converged
         )
     return np.ascontiguousarray(state.T)
 

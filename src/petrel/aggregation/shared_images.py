@@ -5,21 +5,55 @@ from the sites that scored the same images show its bias, so sites that share no
 each other's level or scale.
 """
 
+from dataclasses import replace
+
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.aggregation.clipped_sums import Voters
+from petrel.aggregation.clipped_sums import Integers, Voters
 from petrel.aggregation.consensus import MIN_DEVIATION_LOGITS, multiply_exactly
 from petrel.aggregation.inputs import select_covered_images
-from petrel.aggregation.levels import Doubles, Floats, build_raw_tables
-from petrel.aggregation.state import CENTERS_PER_LOGIT
+from petrel.aggregation.levels import Doubles, Floats, Mask, build_raw_tables
+from petrel.aggregation.state import CENTERS_PER_LOGIT, round_centers
 from petrel.aggregation.windows import SampledVotes, Window
 from petrel.protocol.codes import MAX_CODE, MIN_LOGIT, NAN_CODE, Codes
 
 MEDIAN_WINDOW = Window(2, 2)
 AGREEMENT_WINDOW, MIN_AGREEING_SHARE = Window(16, 16), 0.75
 """The sites agree on an image if this share of its votes is in the window around their median."""
+FALLBACK_RADIUS = 3
+"""In codes. The rounding of 4-bit votes scatters the medians of one score by up to this much."""
+MIN_DISPUTED_SHARE = 1 / 32
+"""A smaller share of images without agreement is too few to measure the biases."""
+MIN_DISPUTED_POSITIVE_COUNT, MAX_NEGATIVE_CODE = 8, 127
+"""This many of those images must have a median above that code, which is logit -3."""
+MAX_FAULTY_AGREEMENT_GAIN = 0.15
+"""Removing only the faulty sites' biases can make this share of the votes agree."""
 RATIO_UNIT = 2**16
+
+
+def _count_agreeing_votes(sampled: SampledVotes, medians: Integers) -> Integers:
+    sums = sampled.compute_sums(medians, AGREEMENT_WINDOW)
+    return np.asarray(sums.vote_counts - sums.below_counts - sums.above_counts)
+
+
+def _select_fallback_images(medians: Integers, has_agreement: Mask, is_covered: Mask) -> Mask:
+    """Return the images with a shared fallback score, which would hide the sites' biases.
+
+    Most images on which the sites agree must have that median. The sites must differ on most other
+    images, and not only on clear negatives, whose biases change no probability.
+    """
+    codes, is_candidate = round_centers(medians), has_agreement & is_covered
+    counts = np.bincount(codes[is_candidate], minlength=MAX_CODE + 1)
+    mode = np.convolve(counts, np.ones(2 * FALLBACK_RADIUS + 1, np.int64), "same").argmax()
+    is_fallback = is_candidate & (np.abs(codes - mode) <= FALLBACK_RADIUS)
+    disputed_codes = codes[is_covered & ~has_agreement]
+    hides_biases = (
+        (is_candidate & ~is_fallback).sum() < min(is_fallback.sum(), len(disputed_codes))
+        and len(disputed_codes) >= MIN_DISPUTED_SHARE * is_covered.sum()
+        and (disputed_codes > MAX_NEGATIVE_CODE).sum() >= MIN_DISPUTED_POSITIVE_COUNT
+    )
+    return np.asarray(is_fallback & hides_biases)
 
 
 class SharedImages:
@@ -32,13 +66,12 @@ class SharedImages:
         tables = build_raw_tables(levels)
         sampled = SampledVotes(votes, tables, Voters.from_weights(weights))
         medians = sampled.locate_centers(MEDIAN_WINDOW)
-        sums = sampled.compute_sums(medians, AGREEMENT_WINDOW)
-        self.is_covered = select_covered_images(sums.vote_counts, quorum, quorum)
-        agreeing_counts = sums.vote_counts - sums.below_counts - sums.above_counts
-        has_agreement = agreeing_counts >= MIN_AGREEING_SHARE * sums.vote_counts
-        is_minority = has_agreement[self.is_covered].mean() < 1 / 2
-        self.hides_biases = has_agreement & self.is_covered & is_minority
-        """[image]: the sites agree, as on a fallback score, although they differ on most images."""
+        vote_counts = np.count_nonzero(votes[weights > 0] != NAN_CODE, axis=0)
+        self.is_covered = select_covered_images(vote_counts, quorum, quorum)
+        self._agreeing_counts = _count_agreeing_votes(sampled, medians)
+        has_agreement = self._agreeing_counts >= MIN_AGREEING_SHARE * vote_counts
+        self.is_fallback = _select_fallback_images(medians, has_agreement, self.is_covered)
+        self._sampled, self._levels, self._vote_counts = sampled, levels, vote_counts
         self._has_voted = (votes != NAN_CODE) & self.is_covered
         # A site without a covered image is compared on all images that it scored.
         is_isolated = ~self._has_voted.any(axis=1)
@@ -47,6 +80,15 @@ class SharedImages:
         self._medians = medians.astype(np.float64)
         self._lowest_levels = levels[:, 0].astype(np.float64)
         self._spacings = (levels[:, MAX_CODE] - self._lowest_levels) / MAX_CODE
+
+    def has_biases_above(self, logit: float, biases: Doubles, importances: Doubles) -> bool:
+        """Return whether more votes agree without `biases` [site], on the images above `logit`."""
+        tables = build_raw_tables(self._levels - biases.astype(np.float32)[:, None])
+        unbiased = replace(self._sampled, tables=tables)
+        gains = _count_agreeing_votes(unbiased, unbiased.medians) - self._agreeing_counts
+        is_above = self.is_covered & (self._medians > (logit - MIN_LOGIT) * CENTERS_PER_LOGIT)
+        weights = importances * (is_above & ~self.is_fallback)
+        return bool(weights @ gains > MAX_FAULTY_AGREEMENT_GAIN * (weights @ self._vote_counts))
 
     def compare_levels(self, importances: Doubles) -> tuple[Doubles, Doubles, Doubles]:
         """Return each site's mean logit, the typical site's mean logit on the same images, and the
@@ -66,9 +108,11 @@ class SharedImages:
 
         `scatter` is the typical distance of a vote from the median, in logits.
         """
-        ones, counts = np.ones(len(self._medians)), self._has_voted.sum(axis=1).clip(min=1)
-        means = self._votes.sum(axis=1, dtype=np.uint32) / counts
-        squares = np.square(self._votes, dtype=np.uint16).sum(axis=1, dtype=np.uint32) / counts
+        has_voted = self._has_voted & ~self.is_fallback
+        ones, counts = (~self.is_fallback).astype(np.float64), has_voted.sum(axis=1).clip(min=1)
+        votes = self._votes * has_voted
+        means = votes.sum(axis=1, dtype=np.uint32) / counts
+        squares = np.square(votes, dtype=np.uint16).sum(axis=1, dtype=np.uint32) / counts
         deviations = self._spacings * np.sqrt((squares - means**2).clip(min=0))
         deviations = deviations.clip(min=MIN_DEVIATION_LOGITS)
         variances = self._average_images(self._medians**2, ones)

@@ -27,7 +27,8 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
 
     It is gain * logit + offset, but at most `max_shift` codes from the line of slope 1 that maps
     the logit `pivot` to `pivot_code`, which removes only the site's bias. That limit decays beyond
-    `radius` logits from the pivot. Beyond `bias_radius`, a code returns to its uncalibrated value.
+    `radius` logits from the pivot. Beyond `bias_radius` below it and `upper_bias_radius` above it,
+    a code returns to its uncalibrated value.
     """
     fields = sites[..., None]
     distances = levels - fields["pivot"]
@@ -39,7 +40,8 @@ def build_site_tables(levels: Floats, sites: NDArray[Any]) -> Codes:
     biases = fields["pivot_code"] - CODES_PER_LOGIT * (fields["pivot"] - MIN_LOGIT)
     max_corrections = np.abs(biases) + fields["max_shift"]
     uncalibrated, is_above = CODES_PER_LOGIT * (levels - MIN_LOGIT), distances > 0
-    excesses = CODES_PER_LOGIT * np.maximum(np.abs(distances) - fields["bias_radius"], 0)
+    radii = np.where(is_above, fields["upper_bias_radius"], fields["bias_radius"])
+    excesses = CODES_PER_LOGIT * np.maximum(np.abs(distances) - radii, 0)
     outward, inward = (
         np.maximum(max_corrections - decay * excesses, UNLIMITED_BIAS_CODES)
         for decay in (OUTWARD_BIAS_DECAY, INWARD_BIAS_DECAY)

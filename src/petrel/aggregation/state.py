@@ -10,6 +10,9 @@
 The published code moves by a multiple of a *stride* of up to 3 codes, once the offset exceeds a
 deadband of 2/3 of the stride. Both keep patches small (journal/teacher-wait.md).
 A cell that was never released has state 0.
+
+A saturated cell publishes no code. Bits 8..15 have its rounded center, bits 3..5 the remainder
+plus 4, and bits 6..7 its *converged count*: the consecutive updates that found it near the votes.
 """
 
 from enum import IntEnum
@@ -27,10 +30,13 @@ CENTER_BITS = 3
 """A center is in codes << CENTER_BITS."""
 CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
 MAX_STRIDE = 3
+MAX_CONVERGED_COUNT = 3
 
 _DEADBAND = 2 << CENTER_BITS
 _CODE_SHIFT = 8
 _OFFSET_SHIFT = 3
+_CONVERGED_COUNT_SHIFT = 6
+_HALF_CODE = 1 << CENTER_BITS - 1
 _TRUSTED_BEFORE_FLAG = 0b100
 _TIER_MASK = 0b11
 
@@ -53,12 +59,14 @@ def get_teacher_codes(state: State, include_provisional: bool = False) -> Codes:
 def get_centers(state: State) -> Integers:
     """The result is meaningless where the state is 0."""
     offsets = state >> _OFFSET_SHIFT & 2 * _DEADBAND - 1
+    is_saturated = select_saturated_cells(state)
+    offsets[is_saturated] = offsets[is_saturated] % (1 << CENTER_BITS) + (_DEADBAND - _HALF_CODE)
     return ((state >> _CODE_SHIFT << CENTER_BITS) + offsets).astype(np.int32) - _DEADBAND
 
 
 def round_centers(centers: Integers) -> Integers:
     """Return the nearest codes."""
-    return (centers + (1 << CENTER_BITS - 1)) >> CENTER_BITS
+    return (centers + _HALF_CODE) >> CENTER_BITS
 
 
 def select_previously_trusted_cells(state: State) -> Mask:
@@ -99,9 +107,17 @@ def update_state(
     return state
 
 
-def mark_saturated_cells(state: State, is_saturated: Mask) -> State:
+def mark_saturated_cells(state: State, is_saturated: Mask, converged_counts: Integers) -> State:
     """Lower only this version's tier. A cell keeps its center, so it repeats no first release."""
-    return np.where(is_saturated, state & ~np.uint16(_TIER_MASK), state)
+    codes, remainders = np.divmod(get_centers(state) + _HALF_CODE, 1 << CENTER_BITS)
+    fields = codes << _CODE_SHIFT | remainders << _OFFSET_SHIFT | state & _TRUSTED_BEFORE_FLAG
+    fields |= converged_counts << _CONVERGED_COUNT_SHIFT
+    return np.where(is_saturated, fields.astype(np.uint16), state)
+
+
+def get_converged_counts(state: State) -> Integers:
+    """The result is meaningless where the cell is not saturated."""
+    return (state >> _CONVERGED_COUNT_SHIFT & MAX_CONVERGED_COUNT).astype(np.int32)
 
 
 def select_saturated_cells(state: State) -> Mask:

@@ -31,10 +31,11 @@ SITE_DTYPE = np.dtype(
         ("radius", "<f4"),
         ("max_shift", "<f4"),
         ("bias_radius", "<f4"),
+        ("upper_bias_radius", "<f4"),
         ("is_flat", "?"),
     ]
 )
-"""`build_site_tables` defines the fields from `gain` to `bias_radius`. `prior` is equal for the
+"""`build_site_tables` defines the fields `gain` to `upper_bias_radius`. `prior` is equal for the
 counted sites, unless reference labels weight a provisional finding. Both weights are 0 exactly if
 no vote counts. A site with `is_flat` counts although it seems never to have seen the finding.
 """

@@ -117,10 +117,11 @@ class CalibratedSample:
         sites["pivot_code"][:, 0] = calibration.gains * calibration.pivots + calibration.offsets
         sites["max_shift"][:, 0] = calibration.max_shifts
         sites["bias_radius"][:, 0] = calibration.bias_radii
+        sites["upper_bias_radius"][:, 0] = calibration.upper_bias_radii
         tables = build_site_tables(levels, sites[:, 0])
         sampled = SampledVotes(votes, tables, Voters.from_weights(priors))
         raw = replace(sampled, tables=build_raw_tables(levels))
-        deviation = estimate_deviation(sampled, raw, calibration.deviation)
+        deviation = estimate_deviation(sampled, raw, calibration)
         window = choose_window(inputs, len(sampled.voters.rows), deviation)
         centers = sampled.locate_centers(window)
         counts = sampled.compute_sums(centers, window).vote_counts

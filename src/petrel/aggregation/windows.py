@@ -75,23 +75,24 @@ class SampledVotes:
         """[image], as centers."""
         centers = np.full(self.votes.shape[1], START_CENTER, np.int32)
         for stride in BISECTION_STRIDES:
-            centers = bisect_centers(centers, self._compute_shifts(centers, SIGN_WINDOW), stride)
+            pulls = self._compute_mean_pulls(centers, SIGN_WINDOW)
+            centers = bisect_centers(centers, np.sign(pulls).astype(np.int32), stride)
         return centers
 
     def locate_centers(self, window: Window) -> Integers:
         """Return the resting points [image]."""
         centers = self.medians
         for step in REFINEMENT_STEPS:
-            centers = move_centers(centers, self._compute_shifts(centers, window), step)
+            shifts = np.rint(self._compute_mean_pulls(centers, window) * (1 << CENTER_BITS))
+            centers = move_centers(centers, shifts.astype(np.int32), step)
         return centers
 
     def compute_sums(self, centers: Integers, window: Window) -> ClippedSums:
         bounds = get_bounds(round_centers(centers), *window)
         return ClippedSums(*compute_clipped_sums(self.votes, self.tables, self.voters, *bounds))
 
-    def _compute_shifts(self, centers: Integers, window: Window) -> Integers:
+    def _compute_mean_pulls(self, centers: Integers, window: Window) -> NDArray[np.float64]:
         sums = self.compute_sums(centers, window)
         lower_radii = np.minimum(round_centers(centers), window.lower_radius)
         pulls = sums.weighted_sums - lower_radii * sums.total_weights
-        means = pulls / np.maximum(sums.total_weights, 1)
-        return np.asarray(np.rint(means * (1 << CENTER_BITS)), np.int32)
+        return np.asarray(pulls / np.maximum(sums.total_weights, 1))

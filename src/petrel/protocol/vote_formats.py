@@ -18,6 +18,7 @@ from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, decode_codes, encod
 from petrel.protocol.votes import (
     RANGE_SIZE,
     VOTE_VERSION,
+    FixedRanges,
     Phases,
     Probabilities,
     Rows,
@@ -45,8 +46,9 @@ class _Format(ABC):
         values: Probabilities | Codes,
         phases: Phases = 0,
         versions: VoteVersions = VOTE_VERSION,
+        fixed_ranges: FixedRanges | None = None,
     ) -> Rows:
-        return self.encode_blocks([values], phases, versions)[0]
+        return self.encode_blocks([values], phases, versions, fixed_ranges)[0]
 
     @abstractmethod
     def encode_blocks(
@@ -54,6 +56,7 @@ class _Format(ABC):
         blocks: Sequence[Probabilities | Codes],
         phases: Phases,
         versions: VoteVersions = VOTE_VERSION,
+        fixed_ranges: FixedRanges | None = None,
     ) -> list[Rows]:
         """Encode valid probabilities or 8-bit codes [row, image], all of one shape."""
 
@@ -92,9 +95,10 @@ class FourBitFormat(_Format):
         blocks: Sequence[Probabilities | Codes],
         phases: Phases,
         versions: VoteVersions = VOTE_VERSION,
+        fixed_ranges: FixedRanges | None = None,
     ) -> list[Rows]:
         probabilities = list(map(_convert_to_probabilities, blocks))
-        return votes.encode_blocks(probabilities, phases, versions, pack_votes)
+        return votes.encode_blocks(probabilities, phases, versions, pack_votes, fixed_ranges)
 
     def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
         """Return a C-contiguous part of `rows`."""
@@ -150,6 +154,7 @@ class EightBitFormat(_Format):
         blocks: Sequence[Probabilities | Codes],
         phases: Phases,
         versions: VoteVersions = VOTE_VERSION,
+        fixed_ranges: FixedRanges | None = None,
     ) -> list[Rows]:
         return [
             values.view(np.uint8) if values.dtype == np.uint8 else encode_by_finding(values.T)

@@ -29,6 +29,8 @@ Phases = int | NDArray[np.int64]
 """One rounding phase, or one for each row."""
 VoteVersions = int | NDArray[np.int64]
 """One vote version, or one for each row."""
+FixedRanges = NDArray[np.int32]
+"""[..., 2]: ranges as stored, which replace those of the range images, or NO_FIXED_RANGE."""
 VotePacker = Callable[[Probabilities, Thresholds], Rows]
 
 VOTE_VERSION = 2
@@ -41,6 +43,7 @@ POSITIONS_PER_CODE = 256
 MAX_POSITION = MAX_CODE * POSITIONS_PER_CODE
 DEFAULT_RANGE = (10837, 43349)
 """Logits -9 and 0, for a block in which the site abstains on every range image."""
+NO_FIXED_RANGE = -1
 MIN_WIDE_RANGE = 9 * POSITIONS_PER_CODE
 """From this width on, votes depend only on 8-bit codes, so bodies of either precision agree."""
 LEVEL_OFFSETS = np.array([-3.5, -1.25, *range(10), 10.25, 12, 15, np.nan], np.float32) / 9
@@ -111,7 +114,11 @@ def encode_block(
 
 
 def encode_blocks(
-    blocks: Sequence[Probabilities], phases: Phases, versions: VoteVersions, pack: VotePacker
+    blocks: Sequence[Probabilities],
+    phases: Phases,
+    versions: VoteVersions,
+    pack: VotePacker,
+    fixed_ranges: FixedRanges | None = None,
 ) -> list[Rows]:
     """Like `encode_block`, for blocks of one shape, which share the many small NumPy calls."""
     indices = list_range_indices(blocks[0].shape[1])
@@ -120,6 +127,9 @@ def encode_blocks(
     row_versions = np.broadcast_to(versions, shape).reshape(-1, 1)
     range_scores = np.concatenate([block[:, indices] for block in blocks])
     ranges = _compute_ranges(range_scores, row_phases, row_versions)
+    if fixed_ranges is not None:
+        fixed_ranges = fixed_ranges.reshape(ranges.shape)
+        ranges = np.where(fixed_ranges == NO_FIXED_RANGE, ranges, fixed_ranges).astype("<u2")
     thresholds = _compute_thresholds(ranges).reshape(*shape, ABSTENTION)
     headers = ranges.view(np.uint8).reshape(*shape, RANGE_SIZE)
     return [

@@ -3,6 +3,7 @@
 from collections import deque
 
 import numpy as np
+from numpy.typing import NDArray
 
 from petrel.aggregation.vote_conversion import convert_to_codes
 from petrel.placement.geometry import Geometry
@@ -12,6 +13,7 @@ from petrel.protocol.upload_body import MAX_HEADER_BYTES, BodyHeader, parse_head
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, SliceSplitter
 from petrel.protocol.votes import (
     VOTE_VERSION,
+    FixedRanges,
     Probabilities,
     Rows,
     decode_ranges,
@@ -37,6 +39,10 @@ class BodyReader:
         self.rounding_phase = rounding_phase
         self.vote_version = VOTE_VERSION
         """Encodes a body of probabilities. `read_probabilities` lowers it to that of any vote."""
+        self.fixed_ranges: FixedRanges | None = None
+        """[block, finding, 2]: also encodes a body of probabilities."""
+        self.vote_ranges: list[NDArray[np.uint16]] = []
+        """[finding, 2] for each block of votes that `read_probabilities` has returned."""
         self._header: BodyHeader | None = None
         self._chunks: deque[memoryview] = deque()
         self._unread_size = 0
@@ -116,7 +122,8 @@ class BodyReader:
         header, data, images = self._take_block()
         if header.has_votes:
             rows = header.decode_votes(data, images)
-            *_, is_version_2 = decode_ranges(get_ranges(rows))
+            self.vote_ranges.append(get_ranges(rows).copy())
+            *_, is_version_2 = decode_ranges(self.vote_ranges[-1])
             if not is_version_2.all():
                 self.vote_version = 1
             return decode_codes(convert_to_codes(rows, len(images)))
@@ -136,6 +143,7 @@ class BodyReader:
             ]
         else:
             blocks = [header.decode_values(data, images)]
+            block_index = images.start // self._block_image_count
             while (
                 len(blocks) < MAX_STEP_BLOCK_COUNT
                 and len(self._get_next_block()) == image_count
@@ -143,7 +151,11 @@ class BodyReader:
             ):
                 _, data, images = self._take_block()
                 blocks.append(header.decode_values(data, images))
-            encoded = vote_format.encode_blocks(blocks, self.rounding_phase, self.vote_version)
+            if (ranges := self.fixed_ranges) is not None:
+                ranges = ranges[block_index : block_index + len(blocks)]
+            encoded = vote_format.encode_blocks(
+                blocks, self.rounding_phase, self.vote_version, ranges
+            )
         for rows in encoded:
             self._splitter.add_block(rows, image_count)
 

@@ -7,6 +7,7 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from petrel.aggregation.vote_conversion import convert_ranges
 from petrel.protocol.errors import NotDurableError
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.teacher_files import build_labels_header
@@ -83,6 +84,11 @@ class ConvertingPipeline(Pipeline):
             raise NotDurableError("the disk damaged the body before its conversion") from None
         # Vote version 2 would present the level of a saturated vote as the site's score.
         self.reader.vote_version = self._source_reader.vote_version
+        if self.reader.vote_version == 1:
+            source = self._source_reader
+            self.reader.fixed_ranges = await run_on_cpu(
+                convert_ranges, np.array(source.vote_ranges), source.shape[0], self._mapping
+            )
         rows, columns = self._mapping.rows, self._mapping.columns
         await super().add_chunk(build_labels_header(len(rows), len(columns)), priority)
         step = CHUNK_CELL_COUNT // len(columns)
