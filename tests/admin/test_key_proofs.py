@@ -58,13 +58,24 @@ def test_proof_of_a_refused_request_is_not_valid_later(network):
 
 def test_request_that_changes_nothing_uses_up_its_challenge(network):
     challenge = fetch_challenge(network)
-    path, request = "/v1/admin/sites/resume", {"names": ["absent"]}
+    path, request = "/v1/admin/operators/revoke", {"name": "unknown"}
     assert send_signed_request(network, "none", path, request) is None
     assert fetch_challenge(network) == challenge
 
     assert send_signed_request(network, challenge, path, request) is None
 
     assert fetch_challenge(network) != challenge
+
+
+def test_undelivered_proof_is_invalid_after_a_confirmation_with_the_key(network):
+    challenge = fetch_challenge(network)
+    network.operator.resume_sites(["absent"])
+
+    path, request = "/v1/admin/sites/suspend", {"names": ["absent"]}
+    refusal = send_signed_request(network, challenge, path, request)
+
+    assert network.operator.list_sites()[-1].state == "active"
+    assert refusal.code == "stale_challenge"
 
 
 def test_operator_revokes_itself_with_a_current_proof(network):

@@ -85,3 +85,9 @@ def test_api_refuses_a_site_name_in_another_unicode_form(cluster):
     cluster.operator.add_sites(["Clínica Sur"])
     with pytest.raises(ProblemError, match="never reused"):
         cluster.operator.add_sites([decompose_name("CLÍNICA SUR")])
+
+
+def test_api_refuses_an_operator_name_in_another_unicode_form(cluster):
+    cluster.operator.add_operator("Zoë")
+    with pytest.raises(ProblemError, match="already named"):
+        cluster.operator.add_operator(decompose_name("Zoë"))

@@ -273,3 +273,32 @@ def test_late_update_does_not_replace_a_confirmed_proxy_set(tmp_path, monkeypatc
         deliver_requests()
 
         assert network.list_actions() == actions
+
+
+def get_roster(network, name):
+    return next(site.findings for site in network.operator.list_sites() if site.name == name)
+
+
+@pytest.mark.parametrize("options", [[], ["--add"]], ids=["replace", "add"])
+def test_late_approval_does_not_undo_one_that_changed_nothing(network, options):
+    operator = network.operator
+    operator.approve_findings(["site-2"], OLD_FINDINGS[:1])
+    approve_all = partial(operator.approve_findings, ["site-2"], None)
+    deliver_requests = record_requests(operator, approve_all, is_delivered=False)
+    command = "site", "approve", "site-2", "--finding", OLD_FINDINGS[0], *options
+    run_command(network.cluster.admin_credentials_path, *command)
+
+    deliver_requests()
+
+    assert get_roster(network, "site-2") == OLD_FINDINGS[:1]
+
+
+def test_late_addition_does_not_follow_the_revocation_of_its_name(network, token_only):
+    add_operator = partial(token_only.add_operator, "delayed")
+    deliver_requests = record_requests(token_only, add_operator, is_delivered=False)
+    path = network.cluster.admin_credentials_path
+    run_command(path, "operator", "revoke", "delayed", exit_code=1)
+
+    deliver_requests()
+
+    assert "delayed" not in [each.name for each in token_only.list_operators()]

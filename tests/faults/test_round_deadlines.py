@@ -12,12 +12,13 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
 from petrel.protocol.messages import ProxySetInfo
 from petrel.simulation.local_cluster import LocalCluster
-from tests.admin.operator_support import wait_until
+from tests.admin.operator_support import upload_predictions, wait_until
 from tests.client.network import FINDING_COUNT, IMAGE_COUNT, create_predictions
 
 WINDOW_SECONDS = 8
@@ -222,6 +223,13 @@ def test_coordinator_clock_dates_no_manifest(cluster, offset_seconds):
     wait_until(lambda: cluster.operator.get_round(cluster.number).teacher_version)
     [manifest] = cluster.operator.list_teachers(1)
     assert abs(manifest.published_at - datetime.now(UTC)) < timedelta(minutes=10)
+
+
+def test_gateway_clock_dates_no_receipt(cluster):
+    cluster.set_clock_offset(0, 3600)
+    site = replace(cluster.sites[MIN_UPLOADS], preferred_endpoint_index=0)
+    receipt = upload_predictions(site, np.load(io.BytesIO(BODY)))
+    assert abs(receipt.saved_at - datetime.now(UTC)) < timedelta(minutes=10)
 
 
 def test_clock_jump_of_a_single_node_closes_no_round(tmp_path):

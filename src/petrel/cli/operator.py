@@ -55,12 +55,14 @@ def list_operators(client: OperatorClient) -> Output:
 @pass_operator_client
 def revoke_operator(client: OperatorClient, name: str) -> Output:
     """Invalidate an operator's token at once. Safe to repeat after an interruption."""
-    if all(other.name != name for other in client.list_operators()) and not any(
+    is_known = any(other.name == name for other in client.list_operators())
+    operators = client.revoke_operator(name)  # Also keeps a delayed addition from committing.
+    if not is_known and not any(
         entry.action == "operator.revoke" and entry.details["name"] == name
         for entry in client.iterate_audit_entries()
     ):
         raise click.ClickException(f"no operator is named {name!r}")
-    return _format_operators(client.revoke_operator(name))
+    return _format_operators(operators)
 
 
 @operator.command("recover")

@@ -191,12 +191,13 @@ def approve_findings(
         raise click.UsageError("expected at most one of --add and --withdraw, with --finding")
     rosters = _collect_rosters(client, names, findings, csv_path, column_options)
     _check_enrolled(client, list(rosters))
-    current = {site.name: site.findings for site in client.list_sites()}
+    current = {site.name: site for site in client.list_sites()}
     if is_addition or is_withdrawal:
         rosters = _edit_rosters(client, rosters, is_addition)
     changes: dict[tuple[str, ...] | None, list[str]] = {}
     for name, roster in rosters.items():
-        if roster != current[name]:
+        # The request for an unchanged roster keeps a delayed earlier one from committing.
+        if current[name].state != "revoked" or roster != current[name].findings:
             changes.setdefault(None if roster is None else tuple(roster), []).append(name)
     for changed_names in changes.values():
         client.approve_findings(changed_names, rosters[changed_names[0]])
@@ -288,7 +289,9 @@ def _edit_rosters(client: OperatorClient, edits: Rosters, is_addition: bool) -> 
             approved = set(known_findings if details.findings is None else details.findings)
             changed = approved.union(edited) if is_addition else approved.difference(edited)
             roster = [finding for finding in known_findings if finding in changed]
-            rosters[details.name] = details.findings if changed == approved else roster
+            rosters[details.name] = (
+                None if details.findings is None and changed == approved else roster
+            )
     return rosters
 
 

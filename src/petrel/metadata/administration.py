@@ -13,6 +13,7 @@ from petrel.metadata.revoked_tokens import list_revoked_tokens
 from petrel.metadata.rounds import get_settings
 from petrel.protocol.admin_messages import NewOperator, check_new_name
 from petrel.protocol.errors import ConflictError
+from petrel.protocol.names import fold_name
 from petrel.protocol.settings import apply_new_values, flatten_settings
 
 MAX_OPERATOR_COUNT = 100
@@ -46,7 +47,7 @@ def add_operator(transaction: Transaction, request: NewOperator, actor: str, now
     if len(operators) >= MAX_OPERATOR_COUNT:
         raise ConflictError(f"the cluster has {MAX_OPERATOR_COUNT} operators; revoke one first")
     for other in operators:
-        if other.name.casefold() == request.name.casefold():
+        if fold_name(other.name) == fold_name(request.name):
             raise ConflictError(f"an operator is already named {other.name!r}")
     add_token(transaction, request.token_sha256, principal)
     record_action(transaction, now, actor, "operator.add", name=request.name, role=request.role)

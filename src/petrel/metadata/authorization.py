@@ -93,6 +93,19 @@ def invalidate_challenge(transaction: Transaction, challenge: str, now: datetime
         transaction.put(records.CLUSTER_KEY_STATE, "", state)
 
 
+def invalidate_earlier_proofs(
+    transaction: Transaction, confirmed_paths: list[str], now: datetime
+) -> None:
+    """Replace the challenge if a signed action has confirmed a table that the key protects.
+
+    A proof does not cover its request's ID, so the record of the actions cannot order it.
+    """
+    tables: list[Table[Any]] = [*PROTECTED_TABLES.values(), records.SETTINGS]
+    if any(table.path in confirmed_paths for table in tables):
+        state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
+        invalidate_challenge(transaction, state.challenge, now)
+
+
 def _derive_nonce(challenge: str, now: datetime) -> str:
     return hashlib.sha256(f"{challenge} {now.isoformat()}".encode()).hexdigest()
 

@@ -156,7 +156,11 @@ class Services:
             index, store, planner, epoch, fragments, reader
         )
         self.attempt_budget = AttemptBudget(store, peers, proxy_sets.get_current_cell_count)
-        saver = UploadSaver(peers, store, proxy_sets, self.receipts, keyring, keys)
+
+        def get_time() -> datetime:
+            return self.schedule_monitor.get_time()
+
+        saver = UploadSaver(peers, store, proxy_sets, self.receipts, keyring, keys, get_time)
         self.gateway = Gateway(
             peers, store, proxy_sets, planner, reader, keyring, self.attempt_budget, saver
         )
@@ -172,10 +176,6 @@ class Services:
         )
         self.site_recorder = sites = SiteRecorder(store, archive, blobs, files, keyring, load)
         self.upload_checker = checker = UploadChecker(store, archive, codes, files, workspaces)
-
-        def get_time() -> datetime:
-            return self.schedule_monitor.get_time()
-
         scanner = ScanCoordinator(
             peers, store, self.scan_worker, keyring, checker.check_round, load, get_time
         )

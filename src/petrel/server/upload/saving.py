@@ -1,7 +1,7 @@
 """Turning written fragments into a receipt: the holders' syncs, and the commit."""
 
-from collections.abc import Awaitable, Set
-from datetime import UTC, datetime
+from collections.abc import Awaitable, Callable, Set
+from datetime import datetime
 from typing import TypeVar
 
 import msgspec
@@ -38,6 +38,7 @@ class UploadSaver:
         receipts: Receipts,
         keyring: Keyring,
         keys: ClusterKeys,
+        get_time: Callable[[], datetime],
     ) -> None:
         self._peers = peers
         self._store = store
@@ -45,6 +46,7 @@ class UploadSaver:
         self._receipts = receipts
         self._keyring = keyring
         self._keys = keys
+        self._get_time = get_time
 
     def check_keys(self) -> None:
         """Refuse an upload early if this node may not sign its receipt."""
@@ -70,7 +72,7 @@ class UploadSaver:
             request.idempotency_key,
             proxy_set_id,
             sha256,
-            datetime.now(UTC),
+            self._get_time(),
             None if current.id == proxy_set_id else current.id,
         )
         document = msgspec.json.encode(self._keys.sign_document(unsigned))

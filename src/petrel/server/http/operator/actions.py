@@ -13,6 +13,7 @@ from petrel.metadata.authorization import (
     authorize_read,
     authorize_writes,
     invalidate_challenge,
+    invalidate_earlier_proofs,
     is_current_challenge,
 )
 from petrel.metadata.revoked_tokens import record_token_deletions
@@ -116,6 +117,8 @@ class OperatorActions:
                     # An earlier request must not undo what this confirms.
                     if caller.request_id or caller.sent_after is not None:
                         operator_requests.record_commit(transaction, action)
+                    if action.has_proof:
+                        invalidate_earlier_proofs(transaction, action.table_paths, now)
                     return result
                 needs_key = authorize_writes(transaction, caller.signed_challenge, now, key_reason)
                 if caller.request_id:
