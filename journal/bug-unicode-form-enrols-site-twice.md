@@ -7,10 +7,10 @@ became a second site with its own vote, even if the first was revoked.
 
 **Cause:** Names were compared without letter case, but by their code points.
 
-**Fix:** The cluster, the site list and the commands also ignore the composition. The commands map a name
+**Fix:** The cluster, the site list and the commands also ignore the composition, for operators too. The commands map a name
 to the spelling with which its site was enrolled. An exact match comes first, so both of two sites that
 an earlier release enrolled can still be named.
 
 **Cost:** None.
 
-**Tests:** The two tests with `unicode_form` in their names in `tests/admin/test_repeated_credentials.py`.
+**Tests:** The three tests with `unicode_form` in their names in `tests/admin/test_repeated_credentials.py`.

@@ -1,7 +1,8 @@
 """The routes of the proxy sets, and of a site's enrolment, which names the set that it accepted."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import datetime
 from functools import partial
 from typing import Annotated, Any
 
@@ -43,6 +44,7 @@ class ProxySetHandlers:
     store: MetadataStore
     proxy_sets: ProxySets
     blobs: ReplicatedBlobs
+    get_time: Callable[[], datetime]
 
     @route("GET", "/v1/proxy-set", ALL_ROLES)
     async def get_current_proxy_set(self, request: web.Request, caller: Caller) -> ProxySetInfo:
@@ -86,7 +88,7 @@ class ProxySetHandlers:
         """Record that the caller's arrays now have the order of this later set."""
         number = self._find_set(id).number
         await self.store.run_transaction(
-            array_orders.accept_proxy_set, caller.name, number, datetime.now(UTC)
+            array_orders.accept_proxy_set, caller.name, number, self.get_time()
         )
         await self.store.read_snapshot()
         return await self.get_site(caller)
