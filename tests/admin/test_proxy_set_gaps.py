@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
+from petrel.aggregation import Aggregator
 from petrel.protocol.errors import ApiError
 from petrel.protocol.proxy_set import join_image_ids
-from tests.admin.operator_support import wait_until
+from petrel.server.config import read_secrets
+from tests.admin.operator_support import create_predictions, publish_round, wait_until
 from tests.admin.small_network import SHAPE, SITE_INDICES, start_small_network
 from tests.admin.test_proxy_set_update import OLD_FINDINGS
 from tests.expected_failures import expect_failure
@@ -143,3 +145,27 @@ def test_uploads_on_a_small_accepted_set_pass_the_screening_before_the_close(tmp
         network.publish_round()
         number = network.upload_round()[0].round
         wait_until(lambda: not network.operator.get_round(number).awaits_screening, timeout=60)
+
+
+def test_replay_with_the_recorded_image_shares_equals_the_teacher(tmp_path):
+    predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
+    for values in predictions.values():
+        values[30:] = np.nan
+    with start_small_network(tmp_path, 1) as network:
+        update_proxy_set(network, 30)
+        for index in SITE_INDICES[1:]:
+            with network.create_client(index) as client:
+                client.accept_proxy_set()
+        uploads = [(network.credentials[index], values) for index, values in predictions.items()]
+        expected = download_labels(network, publish_round(network.operator, uploads))
+        inputs = network.operator.get_round(1).inputs
+        assert network.operator.get_site_categories().sites["site-0"] == ["abstained"] * 2
+        secret = bytes.fromhex(read_secrets(network.cluster.get_node_directory(0)).cluster_secret)
+
+    aggregator = Aggregator(9, *SHAPE, settings=inputs.settings, secret=secret)
+    with pytest.raises(ValueError, match="image_shares must have 8 numbers"):
+        aggregator.combine_round(predictions, image_shares=[0.1])
+    labels = aggregator.combine_round(predictions, image_shares=inputs.image_shares)
+    assert inputs.image_shares == [1] + [0.1] * 7
+    assert np.isfinite(expected[:30]).any()
+    np.testing.assert_array_equal(labels, expected)

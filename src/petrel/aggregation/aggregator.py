@@ -172,6 +172,7 @@ class Aggregator:
         round_number: int | None = None,
         exclusions: list[tuple[int, int]] | None = None,
         fault_budgets: list[int] | None = None,
+        image_shares: list[float] | None = None,
         include_provisional: bool = False,
     ) -> NDArray[np.float16]:
         """Return the teacher [image, finding] of the next round; NaN is a withheld cell.
@@ -180,7 +181,8 @@ class Aggregator:
         `round_number` skips rounds that a cluster did not publish. `exclusions` lists the
         (site index, finding index) pairs that a cluster recorded for the round, and replaces those
         of this object's scan. `fault_budgets` [finding] replaces those of `rosters`, which count
-        sites that have left. Provisional labels, which colluders may control, are withheld unless
+        sites that have left. `image_shares` are those that a cluster recorded, by ascending site
+        index. Provisional labels, which colluders may control, are withheld unless
         `include_provisional`. Raises ValueError for invalid input, and changes nothing then.
         """
         if not isinstance(predictions, Mapping):
@@ -188,7 +190,9 @@ class Aggregator:
                 f"predictions is a {type(predictions).__name__}; expected a mapping from site "
                 "index to array"
             )
-        inputs = self._build_inputs(list(predictions), round_number, exclusions, fault_budgets)
+        inputs = self._build_inputs(
+            list(predictions), round_number, exclusions, fault_budgets, image_shares
+        )
         shape = self._state.shape
         uploads = (_convert_predictions(i, predictions[i], shape).T for i in inputs.site_indices)
         self._combine_uploads(inputs, uploads, exclusions is not None)
@@ -202,13 +206,16 @@ class Aggregator:
         round_number: int | None = None,
         exclusions: list[tuple[int, int]] | None = None,
         fault_budgets: list[int] | None = None,
+        image_shares: list[float] | None = None,
         include_provisional: bool = False,
     ) -> NDArray[np.float16]:
         """Like `combine_round`, for 8-bit codes [site, finding, image]."""
         shape = (len(site_indices), *self._state.T.shape)
         if votes.dtype != np.uint8 or votes.shape != shape:
             raise ValueError(f"votes is {votes.dtype} {votes.shape}; expected uint8 {shape}")
-        inputs = self._build_inputs(site_indices, round_number, exclusions, fault_budgets)
+        inputs = self._build_inputs(
+            site_indices, round_number, exclusions, fault_budgets, image_shares
+        )
         uploads = (votes[row] for row in np.argsort(site_indices))
         self._combine_uploads(inputs, uploads, exclusions is not None)
         return self.get_labels(include_provisional)
@@ -350,6 +357,7 @@ class Aggregator:
         round_number: int | None,
         exclusions: list[tuple[int, int]] | None,
         fault_budgets: list[int] | None,
+        image_shares: list[float] | None,
     ) -> RoundInputs:
         if not site_indices:
             raise ValueError("predictions is empty; expected at least one upload")
@@ -382,6 +390,11 @@ class Aggregator:
                 f"fault_budgets is {fault_budgets!r}; expected a list of {finding_count} integers "
                 f"from 0 to {site_count}"
             )
+        if image_shares is not None and (
+            np.shape(image_shares) != (len(site_indices),)
+            or not all(isinstance(share, int | float) and 0 <= share <= 1 for share in image_shares)
+        ):
+            raise ValueError(f"image_shares must have {len(site_indices)} numbers from 0 to 1")
         return RoundInputs(
             int(round_number),
             self.settings,
@@ -389,6 +402,7 @@ class Aggregator:
             self.rosters[site_indices],
             list(map(int, fault_budgets)),
             is_limited[site_indices],
+            image_shares,
         )
 
     def _compute_vote_digest(self, slices: list[Rows], row_index: int) -> str:
