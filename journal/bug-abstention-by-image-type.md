@@ -20,7 +20,7 @@ The second version measured a rare finding's bias on its negatives, and applied 
 
 If the negatives spread by over 1 logit, colluders could still raise unanimous votes; [a guard on the raw votes](bug-biases-split-unanimous-votes.md) now bounds that.
 
-Release 0.3.0 also removed a bias that most voters of one type share, and this rule does not. If most voters of one type share a bias of 3 logits, equal negatives get 0.03 and 0.16, although 30 other sites score both types. A prototype that alternated ten times between the sites' biases and the images' centers removed that difference. But 15 colluders who alone scored both types then moved the types 5 logits apart, and 1,914 of 4,000 labels were wrong, against none without it. It was rejected. No variant can be right, even with more such sites than the fault budget. The same uploads arise if that type has more disease, its 35 specialists see it, and the 30 others miss it. Removing the difference then puts the labels 3 logits below the truth and below most honest votes, which is this entry's bug. So the labels follow the raw majority, and `test_image_type_keeps_the_level_of_most_of_its_voters` checks that.
+Release 0.3.0 also removed a bias that most voters of one type share, and this rule does not. If most voters of one type share a bias of 3 logits, equal negatives get 0.03 and 0.16, although 30 other sites score both types. A prototype that alternated ten times between the sites' biases and the images' centers removed that difference. But 15 colluders who alone scored both types then moved the types 5 logits apart, and 1,914 of 4,000 labels were wrong, against none without it. It was rejected. No variant can be right, even with more such sites than the fault budget. The same uploads arise if that type has more disease, its 35 specialists see it, and the 30 others miss it. Removing the difference then puts the labels 3 logits below the truth and below most honest votes, which is this entry's bug. So the labels follow the raw majority, and `test_image_type_keeps_the_level_of_most_of_its_voters` checks that. `test_sites_that_score_both_image_types_correct_a_biased_majority_of_one_type` demands the opposite of the same uploads, and is an expected failure.
 
 ## Cost
 

@@ -40,7 +40,7 @@ Three forms of the guard failed:
 
 Every pass over a shard reads the votes three times instead of once. The time was not measured.
 
-The guard counts sites, so colluders without weight move it, above all on a small roster. Its radius therefore grows with the window. These are open loops with rosters and seed 606. The last column has the most wrong labels in one version, among 70 new populations of this entry's kind with 3,000 images and 10 rounds.
+The guard counts sites, so colluders without weight move it, above all on a small roster. Its radius therefore grew with the window, which [caused a worse bug](bug-wide-window-loosens-guard.md) and was replaced. These are open loops with rosters and seed 606. The last column has the most wrong labels in one version, among 70 new populations of this entry's kind with 3,000 images and 10 rounds.
 
 | Radius in codes | Error on `cohorts`, `extreme/rank` | Precision gap on `skill`, `quiet/halves` | Wrong labels |
 |---|---|---|---|

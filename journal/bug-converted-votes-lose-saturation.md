@@ -12,16 +12,16 @@ A node decodes such votes, arranges them in the round's order, and encodes them 
 
 The node encodes the scores in vote version 1 if the upload has that version. A similar range then saturates the same votes.
 
-## What stays open
+That was not enough if images changed their blocks: a new block's range images could include two saturated votes, whose level then lay inside the range. On a shuffled set, 22 of 64 positives stayed wrong. So a block now keeps the upload's own range if that saturates. If its images come from several blocks, it keeps the range that saturates first (`convert_ranges`). None of the 64 is wrong then. The choice reads only the upload's ranges and the mapping, so the privacy loss is the same.
 
-If images change their blocks, a new block's range images can include two positives. Its range then contains the saturated level, and the mark is lost. On a shuffled set, the fix lowered the wrong labels from 18 to 6 of 20 positives at a prevalence of 0.25%, and from 41 to 22 of 64 at 0.8%.
+## Rejected attempts
 
-Turning a saturated vote into an abstention was rejected, because tiers reveal abstentions without noise. Deriving the new ranges from the upload's ranges is untried. It needs an encoder and a replay that take ranges as an input.
+Turning a saturated vote into an abstention would reveal it, because tiers have no noise. One range for the whole upload would also coarsen the blocks of a sorted set that only gains images. Both were rejected by reasoning alone.
 
 ## Cost
 
-A replay of such an upload must also set `vote_versions`.
+If a shuffle mixes blocks with very different scores, all get the narrowest saturating range, which can withhold more labels. A replay of such an upload must set `vote_versions` and `fixed_ranges`.
 
 ## Test
 
-`test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label` in `tests/admin/test_replay.py` fails without the fix. `test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label` in `tests/aggregation/test_raw_predictions.py` is an expected failure.
+`test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label` in `tests/admin/test_replay.py`, on a real node, and `test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label` in `tests/aggregation/test_raw_predictions.py` fail without the fix.

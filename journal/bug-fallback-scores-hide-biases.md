@@ -10,16 +10,24 @@ A bias is a mean over the images, weighted by p (1 - p). The fallback images had
 
 ## Fix
 
-If the sites agree on fewer than half of the sampled images, those get the least weight in the biases. The [guard on the uncalibrated votes](bug-biases-split-unanimous-votes.md) keeps their labels. The colluders now flip at most 4 of 120 positives, and 3 of 104 with a fallback score on 40% of the images.
+`shared_images.py` recognizes a fallback score: most images on which the sites agree have one median, and the sites differ on most other images, including some that are no clear negatives. The fallback images get the least weight in the biases and the alignment, and none in the scales. The [guard on the uncalibrated votes](bug-biases-split-unanimous-votes.md) keeps their labels.
 
-## What stays open
+| Images with the fallback score | Flipped positives under the first attempt | Now |
+|---|---|---|
+| 30% | 5% | 1.6% |
+| 60% | 99% | 0.4% |
+| 93% | 100% | 0 |
 
-With a fallback score on 60% of the images, they flip 64 of 65. A higher limit than one half is untried. It would measure the bias of ordinary sites on the few images on which they disagree.
+Each figure is the mean of three seeds and four versions.
+
+## Failed attempts
+
+The first attempt dropped every image with agreement from the biases, if those were a minority. It missed more frequent fallbacks, and helped to [move unanimous votes](bug-wide-window-loosens-guard.md). Recognizing the score, but correcting only the biases, left 9% and 38% in the last two rows.
 
 ## Cost
 
-With a fallback score on a tenth of the images, the colluders flip up to 1 of 147 positives instead of none.
+The fallback images' own labels are up to 0.3 logits off on average. A score on over 97% of the images is not recognized, because the other sampled images are too few to measure a bias.
 
 ## Test
 
-`test_images_with_a_fallback_score_do_not_restore_real_biases` in `tests/aggregation/test_raw_predictions.py` fails without the fix for 900 such images, and is an expected failure for 1,800.
+`test_images_with_a_fallback_score_do_not_restore_real_biases` in `tests/aggregation/test_raw_predictions.py` fails without the fix.

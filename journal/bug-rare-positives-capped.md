@@ -31,6 +31,10 @@ Votes of the released SDKs lack the information, so the server cannot restore th
 - The rounding bias at -4 ± 1.6 rose from -0.007 to -0.009 logits. The alignment's constants follow it.
 - **While a third of the sites or more use a released SDK, a rare finding's clear positives are withheld.** Those sites must upgrade, or upload `.npy` bodies. Two gaps have their own entries: [the return of such labels](bug-saturated-label-returns-early.md), and [votes on another proxy set](bug-converted-votes-lose-saturation.md).
 
+Now that a saturated vote no longer pulls inward, labels above 0.95 are published with 40% such sites. The lower ones are withheld as a precaution: without the withholding, 15 colluders made none of 40 wrong at 40%, 12 at 60% and 22 at 70%. By calculation, the other votes lose the margin that a first release needs at about 45%, so the threshold was left at 35%.
+
 ## Test
+
+`test_rare_positives_keep_their_value_in_the_votes_of_released_sdks` demands the withheld labels, and is an expected failure: those votes lack the information.
 
 `test_unanimous_rare_scores_keep_their_value` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0, and `test_saturated_votes_of_released_sdks_give_no_wrong_label` without the withholding. `tests/upgrade/test_vote_upgrade.py` upgrades a cluster of that release with an open round and an unresolved upload.

@@ -4,22 +4,31 @@
 
 A model that worked on the rule found it with `Aggregator`. When all 100 sites changed from vote version 1 to 2 in one round, all 18 withheld positives were trusted again at once, far below their unanimous votes of 0.996.
 
+A later measurement showed that a partial upgrade was worse. If 30 of 100 sites kept version 1, all 37 withheld positives returned too low, and 35 were still wrong after 16 rounds, without any faulty site. With a steady 33 such sites, 15 colluders held 10 of 40 positives too low.
+
 ## Cause
 
-The withholding read only the current round's ranges. The center had followed the saturated votes, and needs many steps to leave their level.
+The withholding read only the current round's ranges. The center had followed the saturated votes, and needs many steps to leave their level. The remaining saturated votes also pulled it back, although such a vote says only that the score is beyond a threshold.
 
 ## Fix
 
-The state marks such a cell with the tier value 0, which was unused. The mark stays until an update's noisy mean distance is within a third of the window's radius, and within 4 codes. That is post-processing, so it costs no privacy.
+- A saturated vote never pulls inward. Both guards still count it at its level, and it changes the pull by at most as much as before, so the guarantee and the privacy loss are the same.
+- The state marks a withheld cell with the tier value 0. It returns after four consecutive updates whose noisy mean distance is within a third of the window's radius, and within 4 codes. Such a cell publishes no code, so two bits of its offset hold the count.
+- Updates do not count while the label saturates more than b sites, because the other votes then pull too weakly for the test.
+- A center above logit 3 returns at once, since it cannot be 0.05 too low.
+
+## Failed and rejected attempts
+
+With one update instead of four, noise returned 1 to 9 of 37 labels early after a full upgrade. A count that falls by one instead of restarting was faster, but returned a wrong label in two of 18 cases instead of one. A support test would never pass a cell with few or split votes, and another first release exceeds the privacy ledger's two per cell; both were rejected by reasoning alone.
 
 ## What stays open
 
-Noise passed that test early for up to 2 of the 18 labels, which were then too low for up to 11 rounds. A distant center's mean distance is at most one radius, so no threshold excludes that. Two alternatives were rejected by reasoning alone. A support test would never pass a cell with few or split votes. Another first release exceeds the privacy ledger's two per cell. Requiring several passes in a row was not tried, because the state has no free bit.
+If 15% of the sites keep version 1 and 15% collude, 0 to 2 of 40 labels returned early in each of five runs. The test reads noisy values, so no finite count excludes that.
 
 ## Cost
 
-After such a change, the last label returned after 20 rounds among 100 sites. Among 40 sites, 4 of 18 were still withheld after 21.
+After a full upgrade of 100 precise sites, clear positives return within 16 rounds. Of 37 labels near 0.8, 10 were still withheld after 24 rounds, and 1 after 40. Such labels stay withheld while over 15% of the sites keep version 1.
 
 ## Test
 
-`test_labels_of_saturated_votes_return_once_the_sites_have_upgraded` in `tests/aggregation/test_raw_predictions.py` fails without the fix. Its case that allows no wrong label is an expected failure.
+`test_labels_of_saturated_votes_return_once_the_sites_have_upgraded`, `test_saturated_labels_return_at_the_votes_after_a_partial_upgrade` and `test_saturated_votes_do_not_help_colluders_to_lower_a_label` in `tests/aggregation/test_raw_predictions.py` fail without the fix. `test_colluders_do_not_make_a_saturated_label_return_early` is an expected failure.

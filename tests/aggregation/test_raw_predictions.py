@@ -373,6 +373,14 @@ def test_saturated_labels_return_at_the_votes_after_a_partial_upgrade(
     assert np.isfinite(labels).mean() > 0.8
 
 
+@expect_failure(
+    "colluders weaken a distant center's pull, so noise can hide it four times in a row"
+)
+def test_colluders_do_not_make_a_saturated_label_return_early():
+    for labels, votes in upgrade_sites(np.random.default_rng(2), [100] * 3 + [15] * 30, 15):
+        assert find_wrong_labels(labels, votes).sum() == 0
+
+
 def test_saturated_votes_do_not_help_colluders_to_lower_a_label(rng):
     for labels, votes in upgrade_sites(rng, [33] * 3, 15):
         assert np.isfinite(labels).all()
@@ -468,6 +476,17 @@ def test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds(rng):
     *_, labels = combine_rounds([before] * 4 + [after] * 13, rosters=np.arange(100)[:, None] < 40)
 
     assert np.nanmedian(logit(labels[::400])) > -4 + 0.9 * 6
+
+
+@expect_failure("a flat finding has the narrowest window and the lowest gain")
+def test_few_labels_of_a_flat_finding_follow_their_votes_within_13_rounds(rng):
+    after = rng.normal(rng.normal(-7, 0.05, 8000), 0.025, (60, 8000))
+    before, targets = after.copy(), list_unsampled_images(8000)[::300]
+    before[:, targets] = 0
+
+    *_, labels = combine_rounds([expit(before)] * 3 + [expit(after)] * 13)
+
+    assert find_wrong_labels(labels, expit(after)).sum() == 0
 
 
 def generate_votes_by_image_type(rng):
