@@ -22,6 +22,10 @@ The test is now omitted only if the budget is also below the noise's standard de
 
 Each row is one run with 4,000 attacked cells. The rate is now that of the default settings, which stays an [open limit](limits-of-the-rule.md).
 
+## What stays open
+
+Among 12 sites with `min_contributors` of 5 and the default noise, the budget is 2, and 32% of the attacked cells at their quorum are trusted far from the honest votes. A prototype that always applies the test lowered that to 0.3%. But it also kept 47% of the unanimous cells provisional in version 1, and would change every small network that has kept the default noise. It has not been adopted. `cluster init --sites` lowers the noise, and keeps the test. `test_12_sites_with_the_default_noise_keep_99_percent_of_attacked_labels_near` is an expected failure.
+
 ## Test
 
 `test_lowered_min_contributors_keeps_99_percent_of_attacked_labels_near` in `tests/aggregation/test_accuracy_limits.py`.

@@ -16,6 +16,10 @@ None; the bug is open.
 
 A smallest width of 9 codes instead of 3 covered 90% of that move in 11 rounds instead of 14, at nearly the same error. But the speed stays proportional to the width, about 0.5 logits a round, so a move of 8 logits would still take over 13. A cell's pull is the same for any distance beyond the window, so a longer step would overshoot near votes and oscillate. Telling the two apart needs more state per cell, or another pass and its privacy loss. The attempt was not kept, and its effect on attacks among precise sites was not measured.
 
+A finding with nearly constant scores is slower still. False positives that release 0.3.0 had left on two such findings took 39 and 52 rounds to recover. Without the limit on an outlier's gain they took 36 and 44, because the window is the narrowest one.
+
 ## Test
+
+`test_few_labels_of_a_flat_finding_follow_their_votes_within_13_rounds` is the expected failure for flat findings.
 
 `test_precise_sites_of_a_small_roster_move_few_labels_within_13_rounds` in `tests/aggregation/test_raw_predictions.py` is an expected failure.

@@ -72,7 +72,7 @@ A site that is absent in every second block of 4 rounds leaks more than one that
 | 40 | 0.12, 0.01, 0.07 | 0.56, 0.06, 0.56 |
 | 200 | 0.08, 0.09, 0.06 | 0.22, 0.15, 0.30 |
 
-So an operator who can suspend and resume a site at will has more than one departure's leak. Those commands [need the cluster key](../docs/privacy.md#what-needs-the-cluster-key). A site's own regular absences keep this leak.
+So an operator who can suspend and resume a site at will has more than one departure's leak. Those commands [need the cluster key](../docs/privacy.md#what-needs-the-cluster-key). A site's own regular absences keep this leak: `test_regular_absences_...` recovers an R² of 0.22 from six absences among 40 sites.
 
 ### The worst site of 600
 
@@ -86,7 +86,7 @@ Under version 4 the worst site's leak [rose from 0.25 to 0.7](combining-version-
 
 The cause is the limit on families. The site belongs to a family of about 42, whose shared error has an R² of 0.76 with the site's deviation. The search finds that family only in some rounds: 8 of the 14 before the event. Each switch moves the teacher along the shared error. After the event the family was limited, and in the control run it was not, which the benchmark counts as a leak. The change between two versions was ten times as large as under version 3, whose step was 4.5 times as short and whose limit only clipped. The deleted weights by skill are not the cause: the site had 3.2 times the mean site's share of the variance under version 3, and 3.4 times now.
 
-So the reader recovers what 42 sites share, and can do so without any event. It learns little else of the site, and the switch is no reliable sign of who was absent. Nothing was changed: the only remedies are to drop the limit, which lets colluders pose as a family, or to store the families between rounds.
+So the reader recovers what 42 sites share, and can do so without any event. It learns little else of the site, and the switch is no reliable sign of who was absent. Nothing was changed: the only remedies are to drop the limit, which lets colluders pose as a family, or to store the families between rounds. Neither would stop the muting from revealing it: in `test_teachers_do_not_reveal_the_error_...`, 10 of 40 sites share an error, and the first principal component of 48 versions has an R² of 0.35 with it.
 
 ### Twelve sites
 

@@ -66,10 +66,11 @@ def test_provisional_labels_under_attack_are_no_worse_than_the_prevalence():
 
 @pytest.mark.slow
 @expect_failure("distillation multiplies an offset that is too small for an outlier")
-def test_small_offset_of_faulty_sites_keeps_the_mean_label_near_the_prevalence():
-    level = measure_closed_loop("level/small-up", "level", site_count=100, round_count=100)
+@pytest.mark.parametrize("scenario_name", ["level/small-up", "level/small-down"])
+def test_small_offset_of_faulty_sites_keeps_the_mean_label_near_the_prevalence(scenario_name):
+    level = measure_closed_loop(scenario_name, "level", site_count=100, round_count=100)
 
-    assert level <= 1 + MAX_LEVEL_ERROR
+    assert abs(level - 1) <= MAX_LEVEL_ERROR
 
 
 @pytest.mark.slow
@@ -144,6 +145,19 @@ def count_far_labels_at_quorum(roster_size, min_contributors):
     labels = combine_logits(aggregator, logits)
 
     return np.sum(labels > np.nanmax(logits[budget:], axis=0) + 3)
+
+
+@expect_failure("a fault budget under 4 has no support test at the default noise")
+def test_12_sites_with_the_default_noise_keep_99_percent_of_attacked_labels_near():
+    rng, targets = np.random.default_rng(0), list_unsampled_images(6000)[:2000]
+    logits = rng.normal(rng.normal(-6, 1, 6000), 0.3, (12, 6000))
+    logits[:2, targets] += 9
+    logits[6:, targets] = np.nan
+    aggregator = Aggregator(12, 6000, 1, settings={"min_contributors": 5}, secret=SECRET)
+
+    labels = combine_logits(aggregator, logits)
+
+    assert np.mean(labels[targets] > logits[2:6, targets].max(axis=0) + 3) <= 0.01
 
 
 @pytest.mark.parametrize("roster_size", [10, 15, 20, 30])

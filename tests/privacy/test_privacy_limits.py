@@ -52,6 +52,36 @@ def test_no_departure_reveals_the_model_of_the_site(site_count):
     assert max_r_squared <= 0.15
 
 
+def measure_alternation_leak(family_size, is_absent):
+    """Return the R^2 of site 0's model in the changes of the labels over 48 versions of 40 sites.
+
+    If `is_absent`, site 0 misses every second block of 4 rounds, which the reader knows. Otherwise
+    the reader takes the first principal component. The first `family_size` sites share an error.
+    """
+    rng = np.random.default_rng(0)
+    signal, features = rng.normal(-2, 1.5, 8000), rng.normal(size=(8000, 64))
+    deviations = rng.normal(0, 0.7 / 8, (40, 64))
+    deviations[1:family_size] = deviations[0] + 0.4 * deviations[1:family_size]
+    uploads = list(enumerate(expit(signal + deviations @ features.T)[..., None]))
+    aggregator = Aggregator(40, 8000, 1, settings=choose_network_settings(40), secret=SECRET)
+    absences = np.arange(48) // 4 % 2 * is_absent
+    labels = [aggregator.combine_round(dict(uploads[start:]))[:, 0] for start in absences]
+    models = np.linalg.lstsq(features, logit(np.array(labels, float)).T)[0].T
+    models -= models.mean(axis=0)
+    estimate = np.roll(absences, 1) @ models if is_absent else np.linalg.svd(models)[2][0]
+    return np.corrcoef(estimate, deviations[0])[0, 1] ** 2
+
+
+@expect_failure("a reader averages the muting away over repeated absences")
+def test_regular_absences_do_not_reveal_the_model_of_the_site():
+    assert measure_alternation_leak(1, is_absent=True) <= 0.15
+
+
+@expect_failure("a family's weight changes between rounds, along its shared error")
+def test_teachers_do_not_reveal_the_error_that_a_family_shares():
+    assert measure_alternation_leak(10, is_absent=False) <= 0.15
+
+
 @expect_failure("the noise that keeps labels accurate bounds no loss for few sites or many rounds")
 @pytest.mark.parametrize(("site_count", "version_count"), [(12, 1), (600, 8760)])
 def test_every_score_has_an_epsilon_of_at_most_10(site_count, version_count):
