@@ -43,6 +43,10 @@ with an old or empty disk also has an old node list.
    it of its removal; until then its disk counts.
    A later search that did not count that disk found no loss from 4 to 3 or from 5 to 3 nodes, nor in a
    move of one of three nodes without recoveries. Why the traces are gone is unknown, so the limit stays.
+   Real processes lost nothing either, in `faults/test_removed_node_disks.py`. Of four nodes, one ran on a
+   snapshot through its own removal, a second holder of the last commits returned to a snapshot, and the
+   only other holder was paused. The second one never started its member, since it had neither a barrier nor
+   every voter's answer. The removed member exited once it reached a member that knew of its removal.
 4. **A removed node could not redirect a site after a key rotation.** The site needed
    `/v1/signing-keys` to verify the list, and that needs a quorum. The list now includes the endorsed keys.
 5. **Two seeded defects were not caught at first.** Skipping the

@@ -6,6 +6,8 @@ from msgspec.structs import replace
 from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import ForkAcknowledgement
+from petrel.protocol.cluster_key import find_cluster_key
+from petrel.protocol.credentials import generate_token
 from petrel.protocol.signatures import sign_document
 from petrel.provisioning.recoveries import read_recoveries
 from tests.admin.disk_copies import copy_disks, roll_back_disks
@@ -84,6 +86,47 @@ def test_operator_recovers_a_token_that_is_newer_than_the_copy_on_a_stale_node(n
     run_operator_command(network, "site", "revoke", "site-0")
     assert "Acknowledged" in run_operator_command(network, *ACKNOWLEDGE, "--declare")
     assert "acknowledge-fork --dry-run" in refusal
+
+
+@pytest.mark.parametrize(
+    ("is_operator_recovery", "has_witness"),
+    [
+        (False, True),
+        (True, True),
+        pytest.param(False, False, marks=expect_failure("no node knows of the rollback")),
+    ],
+)
+def test_key_proof_of_the_lost_history_is_stale(
+    network, monkeypatch, is_operator_recovery, has_witness
+):
+    network.publish_round()
+    [lost] = network.operator.list_teachers(1)
+    roll_back_disks(network.cluster)
+    credentials, requests = network.operator.credentials, []
+    if is_operator_recovery:
+        credentials = replace(credentials, token=generate_token())
+    key = find_cluster_key(network.cluster.admin_credentials_path)
+    with OperatorClient(credentials, cluster_key=key) as client:
+        send_request = client.transport.send_request
+
+        def record_request(method, path, **options):
+            if method == "POST":
+                requests.append((path, options))
+            return send_request(method, path, **options)
+
+        monkeypatch.setattr(client.transport, "send_request", record_request)
+        client.recover_operator() if is_operator_recovery else client.set_settings({NOISE: 1})
+    roll_back_disks(network.cluster)
+    if has_witness:
+        with pytest.raises(ProblemError, match="history_forked"):
+            network.operator.transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+    (path, options), refusal = requests[-1], ""
+    try:
+        network.operator.transport.send_request("POST", path, **options)
+    except ProblemError as error:
+        refusal = str(error)
+    assert "stale_challenge" in refusal
 
 
 def test_declared_fork_covers_the_lost_history_after_a_second_restart(network):

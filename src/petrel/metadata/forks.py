@@ -76,6 +76,8 @@ def record_evidence(transaction: Transaction, fork: Fork) -> bool:
             lost_key=lost_key,
             endpoints_version=endpoints_version,
         )
+    else:
+        _replace_challenge(transaction, fork)
     if merged != recorded:
         transaction.put(records.FORK, "", merged)
         _record_report(transaction, fork)
@@ -114,6 +116,7 @@ def record_unconfirmed_evidence(transaction: Transaction, fork: Fork, rule: Roun
         return
     if (recorded := transaction.get(records.UNCONFIRMED_FORK)) is None:
         transaction.put(records.UNCONFIRMED_FORK, "", fork)
+        _replace_challenge(transaction, fork)
         _record_report(transaction, fork)
         if last_round := high_water_marks.get_last_unconfirmed_round(transaction.snapshot, fork):
             _renumber_empty_round(transaction, last_round, rule, fork.detected_at)
@@ -352,6 +355,12 @@ def _replace_lost_key(
     transaction.put(records.KEYS, "", [*generations, generation])
     # Running nodes remember the key as their witness, also if `generation` succeeds it.
     transaction.put(records.STAGED_KEYS, lost_key, True)
+
+
+def _replace_challenge(transaction: Transaction, fork: Fork) -> None:
+    """A proof of the cluster key from the lost history must not be valid again."""
+    state = records.ClusterKeyState(f"{fork.detected_at:%s%f}")
+    transaction.put(records.CLUSTER_KEY_STATE, "", state)
 
 
 def _record_report(transaction: Transaction, fork: Fork) -> None:

@@ -1,6 +1,7 @@
 """The transaction that ends a thief's access, with the cluster key and no token.
 
-Invariant: nothing that a token can do replaces its challenge, so a thief cannot postpone it.
+Invariant: a token can replace its challenge only with the first evidence of a fork, so a thief
+cannot postpone it.
 """
 
 import hashlib
@@ -35,7 +36,12 @@ def recover_operator(
     if transaction.get_all(records.TOKENS).get(token_sha256) == principal:
         return []
     # A proof from a lost history must not be valid again.
-    state = transaction.get(LAST_RECOVERY), sorted(transaction.get_all(records.LOST_HISTORIES))
+    forks = map(transaction.snapshot.get, (records.FORK, records.UNCONFIRMED_FORK))
+    state = (
+        transaction.get(LAST_RECOVERY),
+        sorted(transaction.get_all(records.LOST_HISTORIES)),
+        *(fork.detected_at for fork in forks if fork),
+    )
     if signed_challenge != (challenge := hashlib.sha256(msgspec.json.encode(state)).hexdigest()):
         raise StaleChallengeError(challenge)
     revoked = {
