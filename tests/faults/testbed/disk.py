@@ -40,7 +40,12 @@ class Disk:
         run_command("mount", "-o", options, self._image_path, self._mount_point)
 
     def drop_unsynced_writes(self):
-        """Stop the file system without flushing data or journal, and recover it as after a boot."""
+        """Recover the file system as after a power cut."""
+        self.stop_file_system()
+        self.mount_again()
+
+    def stop_file_system(self):
+        """Flush neither data nor journal. Processes may have the disk open, and then get EIO."""
         descriptor = os.open(self._mount_point, os.O_RDONLY)
         try:
             device = os.fstat(descriptor).st_dev
@@ -50,6 +55,8 @@ class Disk:
             fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, flags)
         finally:
             os.close(descriptor)
+
+    def mount_again(self):
         run_command("umount", self._mount_point)
         self._mount()
 

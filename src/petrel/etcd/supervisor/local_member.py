@@ -36,6 +36,8 @@ class LocalMember:
         self.gate = StartGate()
         # Why the data is unusable. It is deleted only after the other members commit a barrier.
         self.corruption_reason: str | None = None
+        # Why the last read of the log failed. Unlike damage, that says nothing about its content.
+        self.read_error: str | None = None
         # The data may be intact, and so still counts in a recovery, but a barrier replaces it.
         self.needs_replacement = False
         # Why the log holds commits that the cluster lacks. It is then never started or deleted.
@@ -96,6 +98,13 @@ class LocalMember:
         async with self._lock:
             if self.process is not None:
                 await self.process.terminate()
+
+    async def check_log(self) -> None:
+        """Raise OSError if the stopped member could not report its log in a recovery."""
+        async with self._lock:
+            if not self.is_running:
+                await self._read_usable_tail()
+            self.read_error = None
 
     async def adopt_history(self, generation: int, history: History, barrier_term: int) -> bool:
         """Return whether the barrier is still valid, and the log is part of `history`."""
@@ -280,11 +289,16 @@ class LocalMember:
         return await self._read_log_tail() if self.has_usable_log() else None
 
     async def _read_log_tail(self) -> wal.LogTail | None:
+        tail = None
         try:
-            return await asyncio.to_thread(self.directory.read_log_tail)
+            tail = await asyncio.to_thread(self.directory.read_log_tail)
         except wal.CorruptLogError as error:
             self.record_damage(str(error))
-            return None
+        except OSError as error:
+            self.read_error = str(error)
+            raise
+        self.read_error = None
+        return tail
 
     async def _start_process(self, is_new_cluster: bool = False, is_copying: bool = False) -> None:
         assert not self.is_running

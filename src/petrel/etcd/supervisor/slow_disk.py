@@ -6,6 +6,7 @@ still send enough heartbeats to stay the leader.
 
 import asyncio
 import contextlib
+import math
 import os
 import statistics
 import time
@@ -28,6 +29,7 @@ SAMPLE_COUNT = 3
 MIN_SLOW_SYNC_SECONDS = 0.15
 # A burst slows every disk, and moving the leadership would then only drop proposals.
 MIN_SLOWDOWN_FACTOR = 4
+HANG_TIMEOUT_SECONDS = 15
 
 logger = structlog.get_logger()
 
@@ -52,6 +54,12 @@ class SlowDiskDetector:
         self._probe_path = probe_path
         self._peers = peers
         self._samples = deque([0.0] * SAMPLE_COUNT, maxlen=SAMPLE_COUNT)
+        self._probe_deadline = math.inf
+
+    @property
+    def is_hung(self) -> bool:
+        """Whether a sync has been pending for HANG_TIMEOUT_SECONDS."""
+        return time.monotonic() > self._probe_deadline
 
     def get_sync_seconds(self) -> float:
         """Return the typical duration of a recent small sync."""
@@ -67,8 +75,12 @@ class SlowDiskDetector:
             await asyncio.sleep(
                 FAST_DISK_PROBE_INTERVAL_SECONDS if is_fast else PROBE_INTERVAL_SECONDS
             )
-            with contextlib.suppress(OSError):
-                self._samples.append(await self.measure_sync_seconds())
+            self._probe_deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
+            try:
+                with contextlib.suppress(OSError):
+                    self._samples.append(await self.measure_sync_seconds())
+            finally:
+                self._probe_deadline = math.inf
             own_seconds, statuses = self.get_sync_seconds(), {}
             if own_seconds > MIN_SLOW_SYNC_SECONDS:
                 statuses = await peers.collect_replies(

@@ -46,6 +46,7 @@ class MemberStarter:
     async def try_to_start(self) -> None:
         """Raises EtcdError or OSError; it can then be repeated."""
         member, recovery = self._member, self._recovery
+        await member.check_log()
         # A barrier counts only if the member was stopped, at this generation, before it began.
         generation, node_list = member.gate.generation, self._peers.registry.node_list
         statuses, peer_index = await self._select_peer(lambda status: status.has_leader)

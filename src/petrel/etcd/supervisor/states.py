@@ -40,6 +40,7 @@ class MemberState(Enum):
     CANNOT_START = "The etcd member cannot start: {}"
     CANNOT_RECORD_START = "The etcd member cannot record its start: {}"
     CANNOT_RECOVER = "The etcd member cannot take part in a recovery: {}"
+    DISK_FAILED = "The node does not answer the others, because it cannot use its disk: {}"
     REMOVED = (
         "Node {} was removed from the cluster, and serves nothing. Stop it and erase its directory"
     )

@@ -23,7 +23,7 @@ from petrel.etcd.supervisor.messages import SupervisorStatus
 from petrel.etcd.supervisor.monitor import MemberMonitor
 from petrel.etcd.supervisor.recovery import collect_lost_nodes, get_blocking_reason
 from petrel.etcd.supervisor.resource_errors import retry_after_resource_errors
-from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
+from petrel.etcd.supervisor.slow_disk import HANG_TIMEOUT_SECONDS, SlowDiskDetector
 from petrel.etcd.supervisor.starter import MemberStarter
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
 from petrel.etcd.supervisor.voter_changer import VoterChanger
@@ -142,6 +142,8 @@ class MemberSupervisor:
             return MemberStatus(MemberState.REMOVED, str(self._peers.node_index))
         if self._member and self._member.divergence is not None:
             return MemberStatus(MemberState.DIVERGED, self._member.divergence)
+        if cause := self._describe_disk_failure():
+            return MemberStatus(MemberState.DISK_FAILED, cause)
         monitor = self._get_live_monitor()
         return monitor.status if monitor else self._status
 
@@ -320,7 +322,10 @@ class MemberSupervisor:
         await self._peers.registry.adopt_list(node_list)
         return self.is_serving
 
-    async def _describe_member(self, member: LocalMember, _: Empty) -> SupervisorStatus:
+    async def _describe_member(self, member: LocalMember, _: Empty) -> SupervisorStatus | None:
+        # A recovery that counted on this node's report would stop the other members in vain.
+        if self._describe_disk_failure():
+            return None
         return SupervisorStatus(
             has_log=member.has_usable_log() or self._directory.may_start_blank(),
             can_bootstrap=self._directory.can_bootstrap(),
@@ -337,6 +342,11 @@ class MemberSupervisor:
             is_outdated=member.has_outdated_log(),
             failed_start_count=0 if member.is_running else member.failed_start_count,
         )
+
+    def _describe_disk_failure(self) -> str | None:
+        if self._slow_disk.is_hung:
+            return f"a sync has not finished in {HANG_TIMEOUT_SECONDS} s"
+        return self._member.read_error if self._member else None
 
     def _get_live_monitor(self) -> MemberMonitor | None:
         monitor = self._monitor

@@ -1,0 +1,63 @@
+"""A node keeps running while its file system returns only errors, or blocks every sync."""
+
+import asyncio
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from tests.faults import node_changes
+from tests.faults.clients.final_reads import wait_until_ready
+from tests.faults.clients.progress import wait_until_resolved
+from tests.faults.clients.workload import Workload
+from tests.faults.injectors.partitions import isolate_nodes
+from tests.faults.local_run import run_scenario
+from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
+from tests.faults.testbed.commands import run_command
+from tests.faults.testbed.network import build_namespace_prefix
+from tests.faults.testbed.node import kill_nodes
+
+
+async def declare_failed_node_lost(run):
+    async def get_problem():
+        operation = await run.recorder.read_as_operator(1, "/readyz")
+        return None if "nodes [2] do not answer and may" in operation.response else str(operation)
+
+    await wait_until_resolved(get_problem)
+    command = ["-m", "petrel", "node", "declare-lost", run.cluster_directory / "node-1", "2"]
+    await asyncio.to_thread(run_command, *build_namespace_prefix(1), sys.executable, *command)
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize(
+    ("disk_fault", "event"), [("error", "partition"), ("error", "restart"), ("hang", "restart")]
+)
+def test_node_with_a_failed_disk_counts_as_silent(tmp_path, disk_fault, event):
+    async def run_steps(run):
+        first, second, failed = run.nodes
+        Workload(run.sender).start_readers()
+        await complete_round(run, 1)
+        with ExitStack() as stack:
+            if disk_fault == "hang":
+                stack.enter_context(failed.tamper_with_syncs("delay_enter=900s"))
+            else:
+                failed.disk.stop_file_system()
+            for action in ("pause", "resume"):  # etcd meets the fault only at a write.
+                await node_changes.run_command(run, "round", action)
+            if event == "partition":
+                with isolate_nodes([first], [second]):
+                    await asyncio.sleep(30)  # Longer than the grace period of a recovery.
+            else:
+                kill_nodes([second])
+                second.start()
+                await declare_failed_node_lost(run)
+            await wait_until_ready(run.sender, [0, 1])
+        if disk_fault == "error":
+            kill_nodes([failed])
+            failed.disk.mount_again()
+            failed.start()
+        await wait_until_ready(run.sender)
+        await complete_round(run, 2)
+
+    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    assert not report.violations, str(report)
