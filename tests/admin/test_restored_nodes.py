@@ -108,6 +108,22 @@ def test_restore_keeps_the_id_and_the_retired_endpoint_of_an_erased_node(tmp_pat
         assert "Node 2 is registered" in output
 
 
+@pytest.mark.slow
+def test_repeated_restore_replaces_a_damaged_file_of_the_earlier_one(tmp_path):
+    with start_small_network(tmp_path, 1) as network:
+        network.publish_round()
+        command = ["backup", "restore", create_backup(network), network.cluster.directory]
+        lose_every_disk(network)
+        run_operator_command(network, *command)
+        [path] = network.cluster.get_data_directory(0).glob("blobs/codes-*")
+        expected = path.read_bytes()
+        path.write_bytes(b"damaged")
+
+        run_operator_command(network, *command)
+
+        assert path.read_bytes() == expected
+
+
 def roll_back_past_node_move(network, tmp_path):
     cluster, node_path = network.cluster, network.cluster.get_node_directory(0)
     cluster.kill_node(0)

@@ -1,11 +1,13 @@
-"""A node keeps running while its file system returns only errors, or blocks every sync."""
+"""A node's file system returns only errors, blocks every sync, or loses its power."""
 
 import asyncio
+import shutil
 import sys
 from contextlib import ExitStack
 
 import pytest
 
+from petrel.storage.data_directory import DataDirectory
 from tests.faults import node_changes
 from tests.faults.clients.final_reads import wait_until_ready
 from tests.faults.clients.progress import wait_until_resolved
@@ -14,6 +16,8 @@ from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
 from tests.faults.testbed.commands import run_command
+from tests.faults.testbed.disk import Disk
+from tests.faults.testbed.isolation import RUNTIME_DIRECTORY, mount_runtime_directory
 from tests.faults.testbed.network import build_namespace_prefix
 from tests.faults.testbed.node import kill_nodes
 
@@ -61,3 +65,20 @@ def test_node_with_a_failed_disk_counts_as_silent(tmp_path, disk_fault, event):
 
     report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
     assert not report.violations, str(report)
+
+
+@pytest.mark.isolated
+def test_unsynced_copy_of_a_restored_directory_survives_a_power_cut_after_the_start(tmp_path):
+    mount_runtime_directory()
+    disk, restore_id = Disk(RUNTIME_DIRECTORY / "disk"), "0" * 64
+    prepared = DataDirectory(tmp_path / "data", restore_id)
+    name = prepared.blobs.write_blob("codes", 1, b"content")
+    prepared.restore_plan_path.write_bytes(b"plan")
+    shutil.copytree(prepared.path, disk.data_directory)
+    DataDirectory(disk.data_directory, restore_id).close()
+
+    disk.drop_unsynced_writes()
+
+    data = DataDirectory(disk.data_directory, restore_id)
+    assert data.blobs.read_range(name, 0, 100) == b"content"
+    assert data.restore_plan_path.read_bytes() == b"plan"

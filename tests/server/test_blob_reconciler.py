@@ -70,6 +70,16 @@ async def test_unrecoverable_blob_does_not_stop_the_scrub_of_the_others(node, tm
     assert node.reconciler.repair_backlog == 1
 
 
+async def test_confirmation_for_a_node_change_reads_a_blob_that_was_verified_before(node, tmp_path):
+    name = node.blob_store.write_blob("statistics", 1, b"content")
+    await node.add_reference(name)
+    await node.reconciler.ensure_referenced_blobs(node.store.snapshot)
+    (tmp_path / "blobs" / str(name)).write_bytes(b"contend")
+
+    with pytest.raises(UnavailableError, match="no reachable node"):
+        await node.reconciler.ensure_referenced_blobs(node.store.snapshot)
+
+
 async def test_scans_decode_only_changed_pages_and_still_apply_the_retention(
     node, tmp_path, monkeypatch
 ):

@@ -1,8 +1,11 @@
 """A node serves and stops although its log cannot be written, and writes no core dump."""
 
 import fcntl
+import json
 import os
 import resource
+import subprocess
+import sys
 from contextlib import ExitStack
 
 import pytest
@@ -42,3 +45,16 @@ def test_node_publishes_and_stops_with_an_unwritable_log(tmp_path, monkeypatch, 
 def test_node_disables_core_dumps(tmp_path):
     with local_cluster.LocalCluster(tmp_path, 1) as cluster:
         assert resource.prlimit(cluster.get_process_id(0), resource.RLIMIT_CORE) == (0, 0)
+
+
+def test_error_in_a_finalizer_is_logged_as_json():
+    script = (
+        "from petrel.server import logs; logs.configure_logging(0)\n"
+        "class Closer:\n"
+        "    def __del__(self): raise OSError('disk error')\n"
+        "Closer()"
+    )
+
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, check=True)
+
+    assert "disk error" in json.loads(result.stderr)["exception"]

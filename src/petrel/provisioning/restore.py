@@ -34,7 +34,7 @@ from petrel.provisioning.damaged_backups import (
 from petrel.rpc.addresses import NodeAddress
 from petrel.server import config
 from petrel.server.config import ConfigError, KeyPair, NodeDirectory
-from petrel.storage.blob_store import parse_blob_name
+from petrel.storage.blob_store import BlobMissingError, parse_blob_name
 from petrel.storage.data_directory import DataDirectory, has_started
 from petrel.storage.encryption import Keyring
 
@@ -94,15 +94,16 @@ class Restore:
         """The first `copy_count` nodes get the files, and the others fetch them once they run."""
         directories = [DataDirectory(path / "data", restore_id) for path in node_paths]
         holders = directories[: create_first_membership(len(node_paths)).copy_count]
-        present = [holder.blobs.list_blobs() for holder in holders]
         for count, file_name in enumerate(self.files, 1):
             name = parse_blob_name(file_name)
             assert name is not None
             content = self.salvage.rebuilt_files.get(file_name)
             if content is None:
                 content = self.backup.read_file(file_name)
-            for holder, present_names in zip(holders, present, strict=True):
-                if name not in present_names:
+            for holder in holders:
+                try:
+                    holder.blobs.verify_blob(name)
+                except BlobMissingError:
                     holder.blobs.write_blob(name.kind, name.round_number, content)
             on_progress(count, len(self.files))
         for directory in directories:

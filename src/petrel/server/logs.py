@@ -40,6 +40,9 @@ def configure_logging(node_index: int) -> None:
     handler.addFilter(_redact_malformed_request)
     logging.basicConfig(handlers=[handler], level=logging.WARNING)
     logging.captureWarnings(True)
+    sys.unraisablehook = lambda details: logging.getLogger(__name__).warning(
+        "exception ignored", exc_info=details.exc_value
+    )
 
 
 class _LossyStream:

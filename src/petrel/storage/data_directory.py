@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from petrel.files.atomic_writes import TEMPORARY_SUFFIX
-from petrel.files.directories import create_directory, sync_directory
+from petrel.files.directories import create_directory, open_descriptor, sync_directory
 from petrel.files.locks import try_lock
 from petrel.protocol.errors import ApiError, PetrelError
 from petrel.storage.blob_store import BlobStore
@@ -63,6 +63,8 @@ class DataDirectory:
             self.blobs = BlobStore(path / "blobs", self.temporary_path)
             self.computed_blobs = BlobStore(self.temporary_path / "blobs", self.temporary_path)
             self._delete_temporary_files()
+            if self.restore_plan_path.exists():
+                self._sync_restored_files()
         except OSError as error:
             raise DataDirectoryError(f"cannot use the data directory {path}: {error}") from error
 
@@ -91,6 +93,15 @@ class DataDirectory:
             delete_paths([*paths, *self.temporary_path.glob(f"*{TEMPORARY_SUFFIX}")])
         with suppress(ApiError):
             self.fragments.discard_replacement()
+
+    def _sync_restored_files(self) -> None:
+        """An operator may have copied them here without a sync."""
+        blob_paths = [self.path / "blobs" / str(name) for name in self.blobs.list_blobs()]
+        for path in [*blob_paths, self.restore_plan_path, self.path / "blobs", self.path]:
+            with open_descriptor(path, os.O_RDONLY) as descriptor:
+                os.fsync(descriptor)
+        with suppress(PermissionError):
+            sync_directory(self.path.parent)
 
     def _list_restore_markers(self) -> set[Path]:
         return {path for path in self.path.iterdir() if RESTORE_MARKER_PATTERN.fullmatch(path.name)}

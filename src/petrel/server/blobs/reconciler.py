@@ -177,10 +177,10 @@ class BlobReconciler:
         self._undeletable &= unreferenced
 
     async def ensure_referenced_blobs(self, snapshot: Snapshot) -> None:
-        """Return once each has a verified local copy. Raises ApiError."""
+        """Return once each has a copy on the disk that this call has verified. Raises ApiError."""
         for name in await self.list_referenced_blobs(snapshot):
             try:
-                await self._blobs.ensure_blob(name)
+                await self._blobs.scrub_blob(name)
             except ApiError:
                 # Copying a long history takes longer than an archive page stays current.
                 if name in await self.list_referenced_blobs(await self._store.read_snapshot()):
