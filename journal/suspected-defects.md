@@ -5,10 +5,11 @@ Earlier entries suspected these defects, or saw them once. A model tried them on
 | Suspicion | Attempt | Result |
 |---|---|---|
 | [A running node that was declared lost](restart-rules.md) reconnects before it has had no leader for 5 s, and misses its divergence | A node with an extra receipt was paused, so that it saw no time without a leader. The other two returned to older disks, and all three were declared lost. After a new upload, its etcd resumed 4 s before the node | It was reported as diverged, and answered only 503. By reading, a recovery changes etcd's cluster ID, so the old member reaches no other whatever the timing |
-| [A removed node with a restored disk](node-changes.md) votes with a second faulty disk | Not tried; only the model check shows it | Open |
+| [A removed node with a restored disk](node-changes.md) votes with a second faulty disk | `faults/test_removed_node_disks.py`, from four nodes to three | No node served without the last commits, and the checker found no violation. Other changes of the nodes were only model-checked |
 | A coordinator without inodes skips every scan | Node 0 of three had no free inode for two rounds; `faults/test_lost_time.py` repeats it | No scan was skipped, because a node that [cannot store files](bug-bad-disks-refuse-slow-site.md) gives up the role |
 | [A removed leader](etcd-versions.md) answers a stale read after a failed leadership transfer | The peer port of the leader of two nodes was cut, and the leader was paused from its removal until a token's revocation | The revoked token got 503. A removal still does not insist on the transfer |
 | [A paused node dies, or a connection stalls after a one-way partition](fault-testing.md) | `python -m tests.faults.soak --nodes 5 --rounds 50 --seed 4243 --fault pause_minority --fault partition_one_way`, which made 8 pauses and 7 partitions. No node was down during a partition, as two were in the original stall | No violation in 53 rounds |
+| [A short first etcd cluster ID](branches.md) leaves too few IDs for recoveries | No cluster was run. The function drew 20,000 IDs each for first IDs of 20, 30, 40, 49 and 64 bits | It returned 1, 8, 1,016, 18,513 and 19,992 different IDs, and always ended. IDs are drawn, not used up, so no recovery stops. Two recoveries share an ID with probability 2^-24, and short IDs add about 2^-31 to that mean over all clusters. Not changed |
 
 ## Memory over many rounds
 
