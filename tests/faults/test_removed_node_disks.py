@@ -43,7 +43,6 @@ def restart_from_snapshot(run, node):
 def test_removed_member_and_a_second_restored_disk_lose_no_commit(tmp_path):
     async def run_steps(run):
         holder, restored, lagging, removed = run.nodes
-        remaining = [holder, restored, lagging]
         Workload(run.sender).start()
         await run.require_publication(1)
         for node in (restored, removed):
