@@ -19,3 +19,6 @@ That was not measured under load.
 **The same mistake elsewhere.** `/metrics` trusted the mirror for any time, and now makes a
 linearizable read (`test_metrics_need_a_confirmed_token`). A node without a quorum therefore reports
 no metrics. Its failed scrape fires `PetrelNodeDown`, and that of all nodes `PetrelUnavailable`.
+
+The finder's script revokes the site without the cluster key, which is now refused, and exits
+with 2. A copy that signs the request passes.

@@ -35,3 +35,6 @@ Another reviewing model found that a late resume still ended a pause that had be
 because the repetition wrote nothing. A request with an ID is now recorded even then, with the
 tables that it read, which costs it one write. See
 `test_late_resume_does_not_end_a_pause_that_was_repeated_since`.
+
+The finder's script rotates a site token without the cluster key, which is now refused, and
+exits with 2. A copy that has the key passes.

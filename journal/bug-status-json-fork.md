@@ -12,3 +12,6 @@ stopped.
 **Cost:** A script that reads the document during a fork must accept exit status 1.
 
 **Test:** `tests/admin/test_status_command.py`.
+
+The finder's script exits with 2, because the node now recognizes its copied data directory. A
+copy of the script that runs `node declare-lost` passes.

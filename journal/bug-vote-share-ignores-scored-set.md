@@ -16,6 +16,11 @@ its scores. Both screenings multiply the eighth by this share, and the status re
 share depends on no score and no secret, so the privacy derivation is unchanged, and every node reads
 the same value. The limit on growth now also applies before the first version, at 48 times.
 
+A model that tested this fix found two gaps. `Aggregator` could not take the shares, and uploads that
+0.3.0 had saved kept the old threshold. `combine_round` now has `image_shares`, and the migration
+records the accepted set of each unpublished upload. It reads no image keys, so it overestimates the
+share if an update both added and withdrew images. `tests/upgrade/test_proxy_set_upgrade.py` tests it.
+
 **Still open:** A share under 1/16 counts as 1/16. So a site needs votes on 1/128 of the sample, and a
 withdrawal that keeps less withholds the labels for the one round in which sites upload on it early.
 A withdrawal cannot be refused, as a growth is.

@@ -1,9 +1,12 @@
 """A proxy set's update on a cluster that the last release created, with that release's client."""
 
+import sys
+
 import numpy as np
 
 from petrel import Client
-from tests.release import install_release
+from petrel.protocol.proxy_set import create_synthetic_image_ids
+from tests.release import RELEASE_0_3, install_release
 from tests.upgrade.released_cluster import SHAPE, ReleasedCluster, create_predictions
 
 SETTINGS = {
@@ -58,3 +61,20 @@ def test_released_client_is_refused_until_it_accepts_the_new_order(tmp_path):
         run_released_client(0, *download)
         labels = np.load(tmp_path / "teacher.npy")
         assert np.array_equal(labels[::-1, ::-1], second.labels, equal_nan=True)
+
+
+def test_uploads_that_release_0_3_saved_on_a_small_accepted_set_count(tmp_path):
+    release_python = install_release(tmp_path, commit=RELEASE_0_3)
+    with ReleasedCluster(tmp_path / "cluster", release_python, SETTINGS, 1) as cluster:
+        cluster.enrol_sites()
+        operator, image_ids = cluster.operator, create_synthetic_image_ids(12 * SHAPE[0])
+        findings = operator.get_proxy_set().findings
+        operator.update_proxy_set(operator.prepare_proxy_set_update(image_ids, findings))
+        cluster.end_round(1, "abandon")
+        cluster.upload_sites(2)
+        cluster.stop_nodes()
+        cluster.start_nodes(sys.executable)
+        cluster.wait_until_ready()
+        cluster.end_round(2, "close")
+
+        assert np.isfinite(cluster.wait_for_labels(1)[: SHAPE[0]]).mean() > 0.9

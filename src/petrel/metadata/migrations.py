@@ -3,7 +3,7 @@
 Each is idempotent. No node serves, or takes any other step, until `finish_migration` commits.
 
 Format 1 (release 0.1.0) needs all conversions of this module. Formats 2 (0.2.0) and 3 (0.3.0) need
-only `record_array_orders`; their other records are valid in format 4.
+only `record_array_orders` and `record_scored_sets`; their other records are valid in format 4.
 """
 
 from collections.abc import Callable
@@ -16,11 +16,18 @@ from msgspec.structs import replace
 
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
-from petrel.metadata.array_orders import find_round_set_number
+from petrel.metadata.array_orders import find_round_set_number, get_stored_order
 from petrel.metadata.epochs import Acknowledgements
+from petrel.metadata.proxy_sets import list_proxy_sets
 from petrel.metadata.publication import get_page_index, require_copies
 from petrel.metadata.records import ArchivePointer, KeyRun, Round, SiteArrayOrder, Version
-from petrel.metadata.rounds import RoundRule, get_newest_round, list_backlog, open_next_round
+from petrel.metadata.rounds import (
+    RoundRule,
+    get_newest_round,
+    list_backlog,
+    list_rounds,
+    open_next_round,
+)
 from petrel.placement.membership import Membership
 
 BATCH_RECORD_COUNT = 50
@@ -146,6 +153,29 @@ def record_array_orders(transaction: Transaction) -> bool:
         order = SiteArrayOrder(number, is_accepted=number == accepted, timestamp=number)
         transaction.require_unchanged(records.ARRAY_ORDERS, name)
         transaction.put(records.ARRAY_ORDERS, name, order)
+    return transaction.has_writes
+
+
+def record_scored_sets(transaction: Transaction) -> bool:
+    """Give a batch of unpublished uploads their site's accepted set; return whether any.
+
+    The image keys may be unavailable, so the share is the upper bound that the set sizes give.
+    """
+    snapshot = transaction.snapshot
+    if is_current(snapshot) or len(proxy_sets := list_proxy_sets(snapshot)) < 2:
+        return False
+    transaction.require_unchanged(records.CLUSTER)
+    uploads = [
+        (round_, name, upload)
+        for round_ in list_rounds(snapshot)
+        for name, upload in snapshot.get_all(records.UPLOADS.select_round(round_.number)).items()
+        if not round_.is_finished and upload.scored_set_number is None
+    ]
+    for round_, name, upload in uploads[:BATCH_RECORD_COUNT]:
+        accepted = proxy_sets[get_stored_order(snapshot, name).proxy_set_number]
+        share = min(accepted.image_count / proxy_sets[round_.proxy_set_number].image_count, 1.0)
+        scored = replace(upload, scored_set_number=accepted.number, image_share=share)
+        transaction.put(records.UPLOADS.select_round(round_.number), name, scored)
     return transaction.has_writes
 
 

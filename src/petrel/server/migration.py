@@ -66,8 +66,9 @@ class Migration:
             return
         if cluster.format_version == 1:
             await self._convert_format_1()
-        while await self._store.run_transaction(migrations.record_array_orders):
-            pass
+        for convert_batch in (migrations.record_array_orders, migrations.record_scored_sets):
+            while await self._store.run_transaction(convert_batch):
+                pass
         await self._store.run_transaction(
             migrations.finish_migration, self._rule, datetime.now(UTC)
         )
