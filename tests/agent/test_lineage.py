@@ -67,6 +67,20 @@ def test_checkpoint_with_the_highest_score_is_kept_while_it_is_unusable(max_coun
     assert len(lineage.checkpoints) == max(max_count, 4)
 
 
+@pytest.mark.parametrize("unusable_count", [1, 5, 6])
+def test_unusable_checkpoint_with_an_outdated_low_score_is_deleted_last(unusable_count):
+    lineage = train_on(range(1, 8), score=float)
+    checkpoints = [
+        replace(each, is_usable=not 0 < each.number <= unusable_count)
+        for each in lineage.checkpoints
+    ]
+    lineage = replace(lineage, checkpoints=checkpoints)
+    for version in range(8, 200):
+        lineage = add_checkpoint(lineage, create_manifest(version), 0, 8)
+    assert len(lineage.checkpoints) == 8
+    assert sum(not each.is_usable for each in lineage.checkpoints) == min(unusable_count, 5)
+
+
 @pytest.mark.parametrize("retracted_count", [1, 3, 10, 30, 100])
 def test_rollback_after_a_year_loses_in_proportion_to_the_retraction(retracted_count):
     lineage = apply_retractions(

@@ -244,6 +244,17 @@ def test_array_in_the_order_of_a_lost_acceptance_is_refused(ordered, lost_accept
 
 
 @pytest.mark.slow
+def test_lost_acceptance_is_recognized_after_a_later_update(ordered, lost_acceptance):
+    site, template, accepted = lost_acceptance
+    for table in (None, (template.image_ids, template.findings)):
+        ordered.update_proxy_set(table)
+        with pytest.raises(PredictionError, match=f"accept --id {accepted.id}"):
+            ordered.check_upload(site, 0, accepted)
+    ordered.call_client(site, 0, "accept_proxy_set", accepted.id)
+    ordered.check_upload(site, 0, accepted)
+
+
+@pytest.mark.slow
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

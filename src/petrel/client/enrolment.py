@@ -139,16 +139,31 @@ class EnrolmentReader:
     def list_cached_set_ids(self) -> list[str]:
         """Releases before 0.4.0 cached an accepted set without its ID, which the cluster has."""
         if self._state.has_undescribed_proxy_set():
-            try:
-                response = self._transport.send_request("GET", "/v1/proxy-sets")
-            except ProblemError as error:
-                if error.status != 404:
-                    raise
-            else:
-                for info in response.decode(list[ProxySetInfo]):
-                    if self._state.get_proxy_set_path(info.id).exists():
-                        self._store_set_info(info)
+            for info in self._fetch_set_infos():
+                if self._state.get_proxy_set_path(info.id).exists():
+                    self._store_set_info(info)
         return self._state.list_proxy_set_ids()
+
+    def load_later_sets(self, accepted: ProxySetInfo) -> list[ProxySet]:
+        """Return the other sets of the same shape that follow `accepted`, the newest first."""
+        set_ids = [
+            info.id
+            for info in reversed(self._fetch_set_infos())
+            if (info.number > accepted.number or info.id == accepted.successor)
+            and info.id != accepted.id
+            and info.image_count == accepted.image_count
+            and len(info.findings) == len(accepted.findings)
+        ]
+        return list(map(self.load_set, dict.fromkeys(set_ids)))
+
+    def _fetch_set_infos(self) -> list[ProxySetInfo]:
+        """Clusters before 0.4.0 lack the route."""
+        try:
+            return self._transport.send_request("GET", "/v1/proxy-sets").decode(list[ProxySetInfo])
+        except ProblemError as error:
+            if error.status != 404:
+                raise
+            return []
 
     def load_mapping(self, source_id: str, target: ProxySet) -> CellMapping:
         if (key := (source_id, target.id)) not in self._mappings:

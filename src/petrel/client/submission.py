@@ -228,16 +228,16 @@ class Submitter:
         self, predictions: Predictions, enrolment: Enrolment
     ) -> str | None:
         """Only the scores can show an acceptance that neither the cluster nor this job has seen."""
-        if not enrolment.has_lost_history or enrolment.proxy_set.successor is None:
+        if not enrolment.has_lost_history:
             return None
-        newest = self._enrolments.load_set(enrolment.proxy_set.successor)
-        if newest.shape != predictions.proxy_set.shape:
+        if not (later_sets := self._enrolments.load_later_sets(enrolment.proxy_set)):
             return None
+        proxy_sets = [predictions.proxy_set, *later_sets]
         retry_seconds = min(self._transport.retry_seconds, ORDER_CHECK_RETRY_SECONDS)
         try:
             # A teacher that the restore lost must not prevent the uploads that would replace it.
             with self._transport.override_retry_seconds(retry_seconds):
-                teachers = self._teachers.fetch_unchecked_teachers([predictions.proxy_set, newest])
+                teachers = self._teachers.fetch_unchecked_teachers(proxy_sets)
         except ProblemError as error:
             logger.warning("Cannot compare the array's order with the teacher: %s", error)
             return None
@@ -245,12 +245,17 @@ class Submitter:
             build_report(replace(predictions, proxy_set=teacher.proxy_set), [], teacher).findings
             for teacher in teachers
         ]
-        if not comparisons or not indicates_other_order(*comparisons):
+        matching_ids = (
+            proxy_set.id
+            for proxy_set, comparison in zip(later_sets, comparisons[1:], strict=False)
+            if indicates_other_order(comparisons[0], comparison)
+        )
+        if (other_id := next(matching_ids, None)) is None:
             return None
         return (
-            f"the array agrees with the teacher in the order of proxy set {newest.id}, and not in "
+            f"the array agrees with the teacher in the order of proxy set {other_id}, and not in "
             "that of the accepted set; the cluster may have lost an acceptance in a restore. If "
-            f"the site scored that set, run `petrel proxy-set accept --id {newest.id}`; otherwise "
+            f"the site scored that set, run `petrel proxy-set accept --id {other_id}`; otherwise "
             "upload a table with image IDs"
         )
 

@@ -71,6 +71,7 @@ def _select_dispensable(lineage: Lineage) -> Checkpoint | None:
 
     The gaps then grow with age, so what a rollback loses is in proportion to what is retracted.
     The checkpoint with the highest score stays even while it is unusable, since that may end.
+    Any other unusable one goes last, since it may be the best on the current validation data.
     """
     chain = lineage.checkpoints
 
@@ -80,6 +81,7 @@ def _select_dispensable(lineage: Lineage) -> Checkpoint | None:
 
     protected = lineage.best, max(chain, key=lambda each: each.score)
     indices = [index for index in range(1, len(chain) - 1) if chain[index] not in protected]
+    indices = [index for index in indices if chain[index].is_usable] or indices
     return chain[min(indices, key=compute_relative_gap)] if indices else None
 
 
