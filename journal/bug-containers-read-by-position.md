@@ -14,6 +14,8 @@ The loader tested xarray's `indexes`, which omit other coordinates, and took eve
 
 `tables/containers.py` recognizes such containers for arrays, columns and reference labels, and each error names the conversion. The views of a dict have an order, and a scalar coordinate labels nothing, so both are read. A `Dataset` without coordinates is a dict of columns. The tests imitate xarray's classes; the cases were also run with xarray itself.
 
+A model that tested the fix found that `set_reference_labels` also dropped the mask of a masked array. A masked cell is now no label, as `test_masked_reference_label_is_no_label` shows.
+
 ## Cost
 
 A program that passes such a container in the right order must convert it.

@@ -12,12 +12,16 @@ The agent loaded only the checkpoint, and compared its copy with it only after t
 
 ## Fix
 
-At a start, before each prediction and at the end of a finite run, the agent compares the checkpoint's files with `best/`. If one differs, it copies the checkpoint again. The checkpoint may be the damaged one, so it must load, and reach either its recorded score or that of `best/`. Other files in `best/` cause no copy.
+At a start, before each prediction and at the end of a finite run, the agent compares the checkpoint's files with `best/`. If one differs, it evaluates both copies. If only `best/` has the recorded score, it replaces the checkpoint. Otherwise the checkpoint replaces `best/` unless it scores lower, which the agent reports. Other files in `best/` cause no copy.
+
+## Failed attempt
+
+A model that tested the fix found that a start evaluated the checkpoints first. A damaged one that still loaded thus had the recorded score, and replaced the intact `best/`. The comparison now comes first. That model also found that a retracted model stayed in `best/` if the file with its number was empty. Such a directory is now replaced.
 
 ## Cost
 
-The agent reads the best model twice in each round, and evaluates it once or twice while the copies differ.
+The agent reads the best model twice in each round, and evaluates it twice while the copies differ.
 
 ## Test
 
-`test_damaged_best_is_copied_again_at_a_start` and `test_running_agent_keeps_best_intact_if_either_copy_is_damaged` in `tests/agent/test_agent_directory.py`.
+`test_damaged_best_is_copied_again_at_a_start` and the three tests after it in `tests/agent/test_agent_directory.py`.

@@ -160,6 +160,25 @@ def test_running_agent_keeps_best_intact_if_either_copy_is_damaged(network, site
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("damaged_model", ["[0]", "[]"])
+def test_damaged_checkpoint_that_loads_never_replaces_best(network, site, damaged_model):
+    versions = [train_for_one_round(network, site) for _ in range(2)]
+    shutil.rmtree(site.agent_directory / "checkpoints" / "1")
+    write_file(site.agent_directory / "checkpoints" / "2" / "model.json", damaged_model)
+    run_until_prediction(site)
+    assert site.list_saved_models() == [[], versions, versions]
+
+
+@pytest.mark.slow
+def test_retracted_model_leaves_best_although_its_number_is_damaged(network, site):
+    version = train_for_one_round(network, site)
+    write_file(site.agent_directory / "best" / ".petrel-checkpoint", "")
+    network.operator.retract_teachers(version, "poisoned")
+    run_until_prediction(site)
+    assert site.list_saved_models() == [[], []]
+
+
+@pytest.mark.slow
 def test_damaged_earlier_checkpoint_does_not_stop_a_new_evaluation(network, site):
     versions = [train_for_one_round(network, site) for _ in range(2)]
     write_file(site.agent_directory / "checkpoints" / "1" / "model.json", "[")

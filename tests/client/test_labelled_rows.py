@@ -2,6 +2,7 @@
 
 import io
 import pickle
+import pickletools
 import random
 from collections import UserDict, deque
 
@@ -15,6 +16,7 @@ from petrel import PredictionError
 from petrel.client.predictions import ReadOptions, load_predictions
 from petrel.client.proxy_set import ProxySet
 from petrel.protocol.proxy_set import join_image_ids
+from tests.expected_failures import expect_failure
 
 FINDINGS = ["Edema", "Pleural Effusion"]
 VALUES = np.random.default_rng(0).uniform(size=(8, 2)).astype(np.float16).astype(float)
@@ -113,13 +115,24 @@ def test_caller_cannot_reorder_the_shared_proxy_set(change):
     original = ProxySet("id", 8, TEXT_IDS[::-1], join_image_ids(TEXT_IDS[::-1]))
     assert original.image_ids == TEXT_IDS[::-1]
     for proxy_set in (original, pickle.loads(pickle.dumps(original))):
-        for names in (proxy_set.image_ids, proxy_set.findings):
-            change(names.copy())
-            with pytest.raises(TypeError, match="read-only"):
-                change(names)
+        change(proxy_set.image_ids.copy())
+        with pytest.raises(TypeError, match="read-only"):
+            change(proxy_set.image_ids)
+        change(proxy_set.findings)
+        assert proxy_set.findings == TEXT_IDS[::-1]
         assert proxy_set.get_row_indices(TEXT_IDS).tolist() == list(range(8))[::-1]
     frame = pd.DataFrame(0.5, original.image_ids, original.findings)
     assert frame.loc[original.image_ids, original.findings].assign(id=original.image_ids).size == 72
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["findings", pytest.param("image_ids", marks=expect_failure("it is a subclass of list"))],
+)
+def test_names_are_pickled_without_a_global_that_torch_would_refuse(name):
+    names = getattr(ProxySet("id", 8, FINDINGS, join_image_ids(TEXT_IDS)), name)
+    opcodes = [opcode.name for opcode, *_ in pickletools.genops(pickle.dumps(names, protocol=2))]
+    assert "GLOBAL" not in opcodes
 
 
 def test_list_of_masked_rows_abstains_on_the_masked_cells():
@@ -242,3 +255,9 @@ def test_any_sequence_of_rows_keeps_their_labels_and_masks():
         load_values(deque(row for _, row in create_frame(TEXT_IDS).iterrows()), TEXT_IDS)
     values = load_values(deque(np.ma.masked_less(VALUES, 0.5)), TEXT_IDS)
     assert np.array_equal(np.isnan(values), VALUES < 0.5)
+
+
+def test_data_array_is_a_row_only_without_coordinates():
+    assert load_values(list(map(create_data_array, VALUES)), TEXT_IDS) == VALUES.tolist()
+    with pytest.raises(PredictionError, match="labels"):
+        load_values([create_data_array(row, image_id="a") for row in VALUES], TEXT_IDS)

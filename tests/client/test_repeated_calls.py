@@ -244,6 +244,24 @@ def test_validation_keeps_a_downloaded_teacher_until_its_retraction(ordered, cli
     assert client.get_cached_teacher().version == report.teacher_version
 
 
+def test_validation_does_not_hide_a_later_download_of_an_older_version(ordered, client):
+    scores = ordered.create_scores(client.get_latest_teacher(), 0)
+    version = ordered.network.publish_round()
+    ordered.network.publish_round()
+    client.validate_predictions(scores)
+    client.get_teacher(version)
+    assert client.get_cached_teacher().version == version
+
+
+def test_masked_reference_label_is_no_label(ordered, client):
+    labels = np.ma.array(ordered.create_scores(client.get_proxy_set(), 0).round())
+    labels[200:] = np.ma.masked
+    expected = ordered.operator.set_reference_labels(labels.filled(np.nan))
+    reports = [ordered.operator.set_reference_labels(each) for each in (labels, list(labels))]
+    ordered.operator.set_reference_labels(None)
+    assert reports == [expected, expected]
+
+
 def test_download_of_an_old_version_does_not_repeat_a_warning(ordered, site, caplog):
     version = ordered.network.publish_round()
     ordered.call_client(site, 0, "get_latest_teacher")

@@ -62,6 +62,9 @@ ACCEPTED_FORMS = {
     "concatenated files with byte order marks and quotes": lambda frame: "".join(
         "\ufeff" + part.to_csv(quoting=2) for part in (frame[:1], frame[1:])
     ),
+    "doubled byte order marks": lambda frame: "".join(
+        "\ufeff\ufeff" + part.to_csv(quoting=2) for part in (frame[:1], frame[1:])
+    ),
     "byte order mark before a part without a header": lambda frame: (
         frame[:1].to_csv() + "\ufeff" + frame[1:].to_csv(header=False)
     ),

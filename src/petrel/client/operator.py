@@ -41,7 +41,7 @@ from petrel.protocol.reference_labels import ReferenceLabels, ReferenceLabelsRep
 from petrel.protocol.request_ids import ACTION_COUNT_HEADER, REQUEST_ID_HEADER
 from petrel.protocol.revoked_tokens import read_revoked_tokens, record_revoked_tokens
 from petrel.protocol.signing_keys import SigningKey
-from petrel.tables.containers import describe_array_labels, is_table
+from petrel.tables.containers import convert_with_masks, describe_array_labels, is_table
 
 T = TypeVar("T")
 MAX_ROSTER_BYTES_PER_REQUEST = 1_000_000
@@ -147,7 +147,8 @@ class OperatorClient:
             )
         info = self.get_proxy_set()
         shape = (info.image_count, len(info.findings))
-        array = np.empty((0, shape[1])) if labels is None else np.asarray(labels, np.float32)
+        array = convert_with_masks(np.empty((0, shape[1])) if labels is None else labels)
+        array = np.asarray(np.ma.filled(array.astype(np.float32), np.nan))
         if labels is not None and array.shape != shape:
             raise InvalidInputError(
                 f"labels has shape {array.shape}; expected [image, finding] = {shape}"

@@ -38,22 +38,32 @@ class ReadOnlyList(list[str]):
         return list, (self[:],)
 
 
+class CopiedList:
+    """A field that returns a new, plain list, which `torch.load` and YAML libraries require."""
+
+    def __set_name__(self, _: type, name: str) -> None:
+        self._name = name
+
+    def __set__(self, instance: object, values: Iterable[str]) -> None:
+        vars(instance)[self._name] = tuple(values)
+
+    def __get__(self, instance: object, _: type | None = None) -> list[str]:
+        return list(instance.__dict__[self._name])
+
+
 @dataclass(frozen=True)
 class ProxySet:
     """The images and findings, in the row and column order of uploads and teachers."""
 
     id: str
     image_count: int
-    findings: list[str]
-    image_id_file: bytes = field(repr=False)
+    findings: CopiedList = CopiedList()
+    image_id_file: bytes = field(default=b"", repr=False)
     number: int = 0
     """Counts the cluster's sets from 0."""
 
-    def __post_init__(self) -> None:
-        object.__setattr__(self, "findings", ReadOnlyList(self.findings))
-
     def __reduce__(self) -> tuple[Any, ...]:
-        """The copy in a data loader's worker has read-only lists too."""
+        """The copy in a data loader's worker has read-only image IDs too."""
         return ProxySet, (self.id, self.image_count, self.findings, self.image_id_file, self.number)
 
     @property

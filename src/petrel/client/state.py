@@ -216,7 +216,7 @@ class StateDirectory:
     def write_teacher_codes(self, manifest: Manifest, content: memoryview) -> None:
         directory = self._get_cluster_directory(manifest.cluster_id)
         self.write_cache(directory / f"{manifest.version}.codes", content)
-        self._delete_unused_codes(manifest.cluster_id)
+        self._delete_unused_codes(manifest.cluster_id, manifest.version)
 
     def read_downloaded_manifest(self, cluster_id: str) -> Manifest | None:
         """Return the manifest of the newest complete download, or else the newest one seen."""
@@ -299,10 +299,14 @@ class StateDirectory:
                 self.write_record(directory / DELIVERED_FILE, newest)
                 self.write_record(directory / DOWNLOADED_FILE, newest)
 
-    def _delete_unused_codes(self, cluster_id: str) -> None:
+    def _delete_unused_codes(self, cluster_id: str, written_version: int = 0) -> None:
+        """Keep the newest codes, the cached teacher's, and those that may replace that teacher."""
         downloaded = self.read_downloaded_manifest(cluster_id)
         for version, path in sorted(self._list_teachers(cluster_id).items())[:-1]:
-            if downloaded is None or version != downloaded.version:
+            if downloaded is None or version not in (
+                downloaded.version,
+                max(downloaded.version, written_version),
+            ):
                 with suppress(OSError):
                     path.unlink()
 

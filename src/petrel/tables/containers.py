@@ -3,6 +3,9 @@
 from collections.abc import KeysView, Mapping, Sequence, Set
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
 COORDINATES_PROBLEM = (
     "has coordinates, which reading by position would ignore; make the image IDs the index of its "
     "first dimension, with set_index if necessary, and pass to_pandas()"
@@ -22,13 +25,22 @@ def is_row_sequence(source: Any) -> bool:
     return isinstance(source, Sequence) and not isinstance(source, memoryview)
 
 
+def convert_with_masks(source: Any) -> NDArray[Any]:
+    """Return an array that has the mask of `source`, or those of its rows."""
+    has_masks = is_row_sequence(source) and any(map(np.ma.isMaskedArray, source))
+    return np.ma.array(list(source)) if has_masks else np.asanyarray(source)
+
+
 def describe_array_labels(source: Any) -> str | None:
     """Return a problem if converting `source`, which is no table, to an array would drop labels."""
     row_types = set(map(type, source)) if is_row_sequence(source) else set()
-    if any(hasattr(each, "reset_index") or hasattr(each, "_fields") for each in row_types):
+    has_labels = any(is_pandas_object(each) or hasattr(each, "_fields") for each in row_types)
+    if any(hasattr(each, "dims") for each in row_types):
+        has_labels |= any(getattr(row, "coords", None) for row in source)
+    if has_labels:
         return (
-            "the rows are Series or named tuples, whose labels an array would ignore; pass "
-            "pandas.DataFrame(rows) with the image IDs"
+            "the rows are Series, DataArrays or named tuples, whose labels an array would ignore; "
+            "pass pandas.DataFrame(rows) with the image IDs"
         )
     return f"the DataArray {COORDINATES_PROBLEM}" if _has_coordinates(source) else None
 

@@ -28,6 +28,8 @@ from petrel.tables.source import SourceTable
 
 def read_csv(content: bytes, schema: TableSchema, options: ColumnOptions) -> SourceTable:
     # Each part of a concatenated file can begin with a byte order mark, which hides a quote.
+    while 2 * codecs.BOM_UTF8 in content:
+        content = content.replace(2 * codecs.BOM_UTF8, codecs.BOM_UTF8)
     for line_end in (b"\n", b"\r"):
         content = content.replace(line_end + codecs.BOM_UTF8, line_end)
     header = find_header(content, schema, options)

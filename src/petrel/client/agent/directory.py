@@ -173,11 +173,16 @@ class AgentDirectory:
         """Return whether the checkpoint exists. A missing one is copied from `best` if possible."""
         path = self.get_checkpoint_path(number)
         if not path.exists() and self._read_best_number() == number:
-            with self._copy_tree(self.best_path) as copy_path:
-                (copy_path / NUMBER_FILE_NAME).unlink()
-                sync_tree(copy_path)
-                copy_path.rename(path)
+            self.restore_checkpoint(number)
         return path.exists()
+
+    def restore_checkpoint(self, number: int) -> None:
+        """Replace the checkpoint with its copy in `best`."""
+        with self._copy_tree(self.best_path) as copy_path:
+            (copy_path / NUMBER_FILE_NAME).unlink()
+            sync_tree(copy_path)
+            self._delete_atomically(self.get_checkpoint_path(number))
+            copy_path.rename(self.get_checkpoint_path(number))
 
     def has_different_copy(self, number: int) -> bool:
         """Whether `best` was copied from the checkpoint, and one of its files now differs."""
@@ -254,9 +259,13 @@ class AgentDirectory:
         delete_tree(self._deleted_path)
 
     def _read_best_number(self) -> int | None:
-        with suppress(FileNotFoundError, NotADirectoryError, ValueError):
+        """A damaged number counts as later than every checkpoint, so `best` is replaced."""
+        try:
             return int((self.best_path / NUMBER_FILE_NAME).read_text())
-        return None
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        except ValueError:
+            return sys.maxsize
 
     @contextmanager
     def _copy_tree(self, source: Path) -> Iterator[Path]:

@@ -171,20 +171,19 @@ class Agent:
             self._check_history()
             self._drop_missing_checkpoints()
             self._store_state()
+            self._repair_best()  # It needs the scores from before the new evaluation.
             self._commit_state(lineage=self._model.verify_best(self.state.lineage))
         lineage = self._model.prepare_lineage(self.state.lineage)
         self._commit_state(cluster_id=site.cluster_id, site=site.site, lineage=lineage)
         self._is_prepared = True
-        self._repair_best()
 
     def _repair_best(self) -> None:
         """It reads the whole model twice, so it runs once per round, and not at each step."""
         best, self.repair_error = self.state.lineage.best, None
         try:
-            if self._directory.has_incomplete_copy(best.number) and self._model.is_intact(best):
-                logger.warning("best/ differs from checkpoint %d; copying it again.", best.number)
-                self._directory.replace_best(best.number)
-        except OSError as error:
+            if self._directory.has_incomplete_copy(best.number):
+                self._model.repair_copies(best)
+        except (OSError, StateError) as error:
             self.repair_error = f"cannot repair {self._directory.best_path}: {error}"
             logger.error("%s", self.repair_error)
 

@@ -5,6 +5,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -12,12 +13,13 @@ from msgspec.structs import replace
 from petrel.client.agent.directory import AgentDirectory
 from petrel.client.agent.learner import Learner, LearnerError, translate_learner_errors
 from petrel.client.agent.lineage import Checkpoint, Lineage, add_checkpoint
-from petrel.client.errors import PredictionError
+from petrel.client.errors import PredictionError, StateError
 from petrel.client.predictions import Predictions, load_predictions
 from petrel.client.proxy_set import ProxySet
 from petrel.client.teacher import Teacher
 from petrel.protocol.messages import Manifest
 
+SCORE_TOLERANCE = 1e-6
 DAMAGED_CHECKPOINT_REMEDY = ". If that directory is damaged, delete it; the agent then continues"
 UNUSABLE_CHECKPOINT_WARNING = "A checkpoint is excluded from best/ until it loads at a start"
 
@@ -62,7 +64,7 @@ class CheckpointedModel:
                 errors.append(error)
                 checkpoints.insert(0, replace(checkpoint, is_usable=False))
                 continue
-            if math.isclose(score, checkpoint.score, rel_tol=1e-6):
+            if math.isclose(score, checkpoint.score, rel_tol=SCORE_TOLERANCE):
                 score = checkpoint.score
             has_changed |= score != checkpoint.score
             checkpoints.insert(0, replace(checkpoint, score=score, is_usable=True))
@@ -97,15 +99,22 @@ class CheckpointedModel:
                 lineage = replace(lineage, checkpoints=checkpoints)
         return lineage
 
-    def is_intact(self, checkpoint: Checkpoint) -> bool:
-        """Whether the checkpoint, and not its differing copy in `best`, is the undamaged one.
+    def repair_copies(self, checkpoint: Checkpoint) -> None:
+        """Replace the checkpoint or its differing copy in `best`, whichever is damaged.
 
-        Damaged weights can still load, so it must not score below both that copy and its record.
+        Damaged weights can still load, so their scores decide. Raises OSError or StateError.
         """
-        score = self._score_directory(self._directory.get_checkpoint_path(checkpoint.number))
-        return math.isfinite(score) and (
-            score >= checkpoint.score or score >= self._score_directory(self._directory.best_path)
-        )
+        path = self._directory.get_checkpoint_path(checkpoint.number)
+        score, copy_score = map(self._score_directory, (path, self._directory.best_path))
+        is_recorded = partial(math.isclose, checkpoint.score, rel_tol=SCORE_TOLERANCE)
+        if is_recorded(copy_score) and not is_recorded(score):
+            logger.warning("%s is damaged; copying it from best/.", path)
+            self._directory.restore_checkpoint(checkpoint.number)
+        elif math.isfinite(score) and score >= copy_score:
+            logger.warning("best/ is damaged; copying it from %s.", path)
+            self._directory.replace_best(checkpoint.number)
+        elif math.isfinite(score):
+            raise StateError(f"it differs from {path}, which scores lower; delete the damaged one")
 
     def _score_directory(self, path: Path) -> float:
         """Return minus infinity after a failure."""

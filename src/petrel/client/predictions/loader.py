@@ -16,7 +16,12 @@ from petrel.client.predictions.values import convert_to_probabilities, round_to_
 from petrel.client.proxy_set import ProxySet
 from petrel.protocol.codes import Codes, encode_by_finding
 from petrel.protocol.votes import Probabilities, find_abstained_rows
-from petrel.tables.containers import describe_array_labels, is_row_sequence, is_table
+from petrel.tables.containers import (
+    convert_with_masks,
+    describe_array_labels,
+    is_row_sequence,
+    is_table,
+)
 from petrel.tables.files import require_table_support
 from petrel.tables.options import TableError
 
@@ -125,9 +130,7 @@ def _to_array(source: Any) -> NDArray[Any]:
     if problem := describe_array_labels(source):
         raise PredictionError(problem)
     try:
-        source = _detach_tensors(source)
-        has_masks = is_row_sequence(source) and any(map(np.ma.isMaskedArray, source))
-        array = np.ma.array(list(source)) if has_masks else np.asanyarray(source)
+        array = convert_with_masks(_detach_tensors(source))
     except ValueError as error:
         raise PredictionError("the predictions are not a rectangular array") from error
     except (TypeError, RuntimeError) as error:
