@@ -9,8 +9,9 @@ became a second site with its own vote, even if the first was revoked.
 
 **Fix:** The cluster, the site list and the commands also ignore the composition, for operators too. The commands map a name
 to the spelling with which its site was enrolled. An exact match comes first, so both of two sites that
-an earlier release enrolled can still be named.
+an earlier release enrolled can still be named. A model that tested this fix found that `operator revoke`
+and `site history` lacked the mapping, which they now share.
 
 **Cost:** None.
 
-**Tests:** The three tests with `unicode_form` in their names in `tests/admin/test_repeated_credentials.py`.
+**Tests:** The tests with `unicode_form` in their names in `tests/admin/test_repeated_credentials.py`.

@@ -10,7 +10,8 @@ from petrel.client.operator import OperatorClient
 from petrel.protocol.credentials import hash_token, read_credentials
 from petrel.protocol.revoked_tokens import read_revoked_tokens
 from petrel.simulation.local_cluster import LocalCluster
-from tests.admin.operator_support import run_command
+from tests.admin.operator_support import run_command, wait_for_histories
+from tests.admin.small_network import start_small_network
 
 
 @pytest.fixture(scope="module")
@@ -91,3 +92,22 @@ def test_api_refuses_an_operator_name_in_another_unicode_form(cluster):
     cluster.operator.add_operator("Zoë")
     with pytest.raises(ProblemError, match="already named"):
         cluster.operator.add_operator(decompose_name("Zoë"))
+
+
+def test_operator_is_revoked_by_its_name_in_another_unicode_form(cluster):
+    name = decompose_name("Renée")
+    cluster.operator.add_operator(name)
+    for _ in range(2):
+        run_command(cluster.admin_credentials_path, "operator", "revoke", "Renée")
+    assert name not in [each.name for each in cluster.operator.list_operators()]
+
+
+@pytest.mark.slow
+def test_history_shows_a_site_by_its_name_in_another_unicode_form(tmp_path):
+    name = decompose_name("Hôpital")
+    with start_small_network(tmp_path, 1) as network:
+        network.cluster.add_sites([name])
+        network.publish_round()
+        wait_for_histories(network.cluster)
+        path = network.cluster.admin_credentials_path
+        assert name in run_command(path, "site", "history", "Hôpital")

@@ -16,6 +16,7 @@ from petrel.cli.operator_support import (
 )
 from petrel.client.operator import OperatorClient
 from petrel.protocol.history_messages import SiteHistory, TeacherAlert, VersionSummary
+from petrel.protocol.names import resolve_names
 
 SHOWN_OUTCOME_COUNT = 24
 
@@ -59,6 +60,7 @@ def accept_teacher(client: OperatorClient, version: int) -> Output:
 def show_site_history(client: OperatorClient, names: tuple[str, ...]) -> Output:
     """Show each site's participation, and since when its votes are ignored or down-weighted."""
     histories = client.get_site_histories()
+    names = resolve_names(names, [site.name for site in histories.sites])
     if unknown := set(names) - {site.name for site in histories.sites}:
         raise click.ClickException(f"no recorded round has a site named {min(unknown)!r}")
     if histories.last_round is None:

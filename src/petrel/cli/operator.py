@@ -14,6 +14,7 @@ from petrel.cli.operator_support import (
 from petrel.cli.options import json_option, print_json
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import OperatorDetails, OperatorRole
+from petrel.protocol.names import compose_name, resolve_names
 
 
 @click.group()
@@ -55,10 +56,12 @@ def list_operators(client: OperatorClient) -> Output:
 @pass_operator_client
 def revoke_operator(client: OperatorClient, name: str) -> Output:
     """Invalidate an operator's token at once. Safe to repeat after an interruption."""
-    is_known = any(other.name == name for other in client.list_operators())
+    known_names = [other.name for other in client.list_operators()]
+    [name] = resolve_names([name], known_names)
     operators = client.revoke_operator(name)  # Also keeps a delayed addition from committing.
-    if not is_known and not any(
-        entry.action == "operator.revoke" and entry.details["name"] == name
+    if name not in known_names and not any(
+        entry.action == "operator.revoke"
+        and compose_name(entry.details["name"]) == compose_name(name)
         for entry in client.iterate_audit_entries()
     ):
         raise click.ClickException(f"no operator is named {name!r}")

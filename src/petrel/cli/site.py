@@ -1,6 +1,6 @@
 """`petrel site`: the operator's commands on enrolments."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -28,7 +28,7 @@ from petrel.protocol.admin_messages import (
     check_new_name,
 )
 from petrel.protocol.credentials import Credentials
-from petrel.protocol.names import compose_name, fold_name, match_findings
+from petrel.protocol.names import fold_name, match_findings, resolve_names
 from petrel.tables.options import ColumnOptions
 
 names_argument = click.argument("names", metavar="NAME...", nargs=-1, required=True)
@@ -160,7 +160,7 @@ def rotate_tokens(client: OperatorClient, names: tuple[str, ...], output_directo
         return [client.rotate_site_token(name, tokens[0])]
 
     names = _check_enrolled(client, names)
-    for name in dict.fromkeys(names):
+    for name in names:
         rotate = partial(rotate_token, name)
         issue_credentials(client, output_directory, [name], rotate, is_rotation=True)
     documents = _describe_files(client, output_directory, names)
@@ -266,18 +266,17 @@ def _collect_rosters(
     if bool(names) == bool(csv_path) or (csv_path and findings):
         raise click.UsageError("expected either site names, with any --finding, or --from-csv")
     known_findings = client.get_proxy_set().findings
+    known_names = [site.name for site in client.list_sites()]
     if csv_path:
         from petrel.tables.site_lists import read_site_list  # pyarrow is slow to import.
 
         rosters = read_site_list(csv_path, known_findings, column_options)
-        return dict(
-            zip(_resolve_names(client.list_sites(), rosters), rosters.values(), strict=True)
-        )
+        return dict(zip(resolve_names(rosters, known_names), rosters.values(), strict=True))
     if column_options != ColumnOptions():
         raise click.UsageError("the column options need --from-csv")
     if len({fold_name(name) for name in names}) < len(names):
         raise click.UsageError("a site name is repeated")
-    names = _resolve_names(client.list_sites(), names)
+    names = resolve_names(names, known_names)
     return dict.fromkeys(names, match_findings(findings, known_findings) if findings else None)
 
 
@@ -317,17 +316,10 @@ def _check_addition(
         )
 
 
-def _resolve_names(sites: Sequence[SiteDetails], names: Iterable[str]) -> tuple[str, ...]:
-    """Give each of `names` the Unicode composition with which its site was enrolled, if any."""
-    spellings = {compose_name(site.name): site.name for site in sites}
-    spellings |= {site.name: site.name for site in sites}
-    return tuple(spellings.get(name) or spellings.get(compose_name(name), name) for name in names)
-
-
 def _check_enrolled(client: OperatorClient, names: Sequence[str]) -> tuple[str, ...]:
     """Return the enrolled spellings. Refuse an unknown name before any change."""
-    sites = client.list_sites()
-    known_names, names = {site.name for site in sites}, _resolve_names(sites, names)
+    known_names = [site.name for site in client.list_sites()]
+    names = tuple(dict.fromkeys(resolve_names(names, known_names)))
     for name in names:
         if name not in known_names:
             raise click.ClickException(f"no site is named {name!r}")

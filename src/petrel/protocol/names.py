@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from petrel.protocol.errors import InvalidInputError
 
@@ -30,6 +30,13 @@ def compose_name(name: str) -> str:
 def fold_name(name: str) -> str:
     """Return what identifies a site or an operator: no letter case or Unicode composition."""
     return compose_name(compose_name(name).casefold())
+
+
+def resolve_names(names: Iterable[str], known_names: Sequence[str]) -> tuple[str, ...]:
+    """Give each of `names` the Unicode composition that it has in `known_names`, if any."""
+    spellings = {compose_name(name): name for name in known_names}
+    spellings |= {name: name for name in known_names}
+    return tuple(spellings.get(name) or spellings.get(compose_name(name), name) for name in names)
 
 
 def is_unnamed(name: str) -> bool:
