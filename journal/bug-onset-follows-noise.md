@@ -11,4 +11,4 @@ versions was tried first, and dated gradual changes after a short history too la
 
 **Cost.** The start of a gradual change can stay if it lies within the noise.
 
-**Test.** The last test of `tests/history/test_onsets.py`.
+**Test.** `test_noise_of_the_score_does_not_predate_a_sudden_fall` in `tests/history/test_onsets.py`.

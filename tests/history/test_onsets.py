@@ -64,3 +64,14 @@ def test_noise_of_the_score_does_not_predate_a_sudden_fall(healthy_count, autoco
         changes = np.diff(scores, prepend=0).tolist()
         onset = estimate_onset("falling_score", "auroc_change", changes)
         assert healthy_count - 1 <= onset <= healthy_count
+
+
+def test_one_low_drift_value_does_not_predate_a_sudden_change():
+    drifts = [0.0] + [0.0136] * 30 + [0.2226]
+    drifts[27] = 0.0086
+    assert estimate_onset("drift", "drift", drifts) == 31
+
+
+def test_gradual_change_before_a_sudden_one_is_included():
+    drifts = [0.0] + [0.0136] * 25 + [0.02, 0.03, 0.04, 0.05, 0.06, 0.27]
+    assert estimate_onset("drift", "drift", drifts) == 26

@@ -11,6 +11,8 @@ from petrel.server.history.quality import MAX_DRIFT_ODDS_RATIO, MAX_SHIFT
 
 MIN_SLOPE_RATIO = 2
 MIN_RISE_SHARE = 0.02
+MIN_STEP_SHARE = 0.1
+"""A rise below this share of the single step that follows it is not the start of that step."""
 MIN_NOISE_SAMPLE_COUNT = 10
 NOISE_FACTOR = 6
 """A rise of up to this many median absolute second differences can be noise."""
@@ -57,6 +59,7 @@ def _find_rise_start(values: Sequence[float]) -> int:
         if rise < min_rise or rise / (end - knee) < MIN_SLOPE_RATIO * earlier_slope:
             break
         start = end = knee
+        min_rise = max(min_rise, MIN_STEP_SHARE * (values[knee + 1] - values[knee]))
         if not noise_limit and knee >= MIN_NOISE_SAMPLE_COUNT:
             noise_limit = NOISE_FACTOR * float(np.median(np.abs(np.diff(values[: knee + 1], 2))))
             min_rise = max(min_rise, noise_limit)
