@@ -1,6 +1,7 @@
 """No prune deletes the version that the offered retraction would restore."""
 
 import re
+import time
 
 import pytest
 
@@ -67,6 +68,17 @@ def test_retention_keeps_the_version_before_an_alert(network):
     wait_until(lambda: is_pruned(network, 2))
     check_retraction(network, "teacher_alert")
     network.publish_round()
+    wait_until(lambda: is_pruned(network, 3))
+
+
+def test_retention_resumes_without_a_round_when_the_alert_ends(network):
+    for _ in range(5):
+        publish_swapped_rounds(network)
+    network.operator.set_settings({"storage.teacher_retention_days": 1e-9})
+    wait_until(lambda: is_pruned(network, 2))
+    time.sleep(5)  # The last archivals also apply the retention.
+    assert not is_pruned(network, 3)
+    network.operator.accept_teacher(18)
     wait_until(lambda: is_pruned(network, 3))
 
 

@@ -9,7 +9,11 @@ from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata import history, publication, rounds
 from petrel.metadata.lost_changes import is_recovery_unconfirmed
-from petrel.metadata.retention import find_first_kept_version, require_known_retractions
+from petrel.metadata.retention import (
+    find_first_kept_version,
+    list_pending_retractions,
+    require_known_retractions,
+)
 from petrel.metadata.round_ordinals import get_round_ordinal
 from petrel.rpc.peers import Peers
 from petrel.rpc.tasks import translate_defects
@@ -50,7 +54,7 @@ class Coordinator:
         self._versions = versions
         self._sites = sites
         self._failures = failures
-        self._applied_retention_days: float | None = None
+        self._applied_retention_inputs: tuple[float | None, set[int]] = (None, set())
 
     @property
     def is_active(self) -> bool:
@@ -101,12 +105,13 @@ class Coordinator:
     async def apply_changed_retention(self) -> None:
         """Full disks stop the rounds, and with them the archivals that apply the retention."""
         days = rounds.get_settings(self._store.snapshot).storage.teacher_retention_days
-        if self.is_active and days != self._applied_retention_days:
+        inputs = (days, list_pending_retractions(self._store.snapshot))
+        if self.is_active and inputs != self._applied_retention_inputs:
             snapshot = await self._store.read_snapshot()
             # A revived token must not prune by way of the setting.
             if not is_recovery_unconfirmed(snapshot):
                 await self._apply_retention(snapshot)
-                self._applied_retention_days = days
+                self._applied_retention_inputs = inputs
 
     async def _apply_retention(self, snapshot: Snapshot) -> None:
         settings = rounds.get_settings(snapshot)
