@@ -395,10 +395,9 @@ def test_rare_positives_keep_their_value_in_the_votes_of_released_sdks(rng):
     assert find_wrong_labels(labels, votes).sum() == 0
 
 
-def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
-    truth, order = rng.normal(np.where(np.arange(8000) % 125, -10, 5.5), 0.5), rng.permutation(8000)
-    votes = expit(rng.normal(truth, 0.3, (100, 8000)))
-    aggregator = Aggregator(100, 8000, 1, secret=SECRET)
+def combine_converted_votes(votes, order):
+    """Return the labels of `votes` of version 1 that a node has arranged in `order`."""
+    aggregator = Aggregator(*votes.shape, 1, secret=SECRET)
     aggregator.vote_versions = dict.fromkeys(range(100), 1)
     uploads = {
         index: round_predictions(values[:, None], get_rounding_phase(index), 1)[order]
@@ -408,8 +407,35 @@ def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
         index: compute_fixed_ranges(values[:, None], get_rounding_phase(index), order, [0])
         for index, values in enumerate(votes)
     }
+    return aggregator.combine_round(uploads)[np.argsort(order), 0]
 
-    assert find_wrong_labels(aggregator.combine_round(uploads)[:, 0], votes[:, order]).sum() == 0
+
+@expect_failure("the ranges of many unsaturated positives unmark a few saturated votes")
+def test_few_saturated_votes_among_converted_positives_give_no_wrong_label(rng):
+    is_positive = rng.random(8000) < np.where(np.arange(8000) < 3072, 0.3, 0.003)
+    votes = expit(rng.normal(rng.normal(np.where(is_positive, 5.5, -10), 0.5), 0.3, (100, 8000)))
+
+    labels = combine_converted_votes(votes, rng.permutation(8000))
+
+    assert find_wrong_labels(labels, votes).sum() == 0
+
+
+def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
+    truth = rng.normal(np.where(np.arange(8000) % 125, -10, 5.5), 0.5)
+    order = rng.permutation(8000)
+    votes = expit(rng.normal(truth, 0.3, (100, 8000)))
+
+    assert find_wrong_labels(combine_converted_votes(votes, order), votes).sum() == 0
+
+
+def test_blocks_without_positives_do_not_saturate_the_converted_votes_of_others(rng):
+    is_positive = (rng.random(8000) < 0.3) & (np.arange(8000) < 3072)
+    votes = expit(rng.normal(rng.normal(np.where(is_positive, 2, -9), 0.5), 0.3, (100, 8000)))
+
+    labels = combine_converted_votes(votes, rng.permutation(8000))
+
+    assert np.isfinite(labels).all()
+    assert find_wrong_labels(labels, votes).sum() == 0
 
 
 def list_unsampled_images(image_count):

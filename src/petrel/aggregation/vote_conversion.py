@@ -12,9 +12,13 @@ from petrel.protocol.codes import (
     Codes,
     convert_to_float16,
     decode_codes,
+    get_decoding_table,
 )
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, quantize_logits
+
+MAX_SATURATION_GROWTH = 8
+"""A conversion multiplies a finding's saturated votes by at most this, to keep them marked."""
 
 
 def convert_to_codes(rows: votes.Rows, image_count: int) -> Codes:
@@ -39,7 +43,7 @@ def round_predictions(
 def compute_fixed_ranges(
     predictions: ArrayLike, rounding_phase: int, rows: ArrayLike, columns: ArrayLike
 ) -> votes.FixedRanges:
-    """Return the ranges that a node keeps if it converts `predictions` of vote version 1.
+    """Return the ranges that a node uses if it converts `predictions` of vote version 1.
 
     `rows` and `columns` have the index in `predictions` of each image and finding of the round's
     proxy set, or -1 for none. Raises like `round_predictions`.
@@ -47,31 +51,45 @@ def compute_fixed_ranges(
     blocks = _encode_predictions(predictions, rounding_phase, 1)
     ranges = np.array([votes.get_ranges(block_rows) for block_rows, _ in blocks])
     mapping = CellMapping(np.asarray(rows), np.asarray(columns))
-    return convert_ranges(ranges, np.shape(predictions)[0], mapping)
+    values = round_predictions(predictions, rounding_phase, 1)
+    return convert_ranges(values, ranges, mapping)
 
 
 def convert_ranges(
-    ranges: NDArray[np.uint16], image_count: int, mapping: CellMapping
+    values: votes.Probabilities, ranges: NDArray[np.uint16], mapping: CellMapping
 ) -> votes.FixedRanges:
-    """Map the `ranges` [block, finding, 2] of `image_count` images to the target set's blocks.
+    """Return the ranges of vote version 1 [block, finding, 2] for the target set of `mapping`.
 
-    Only its range marks a vote as saturated. So of the blocks whose images it has, a target block
-    keeps the range that saturates first, if any does. The result depends on no other score.
+    `values` [image, finding] are the decoded votes of an upload with `ranges`. Only its range marks
+    a vote as saturated. So of the blocks whose images it has, a target block keeps the range that
+    saturates first, if any does. That saturates other votes too, and is omitted for a finding if
+    they would be nearly all. Only the target's range images decide that.
     """
-    levels = votes.compute_levels(ranges)
-    tail_logits = np.minimum(-levels[..., 0], levels[..., votes.ABSTENTION - 1])
-    source_step = votes.get_block_image_count(image_count, ranges.shape[1])
-    step = votes.get_block_image_count(len(mapping.rows), len(mapping.columns))
+    levels = votes.compute_levels(ranges)[:, mapping.columns][..., [0, votes.ABSTENTION - 1]]
+    tail_logits = levels * (-1, 1)
+    outer_values = get_decoding_table()[quantize_logits(levels, MIN_LOGIT, 1 / CODES_PER_LOGIT)]
+    outer_values[tail_logits >= TAIL_LOGIT] = np.nan
+    tail_logits, columns = tail_logits.min(axis=-1), np.arange(len(mapping.columns))
+    source_step = votes.get_block_image_count(*values.shape)
+    step = votes.get_block_image_count(len(mapping.rows), len(columns))
     blocks = np.split(mapping.rows, range(step, len(mapping.rows), step))
-    result = np.full((len(blocks), len(mapping.columns), 2), votes.NO_FIXED_RANGE, np.int32)
+    result = np.full((len(blocks), len(columns), 2), votes.NO_FIXED_RANGE, np.int32)
+    saturated_counts = np.zeros((2, len(columns)), np.int64)
     for fixed_ranges, rows in zip(result, blocks, strict=True):
-        if len(sources := np.unique(rows[rows >= 0] // source_step)):
-            selected = (
-                sources[tail_logits[sources].argmin(axis=0)][mapping.columns],
-                mapping.columns,
-            )
-            is_capped = (tail_logits[selected] < TAIL_LOGIT) & (mapping.columns >= 0)
-            fixed_ranges[is_capped] = ranges[selected][is_capped]
+        if not len(sources := np.unique(rows[rows >= 0] // source_step)):
+            continue
+        selected = sources[tail_logits[sources].argmin(axis=0)]
+        is_capped = (tail_logits[selected, columns] < TAIL_LOGIT) & (mapping.columns >= 0)
+        fixed_ranges[is_capped] = ranges[selected, mapping.columns][is_capped]
+        range_rows = rows[votes.list_range_indices(len(rows))]
+        scores = CellMapping(range_rows, mapping.columns).convert_cells(values, np.nan)
+        saturated_counts += [
+            ((scores <= ends[..., 0]) | (scores >= ends[..., 1])).sum(axis=0)
+            for ends in (outer_values[range_rows // source_step], outer_values[selected, columns])
+        ]
+    result[:, saturated_counts[1] > MAX_SATURATION_GROWTH * saturated_counts[0]] = (
+        votes.NO_FIXED_RANGE
+    )
     return result
 
 

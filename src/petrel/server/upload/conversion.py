@@ -85,9 +85,9 @@ class ConvertingPipeline(Pipeline):
         # Vote version 2 would present the level of a saturated vote as the site's score.
         self.reader.vote_version = self._source_reader.vote_version
         if self.reader.vote_version == 1:
-            source = self._source_reader
+            ranges = np.array(self._source_reader.vote_ranges)
             self.reader.fixed_ranges = await run_on_cpu(
-                convert_ranges, np.array(source.vote_ranges), source.shape[0], self._mapping
+                convert_ranges, values, ranges, self._mapping
             )
         rows, columns = self._mapping.rows, self._mapping.columns
         await super().add_chunk(build_labels_header(len(rows), len(columns)), priority)
