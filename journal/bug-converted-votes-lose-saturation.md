@@ -12,16 +12,22 @@ A node decodes such votes, arranges them in the round's order, and encodes them 
 
 The node encodes the scores in vote version 1 if the upload has that version. A similar range then saturates the same votes.
 
-That was not enough if images changed their blocks: a new block's range images could include two saturated votes, whose level then lay inside the range. On a shuffled set, 22 of 64 positives stayed wrong. So a block now keeps the upload's own range if that saturates. If its images come from several blocks, it keeps the range that saturates first (`convert_ranges`). None of the 64 is wrong then. The choice reads only the upload's ranges and the mapping, so the privacy loss is the same.
+That was not enough if images changed their blocks: a new block's range images could include two saturated votes, whose level then lay inside the range. On a shuffled set, 22 of 64 positives stayed wrong. So a block now keeps the upload's own range if that saturates. If its images come from several blocks, it keeps the range that saturates first (`convert_ranges`). None of the 64 is wrong then.
 
-## Rejected attempts
+A model that tested that on a real node found a regression: one block without positives saturated a whole reordered upload, and 1,577 of 1,582 positives of a common finding were withheld. So a finding keeps those ranges only if they multiply the saturated votes on the target's range images by at most 8. That case now withholds none. The choice reads only the range images of the two sets.
 
-Turning a saturated vote into an abstention would reveal it, because tiers have no noise. One range for the whole upload would also coarsen the blocks of a sorted set that only gains images. Both were rejected by reasoning alone.
+## What stays open
+
+A block has one range, so it cannot both mark saturated votes and keep higher ones. With mixed ranges, either the positives are withheld, or the saturated ones, about an eighth at most, lose their mark. At a prevalence of 3%, two of three shuffles withheld all positives, and the third had 11 wrong ones of 225. A full fix needs a stored format with a mark for each vote, which was not tried.
+
+## Failed and rejected attempts
+
+Computing the new range with the saturated votes clamped to their own range left 4 of 64 positives wrong at a prevalence of 0.8%, and up to 19% at 3%. Turning a saturated vote into an abstention would reveal it, because tiers have no noise. One range for the whole upload would also coarsen the blocks of a sorted set that only gains images. Both were rejected by reasoning alone.
 
 ## Cost
 
-If a shuffle mixes blocks with very different scores, all get the narrowest saturating range, which can withhold more labels. A replay of such an upload must set `vote_versions` and `fixed_ranges`.
+A replay of such an upload must set `vote_versions` and `fixed_ranges`.
 
 ## Test
 
-`test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label` in `tests/admin/test_replay.py`, on a real node, and `test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label` in `tests/aggregation/test_raw_predictions.py` fail without the fix.
+`test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label` in `tests/admin/test_replay.py`, on a real node, and `test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label` in `tests/aggregation/test_raw_predictions.py` fail without the fix, and `test_blocks_without_positives_do_not_saturate_the_converted_votes_of_others` without its limit. `test_few_saturated_votes_among_converted_positives_give_no_wrong_label` is an expected failure.
