@@ -48,6 +48,6 @@ No row here is a run.
 | `GET /v1/admin/rounds/N` lists the limited sites | True, for operators and read-only tokens, because a replay needs them. Sites cannot call it |
 | `round show` has no inputs once the round is archived | True, and the API describes it. A replay must record them in time, as it must the uploads |
 | A receipt's SHA-256 gives the last unknown score | Still true. [A token alone](bug-token-can-remove-one-site.md) no longer gets another site's receipts |
-| A node's memory peaks at 1.1 to 1.2 GiB after repeated node losses, or with 5,000 sites | Not tried, because it needs a burst of full size |
+| A node's memory peaks at 1.1 to 1.2 GiB after repeated node losses, or with 5,000 sites | Not tried at full size. [Smaller runs](untested-areas.md#memory-after-repeated-node-losses) stayed under 768 MiB |
 | On Windows, replacing `newest.json` fails during a read | Not tried, because no Windows machine was available |
-| The container, systemd, macOS, IPv6 between machines, etcd 3.5.31 to 3.5.37, 27 nodes, 600 sites at once, node changes on over five nodes, retention by age, and partitions during operator commands | Not tried in this review, for lack of time or of those systems |
+| The container, systemd, macOS, IPv6 between machines, etcd 3.5.31 to 3.5.37, 27 nodes, 600 sites at once, node changes on over five nodes, retention by age, and partitions during operator commands | Not tried in this review, for lack of time or of those systems. [A later one](untested-areas.md) ran some, and [retention](bug-retention-needs-a-round.md) has a test |
