@@ -14,7 +14,7 @@ The node encodes the scores in vote version 1 if the upload has that version. A 
 
 That was not enough if images changed their blocks: a new block's range images could include two saturated votes, whose level then lay inside the range. On a shuffled set, 22 of 64 positives stayed wrong. So a block now keeps the upload's own range if that saturates. If its images come from several blocks, it keeps the range that saturates first (`convert_ranges`). None of the 64 is wrong then.
 
-A model that tested that on a real node found a regression: one block without positives saturated a whole reordered upload, and 1,577 of 1,582 positives of a common finding were withheld. So a finding keeps those ranges only if they multiply the saturated votes on the target's range images by at most 8. That case now withholds none. The choice reads only the range images of the two sets.
+A model that tested that on a real node found a regression: one block without positives saturated a whole reordered upload, and 1,577 of 1,582 positives of a common finding were withheld. So a finding keeps those ranges only if they saturate at most 8 of the target's range images for each saturated vote that is likely over 1.5 logits off. The unsaturated positives give that likelihood. That case now withholds none. The choice reads only the range images of the two sets.
 
 ## What stays open
 

@@ -8,7 +8,7 @@ from scipy.special import expit, logit
 
 from petrel.aggregation import AggregationSettings, Aggregator, select_pool_indices
 from petrel.aggregation.vote_conversion import compute_fixed_ranges, round_predictions
-from petrel.protocol.votes import get_rounding_phase
+from petrel.protocol.votes import get_rounding_phase, list_range_images
 from tests.aggregation.synthetic_votes import SECRET
 from tests.aggregation.vote_histories import VoteHistory, find_wrong_labels
 from tests.expected_failures import expect_failure
@@ -426,6 +426,17 @@ def test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label(rng):
     votes = expit(rng.normal(truth, 0.3, (100, 8000)))
 
     assert find_wrong_labels(combine_converted_votes(votes, order), votes).sum() == 0
+
+
+def test_saturated_levels_near_the_scores_do_not_saturate_other_converted_votes(rng):
+    is_positive = rng.random(8000) < 0.04
+    is_positive[list_range_images(8000, 1)[:384]] = False
+    votes = expit(rng.normal(rng.normal(np.where(is_positive, 2, -4), 0.7), 0.5, (100, 8000)))
+
+    labels = combine_converted_votes(votes, rng.permutation(8000))
+
+    assert np.isfinite(labels[is_positive]).mean() > 0.8
+    assert find_wrong_labels(labels, votes).sum() == 0
 
 
 def test_blocks_without_positives_do_not_saturate_the_converted_votes_of_others(rng):

@@ -18,7 +18,9 @@ from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, quantize_logits
 
 MAX_SATURATION_GROWTH = 8
-"""A conversion multiplies a finding's saturated votes by at most this, to keep them marked."""
+"""A conversion saturates at most this many votes for each that would be wrong without a mark."""
+MAX_HARMLESS_LOGITS = 1.5
+"""A vote is wrong if its score is further than this from its level."""
 
 
 def convert_to_codes(rows: votes.Rows, image_count: int) -> Codes:
@@ -67,14 +69,15 @@ def convert_ranges(
     """
     levels = votes.compute_levels(ranges)[:, mapping.columns][..., [0, votes.ABSTENTION - 1]]
     tail_logits = levels * (-1, 1)
-    outer_values = get_decoding_table()[quantize_logits(levels, MIN_LOGIT, 1 / CODES_PER_LOGIT)]
-    outer_values[tail_logits >= TAIL_LOGIT] = np.nan
+    limits = np.stack([levels, levels + np.array([-1, 1], np.float32) * MAX_HARMLESS_LOGITS])
+    limit_values = get_decoding_table()[quantize_logits(limits, MIN_LOGIT, 1 / CODES_PER_LOGIT)]
+    limit_values[:, tail_logits >= TAIL_LOGIT] = np.nan
     tail_logits, columns = tail_logits.min(axis=-1), np.arange(len(mapping.columns))
     source_step = votes.get_block_image_count(*values.shape)
     step = votes.get_block_image_count(len(mapping.rows), len(columns))
     blocks = np.split(mapping.rows, range(step, len(mapping.rows), step))
     result = np.full((len(blocks), len(columns), 2), votes.NO_FIXED_RANGE, np.int32)
-    saturated_counts = np.zeros((2, len(columns)), np.int64)
+    counts = np.zeros((3, len(columns)), np.int64)
     for fixed_ranges, rows in zip(result, blocks, strict=True):
         if not len(sources := np.unique(rows[rows >= 0] // source_step)):
             continue
@@ -83,13 +86,17 @@ def convert_ranges(
         fixed_ranges[is_capped] = ranges[selected, mapping.columns][is_capped]
         range_rows = rows[votes.list_range_indices(len(rows))]
         scores = CellMapping(range_rows, mapping.columns).convert_cells(values, np.nan)
-        saturated_counts += [
+        counts += [
             ((scores <= ends[..., 0]) | (scores >= ends[..., 1])).sum(axis=0)
-            for ends in (outer_values[range_rows // source_step], outer_values[selected, columns])
+            for ends in (
+                limit_values[0, range_rows // source_step],
+                *limit_values[:, selected, columns],
+            )
         ]
-    result[:, saturated_counts[1] > MAX_SATURATION_GROWTH * saturated_counts[0]] = (
-        votes.NO_FIXED_RANGE
-    )
+    # The newly saturated votes show which share of such scores lies far beyond the level.
+    old_counts, new_counts, far_counts = counts
+    wrong_counts = old_counts * (far_counts + 1) / ((new_counts - old_counts).clip(min=0) + 1)
+    result[:, new_counts > MAX_SATURATION_GROWTH * wrong_counts] = votes.NO_FIXED_RANGE
     return result
 
 
