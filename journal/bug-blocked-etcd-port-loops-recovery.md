@@ -12,7 +12,8 @@ twice. The recoveries thereby take the nodes in turn.
 
 **Second fix.** The turns are periodic, so on five nodes or more they could miss a set of several blocked
 nodes for ever. Once every node has three failed starts, the recovery's random ID now shuffles them, while
-the highest logs still start. Only the decision is tested, in `metadata/test_recovery_plans.py`.
+the highest logs still start. The suite tests only the decision, in `metadata/test_recovery_plans.py`. In
+one run of five real nodes, of which nodes 1 and 3 were blocked, the fifth recovery succeeded after 150 s.
 
 **What remains.** No node can tell which end of a link is blocked, so three nodes need up to three
 recoveries. With several blocked nodes, the expected number of shuffled recoveries is up to 10 on five

@@ -13,6 +13,10 @@ command generates a new one.
 refusal names the dry run. We rejected serving the route on every stale node, because a cut-off branch would
 then confirm the end of a thief's access.
 
+A model that tested this fix found that, after a rollback past a move, the new `admin.toml` named only the
+lost node. It now also has the endpoints that the operator named in the dry run, which
+`test_operator_resolves_a_rollback_past_a_move_of_all_nodes` checks.
+
 **Cost.** None. An operator without any credentials file cannot run the dry run, and needs an empty state
 directory.
 

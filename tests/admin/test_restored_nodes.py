@@ -11,6 +11,7 @@ from petrel.client.endpoint import Endpoint
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.admin_messages import ClusterStatus
+from petrel.protocol.credentials import read_credentials
 from petrel.protocol.node_messages import EndpointList
 from tests.admin.disk_copies import lose_every_disk, start_restored_nodes
 from tests.admin.operator_support import wait_until
@@ -149,11 +150,16 @@ def test_operator_resolves_a_rollback_past_a_move_of_all_nodes(tmp_path):
         with network.create_client() as client, pytest.raises(PetrelError) as raised:
             client.transport.send_request("GET", "/v1/rounds/current", retry_seconds=3)
 
+        # A cluster directory on another machine does not return to the snapshot.
+        (network.cluster.get_node_directory(0) / "removed").touch()
         option = f"--removed-endpoint={network.cluster.addresses[0].endpoint}"
         output = run_operator_command(network, "teacher", "acknowledge-fork", "--dry-run", option)
         run_operator_command(network, "site", "revoke", "site-7")
+        run_operator_command(network, "operator", "recover", network.cluster.directory)
         run_operator_command(network, "teacher", "acknowledge-fork")
 
+        admin = read_credentials(network.cluster.admin_credentials_path)
+        assert network.cluster.addresses[0].endpoint in admin.endpoints
         assert "Evidence:" in output
         assert "acknowledge-fork --dry-run" in str(raised.value)
         with network.create_client() as client:

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import subprocess
 import sys
 from contextlib import ExitStack
 
@@ -15,26 +16,31 @@ from tests.faults.clients.workload import Workload
 from tests.faults.injectors.partitions import isolate_nodes
 from tests.faults.local_run import run_scenario
 from tests.faults.scripted_rounds import MANUAL_ROUND_SETTINGS, complete_round
-from tests.faults.testbed.commands import run_command
 from tests.faults.testbed.disk import Disk
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY, mount_runtime_directory
 from tests.faults.testbed.network import build_namespace_prefix
 from tests.faults.testbed.node import kill_nodes
 
 
-async def declare_failed_node_lost(run):
+async def wait_for_readiness_text(run, node_index, expected):
     async def get_problem():
-        operation = await run.recorder.read_as_operator(1, "/readyz")
-        return None if "nodes [2] do not answer and may" in operation.response else str(operation)
+        operation = await run.recorder.read_as_operator(node_index, "/readyz")
+        return None if expected in operation.response else str(operation)
 
     await wait_until_resolved(get_problem)
-    command = ["-m", "petrel", "node", "declare-lost", run.cluster_directory / "node-1", "2"]
-    await asyncio.to_thread(run_command, *build_namespace_prefix(1), sys.executable, *command)
+
+
+async def declare_failed_node_lost(run, node_index):
+    """Run the command on the machine of `node_index`."""
+    arguments = ["node", "declare-lost", run.cluster_directory / f"node-{node_index}", "2"]
+    command = [*build_namespace_prefix(node_index), sys.executable, "-m", "petrel", *arguments]
+    return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
 
 
 @pytest.mark.isolated
 @pytest.mark.parametrize(
-    ("disk_fault", "event"), [("error", "partition"), ("error", "restart"), ("hang", "restart")]
+    ("disk_fault", "event"),
+    [("error", "partition"), ("error", "restart"), ("900s", "restart"), ("12s", "restart")],
 )
 def test_node_with_a_failed_disk_counts_as_silent(tmp_path, disk_fault, event):
     async def run_steps(run):
@@ -42,8 +48,8 @@ def test_node_with_a_failed_disk_counts_as_silent(tmp_path, disk_fault, event):
         Workload(run.sender).start_readers()
         await complete_round(run, 1)
         with ExitStack() as stack:
-            if disk_fault == "hang":
-                stack.enter_context(failed.tamper_with_syncs("delay_enter=900s"))
+            if disk_fault != "error":
+                stack.enter_context(failed.tamper_with_syncs(f"delay_enter={disk_fault}"))
             else:
                 failed.disk.stop_file_system()
             for action in ("pause", "resume"):  # etcd meets the fault only at a write.
@@ -52,15 +58,34 @@ def test_node_with_a_failed_disk_counts_as_silent(tmp_path, disk_fault, event):
                 with isolate_nodes([first], [second]):
                     await asyncio.sleep(30)  # Longer than the grace period of a recovery.
             else:
+                await wait_for_readiness_text(run, 2, "cannot use its disk")
                 kill_nodes([second])
                 second.start()
-                await declare_failed_node_lost(run)
+                await wait_for_readiness_text(run, 1, "nodes [2] do not answer and may")
+                assert "on another node" in (await declare_failed_node_lost(run, 2)).stderr
+                result = await declare_failed_node_lost(run, 1)
+                assert result.returncode == 0, result.stderr
             await wait_until_ready(run.sender, [0, 1])
         if disk_fault == "error":
             kill_nodes([failed])
             failed.disk.mount_again()
             failed.start()
         await wait_until_ready(run.sender)
+        await complete_round(run, 2)
+
+    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    assert not report.violations, str(report)
+
+
+@pytest.mark.isolated
+def test_node_restarts_while_another_disk_is_slow(tmp_path):
+    async def run_steps(run):
+        Workload(run.sender).start_readers()
+        await complete_round(run, 1)
+        with run.nodes[2].tamper_with_syncs("delay_enter=2500ms"):
+            kill_nodes(run.nodes[1:2])
+            run.nodes[1].start()
+            await wait_until_ready(run.sender, [0, 1])
         await complete_round(run, 2)
 
     report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)

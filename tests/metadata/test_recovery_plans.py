@@ -83,3 +83,18 @@ async def test_declaration_of_one_of_two_silent_nodes_is_reported_as_not_enough(
             supervisor.declare_lost([4])
             await supervisor.require_possible_recovery()
             await cluster.wait_for_status(0, "is serving")
+
+
+async def test_declaration_of_a_node_that_answers_with_its_log_is_refused(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(0, 1, 2)
+        cluster.start(0, 1)
+        await cluster.wait_for_status(0, "[2] do not answer and may")
+        supervisor = cluster.supervisors[0]
+
+        supervisor.declare_lost([1])
+
+        with pytest.raises(ConflictError, match=r"nodes \[1\] answer"):
+            await supervisor.require_possible_recovery()
+        supervisor.declare_lost([2])
+        await supervisor.require_possible_recovery()

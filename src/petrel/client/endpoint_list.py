@@ -51,12 +51,13 @@ class EndpointStore:
         review = _RollbackReview(self.version, expires_at, retired_endpoints)
         self._state.write_record(self._review_path, review)
 
-    def adopt_rollback_review(self) -> None:
-        """Extend another token's review to this one, which is to replace it. Raises StateError."""
+    def adopt_rollback_review(self) -> list[str]:
+        """Take over another token's review, and return its retired endpoints. Raises StateError."""
         for path in self._path.parent.glob(f"{self._path.stem}.*.review"):
             if review := self._read_review(path):
                 self._state.write_record(self._review_path, review)
-                return
+                return review.retired_endpoints
+        return []
 
     def list_endpoints(self) -> list[str]:
         """Keep those of the credentials that the cluster does not know, such as a relay's."""

@@ -47,7 +47,9 @@ def replace_operator_tokens(
         signing_public_keys=[nodes[0].secrets.public_key],
         name=FIRST_OPERATOR_NAME,
     )
-    EndpointStore(credentials, StateDirectory()).adopt_rollback_review()
+    reviewed_urls = EndpointStore(credentials, StateDirectory()).adopt_rollback_review()
+    urls = list(dict.fromkeys([*credentials.endpoints, *reviewed_urls]))
+    credentials = msgspec.structs.replace(credentials, endpoints=urls)
     with OperatorClient(credentials, cluster_key=find_cluster_key(path, cluster_path)) as client:
         try:
             revoked_names = client.recover_operator(keep_other_tokens=keep_other_tokens)

@@ -17,6 +17,7 @@ from petrel.rpc.node_list import NodeList, NodeRegistry
 
 TIMEOUT_SECONDS = 2.0
 CANDIDACY_TIMEOUT_SECONDS = 1.0
+SLOW_ETCD_TIMEOUT_SECONDS = 10.0
 
 
 class SupervisorStatus(msgspec.Struct):
@@ -112,6 +113,8 @@ SYNC_NODE_LIST = Method(57, NodeList, bool, TIMEOUT_SECONDS)
 """Replies, once the node has synced this list or a later one, whether its member serves."""
 CALL_ETCD = Method(59, EtcdCall, dict[str, Any], TIMEOUT_SECONDS + 0.5)
 """Passes a request to the node's member, whose client port listens on loopback only."""
+CALL_SLOW_ETCD = Method(62, EtcdCall, dict[str, Any], SLOW_ETCD_TIMEOUT_SECONDS + 0.5)
+"""The same, for a quorum that needs a slow disk."""
 
 PeerCall = Callable[[int, Method[Any, Any], Any], Awaitable[Any]]
 """Calls a node's handler of a method, or raises ApiError within a few seconds."""
@@ -122,10 +125,13 @@ class RemoteMember(NamedTuple):
 
     call_peer: PeerCall
     node_index: int
+    peer_method: Method[EtcdCall, dict[str, Any]] = CALL_ETCD
 
     async def call(self, method: str, request: dict[str, Any]) -> dict[str, Any]:
         try:
-            reply = await self.call_peer(self.node_index, CALL_ETCD, EtcdCall(method, request))
+            reply = await self.call_peer(
+                self.node_index, self.peer_method, EtcdCall(method, request)
+            )
         except ApiError as error:
             raise EtcdError(error.detail) from error
         return dict(reply)

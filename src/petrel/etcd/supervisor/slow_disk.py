@@ -30,6 +30,8 @@ MIN_SLOW_SYNC_SECONDS = 0.15
 # A burst slows every disk, and moving the leadership would then only drop proposals.
 MIN_SLOWDOWN_FACTOR = 4
 HANG_TIMEOUT_SECONDS = 15
+# etcd gives a request up after 7 s, and a commit can need two syncs.
+MAX_USABLE_SYNC_SECONDS = 3
 
 logger = structlog.get_logger()
 
@@ -56,10 +58,13 @@ class SlowDiskDetector:
         self._samples = deque([0.0] * SAMPLE_COUNT, maxlen=SAMPLE_COUNT)
         self._probe_deadline = math.inf
 
-    @property
-    def is_hung(self) -> bool:
-        """Whether a sync has been pending for HANG_TIMEOUT_SECONDS."""
-        return time.monotonic() > self._probe_deadline
+    def describe_failure(self) -> str | None:
+        """Return why no quorum can count on this disk, if that is so."""
+        if time.monotonic() > self._probe_deadline:
+            return f"a sync has not finished in {HANG_TIMEOUT_SECONDS} s"
+        if min(self._samples) > MAX_USABLE_SYNC_SECONDS and self._peers.other_indices:
+            return f"each sync takes over {MAX_USABLE_SYNC_SECONDS} s"
+        return None
 
     def get_sync_seconds(self) -> float:
         """Return the typical duration of a recent small sync."""

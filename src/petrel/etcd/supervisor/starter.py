@@ -17,6 +17,7 @@ from petrel.etcd.supervisor.states import MemberState, MemberStatus
 from petrel.rpc.methods import Empty
 
 DAMAGE_RETRY_SECONDS = 30.0
+MAX_FAST_BARRIER_COUNT = 2
 # etcd allocates two log segments of 64 MB when it starts.
 MIN_FREE_BYTES = 160 * 2**20
 
@@ -26,7 +27,7 @@ class MemberStarter:
         self,
         member: LocalMember,
         peers: messages.SupervisorPeers,
-        get_admin: Callable[[int], EtcdAdmin],
+        get_admin: Callable[..., EtcdAdmin],
         set_status: Callable[[MemberStatus], None],
     ) -> None:
         self.is_replacing = False
@@ -37,11 +38,13 @@ class MemberStarter:
         self._recovery = RecoveryCoordinator(member, peers, get_admin)
         self._used_peer_indices: set[int] = set()
         self._damage_retry_time: float | None = None
+        self._barrier_count = 0
 
     def record_exit(self, was_verified: bool) -> None:
         self._recovery.reset_timer()
         if was_verified:
             self._used_peer_indices.clear()
+            self._barrier_count = 0
 
     async def try_to_start(self) -> None:
         """Raises EtcdError or OSError; it can then be repeated."""
@@ -79,7 +82,11 @@ class MemberStarter:
         self, member: LocalMember, peer_index: int, generation: int
     ) -> None:
         self._damage_retry_time = None
-        admin = self._get_admin(peer_index)
+        # Without this member, the quorum may need a slow disk.
+        self._barrier_count += 1
+        is_slow = self._barrier_count > MAX_FAST_BARRIER_COUNT
+        method = messages.CALL_SLOW_ETCD if is_slow else messages.CALL_ETCD
+        admin = self._get_admin(peer_index, method)
         _, term, cluster_id = await admin.commit_barrier()
         member.end_outage()
         registry = self._peers.registry

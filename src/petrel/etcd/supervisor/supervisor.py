@@ -10,7 +10,7 @@ from typing import Any
 
 import structlog
 
-from petrel.etcd.client import EtcdClient, EtcdError
+from petrel.etcd.client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.cluster_marker import check_owner, mark_owner
 from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
@@ -23,7 +23,7 @@ from petrel.etcd.supervisor.messages import SupervisorStatus
 from petrel.etcd.supervisor.monitor import MemberMonitor
 from petrel.etcd.supervisor.recovery import collect_lost_nodes, get_blocking_reason
 from petrel.etcd.supervisor.resource_errors import retry_after_resource_errors
-from petrel.etcd.supervisor.slow_disk import HANG_TIMEOUT_SECONDS, SlowDiskDetector
+from petrel.etcd.supervisor.slow_disk import SlowDiskDetector
 from petrel.etcd.supervisor.starter import MemberStarter
 from petrel.etcd.supervisor.states import MemberState, MemberStatus
 from petrel.etcd.supervisor.voter_changer import VoterChanger
@@ -79,6 +79,9 @@ class MemberSupervisor:
             method: partial(self._handle_request, handler) for method, handler in handlers.items()
         }
         self.handlers[messages.CALL_ETCD] = self._call_etcd
+        self.handlers[messages.CALL_SLOW_ETCD] = partial(
+            self._call_etcd, timeout_seconds=messages.SLOW_ETCD_TIMEOUT_SECONDS
+        )
         self._options = EtcdOptions(cluster_id, node_index, registry, bind_host, certificates)
         self._directory = MemberDirectory(data_directory / "etcd", bootstrap_token_path)
         # This precedes the peer port, which would pass on another cluster's node list.
@@ -90,10 +93,12 @@ class MemberSupervisor:
         self._slow_disk = SlowDiskDetector(self._directory.path / "probe", self._peers)
         self._ssl_context = certificates.create_context(ssl.Purpose.SERVER_AUTH)
         self._call_peer = call_peer
-        self._admins: dict[int, EtcdAdmin] = {}
+        self._admins: dict[tuple[int, int], EtcdAdmin] = {}
         self._client: EtcdClient
         self._member: LocalMember | None = None
         self._last_declaration: frozenset[int] = frozenset()
+        self._last_declared_indices: frozenset[int] = frozenset()
+        """Those of the last request alone."""
         self._monitor: MemberMonitor | None = None
         self._starter: MemberStarter | None = None
         self._restart_delay_seconds = 0.0
@@ -167,6 +172,8 @@ class MemberSupervisor:
         # A declaration that was not enough at first takes effect once further nodes answer.
         if self.has_leader and node_indices and self._last_declaration.issuperset(node_indices):
             return
+        if cause := self._describe_disk_failure():
+            raise ConflictError(f"this node's disk has failed ({cause}); run this on another node")
         member = self._member
         is_intact = member is None or (member.has_usable_log() and not member.has_outdated_log())
         candidates = self._peers.other_indices if is_intact else sorted(self._peers.voters)
@@ -181,6 +188,7 @@ class MemberSupervisor:
         logger.warning("nodes declared lost", node_indices=node_indices)
         self._member.lost_nodes |= set(node_indices)
         self._last_declaration = frozenset(self._member.lost_nodes)
+        self._last_declared_indices = frozenset(node_indices)
 
     async def require_possible_recovery(self) -> None:
         """Raise ConflictError if too few nodes have data or are declared lost for a quorum."""
@@ -197,6 +205,16 @@ class MemberSupervisor:
                     f"node {index} answers, but its etcd member cannot start. Repair that node, or "
                     "stop it and repeat this command"
                 )
+        ignored_indices = sorted(
+            index
+            for index in self._last_declared_indices & statuses.keys()
+            if statuses[index].has_log and not statuses[index].is_outdated
+        )
+        if ignored_indices and not self.has_leader:
+            raise ConflictError(
+                f"nodes {ignored_indices} answer with their data, so the declaration has no effect "
+                "on them. If the cluster stays down, stop those nodes and repeat this command"
+            )
         if reason and not self.has_leader:
             raise ConflictError(
                 f"the declaration is recorded, but not enough. {reason.format_message()}"
@@ -301,10 +319,12 @@ class MemberSupervisor:
             raise UnavailableError(f"declined: {self.get_status().format_message()}")
         return reply
 
-    async def _call_etcd(self, call: messages.EtcdCall) -> dict[str, Any]:
+    async def _call_etcd(
+        self, call: messages.EtcdCall, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    ) -> dict[str, Any]:
         if self._member is None:
             raise EtcdError(self._status.format_message())
-        return await self._client.call(call.method, call.request)
+        return await self._client.call(call.method, call.request, timeout_seconds)
 
     async def _may_be_candidate(self, member: LocalMember, _: Empty) -> bool:
         return member.is_running and not await self._get_admin(self._peers.node_index).has_leader()
@@ -344,22 +364,27 @@ class MemberSupervisor:
         )
 
     def _describe_disk_failure(self) -> str | None:
-        if self._slow_disk.is_hung:
-            return f"a sync has not finished in {HANG_TIMEOUT_SECONDS} s"
-        return self._member.read_error if self._member else None
+        read_error = self._member.read_error if self._member else None
+        return self._slow_disk.describe_failure() or read_error
 
     def _get_live_monitor(self) -> MemberMonitor | None:
         monitor = self._monitor
         return None if monitor is None or monitor.process.has_exited else monitor
 
-    def _get_admin(self, node_index: int) -> EtcdAdmin:
-        if node_index not in self._admins:
+    def _get_admin(
+        self, node_index: int, method: Method[Any, Any] = messages.CALL_ETCD
+    ) -> EtcdAdmin:
+        if (key := (node_index, method.id)) not in self._admins:
             is_own = node_index == self._peers.node_index
-            client = self._client if is_own else messages.RemoteMember(self._call_peer, node_index)
-            self._admins[node_index] = EtcdAdmin(
+            client = (
+                self._client
+                if is_own
+                else messages.RemoteMember(self._call_peer, node_index, method)
+            )
+            self._admins[key] = EtcdAdmin(
                 self._peers.registry, node_index, self._ssl_context, client
             )
-        return self._admins[node_index]
+        return self._admins[key]
 
     def _set_status(self, status: MemberStatus) -> None:
         if status != self._status:
