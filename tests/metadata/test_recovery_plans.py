@@ -6,8 +6,10 @@ from itertools import combinations
 import pytest
 
 from petrel.etcd.supervisor.branches import BLANK_LOG, select_current_logs
+from petrel.etcd.supervisor.messages import GET_STATUS
 from petrel.etcd.supervisor.start_rules import LogState, plan_recovery
 from petrel.protocol.errors import ConflictError
+from petrel.rpc.methods import Empty
 from petrel.rpc.node_list import NodeList
 from tests.metadata.member_cluster import MemberCluster
 
@@ -87,6 +89,8 @@ async def test_declaration_of_one_of_two_silent_nodes_is_reported_as_not_enough(
 
 async def test_declaration_of_a_node_that_answers_with_its_log_is_refused(tmp_path):
     async with MemberCluster(tmp_path, 3) as cluster:
+        for index in range(3):
+            await cluster.wait_for_status(index, "is serving")
         await cluster.kill(0, 1, 2)
         cluster.start(0, 1)
         await cluster.wait_for_status(0, "[2] do not answer and may")
@@ -98,3 +102,19 @@ async def test_declaration_of_a_node_that_answers_with_its_log_is_refused(tmp_pa
             await supervisor.require_possible_recovery()
         supervisor.declare_lost([2])
         await supervisor.require_possible_recovery()
+
+
+@pytest.mark.slow
+async def test_refused_declaration_takes_no_effect_later(tmp_path):
+    async with MemberCluster(tmp_path, 5) as cluster:
+        for index in range(5):
+            await cluster.wait_for_status(index, "is serving")
+        await cluster.kill(2, 3, 4)
+        await cluster.wait_for_status(0, "cannot reach a quorum")
+        supervisor = cluster.supervisors[0]
+        supervisor.declare_lost([1, 2])
+
+        with pytest.raises(ConflictError, match=r"nodes \[1\] answer"):
+            await supervisor.require_possible_recovery()
+
+        assert (await supervisor.handlers[GET_STATUS](Empty())).lost_nodes == {2}

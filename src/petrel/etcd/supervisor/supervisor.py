@@ -184,7 +184,10 @@ class MemberSupervisor:
         if self._member is None:
             raise UnavailableError(self._status.format_message())
         if self.has_leader:
-            raise ConflictError("etcd has a quorum, so no recovery is waiting")
+            raise ConflictError(
+                "etcd has a quorum, so no recovery is waiting. If another node asks for a "
+                "declaration, stop the nodes that it names and repeat this command"
+            )
         logger.warning("nodes declared lost", node_indices=node_indices)
         self._member.lost_nodes |= set(node_indices)
         self._last_declaration = frozenset(self._member.lost_nodes)
@@ -201,6 +204,7 @@ class MemberSupervisor:
             raise ConflictError(f"a declaration has no effect. {reason.format_message()}")
         for index in self._last_declaration & statuses.keys():
             if statuses[index].failed_start_count and not statuses[index].is_outdated:
+                self._withdraw_declaration({index})
                 raise ConflictError(
                     f"node {index} answers, but its etcd member cannot start. Repair that node, or "
                     "stop it and repeat this command"
@@ -211,6 +215,7 @@ class MemberSupervisor:
             if statuses[index].has_log and not statuses[index].is_outdated
         )
         if ignored_indices and not self.has_leader:
+            self._withdraw_declaration(set(ignored_indices))
             raise ConflictError(
                 f"nodes {ignored_indices} answer with their data, so the declaration has no effect "
                 "on them. If the cluster stays down, stop those nodes and repeat this command"
@@ -362,6 +367,11 @@ class MemberSupervisor:
             is_outdated=member.has_outdated_log(),
             failed_start_count=0 if member.is_running else member.failed_start_count,
         )
+
+    def _withdraw_declaration(self, node_indices: set[int]) -> None:
+        self._last_declaration -= node_indices
+        if self._member:
+            self._member.lost_nodes -= node_indices
 
     def _describe_disk_failure(self) -> str | None:
         read_error = self._member.read_error if self._member else None
