@@ -20,6 +20,8 @@ A model that tested that on a real node found a regression: one block without po
 
 A block has one range, so it cannot both mark saturated votes and keep higher ones. With mixed ranges, either the positives are withheld, or the saturated ones, about an eighth at most, lose their mark. At a prevalence of 3%, two of three shuffles withheld all positives, and the third had 11 wrong ones of 225. A full fix needs a stored format with a mark for each vote, which was not tried.
 
+The limit also breaks the privacy bound for typical scores on range images. A model that tested it built an upload at the threshold, in which one such score decided whether 240 labels were withheld. The limit was kept, because ordinary updates withheld all positives without it. A decision from the upload's ranges alone would restore the bound, and is untried. `test_typical_score_on_a_range_image_changes_no_converted_range` in `tests/privacy/test_privacy_limits.py` is an expected failure.
+
 ## Failed and rejected attempts
 
 Computing the new range with the saturated votes clamped to their own range left 4 of 64 positives wrong at a prevalence of 0.8%, and up to 19% at 3%. Turning a saturated vote into an abstention would reveal it, because tiers have no noise. One range for the whole upload would also coarsen the blocks of a sorted set that only gains images. Both were rejected by reasoning alone.

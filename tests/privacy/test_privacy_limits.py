@@ -12,6 +12,7 @@ import pytest
 from scipy.special import expit, logit
 
 from petrel.aggregation import AggregationSettings, Aggregator, choose_network_settings
+from petrel.aggregation.vote_conversion import compute_fixed_ranges
 from petrel.protocol.accounting import build_privacy_report, project_privacy
 from petrel.protocol.votes import list_range_images, list_range_indices
 from tests.aggregation.synthetic_votes import SECRET
@@ -114,6 +115,22 @@ def test_one_score_on_a_range_image_changes_one_vote():
 
     changed_vote_count = np.sum(decoded_votes[0] != decoded_votes[1])
     assert changed_vote_count == 1
+
+
+@expect_failure("a conversion counts the high scores on the target's range images")
+def test_typical_score_on_a_range_image_changes_no_converted_range():
+    """Two high scores are fixed, so any further one is at most the block's second-highest."""
+    scores, source_images = np.full((8192, 1), 0.001), list_range_images(8192, 1)
+    order = np.random.default_rng(0).permutation(8192)
+    targets = np.setdiff1d(order[source_images[:128]], source_images)
+    unsaturated = targets[targets < 4096]
+    scores[source_images[:512:16]] = scores[unsaturated[:2]] = scores[targets[-1]] = 0.99
+    ranges = set()
+    for index in unsaturated[2:20]:
+        scores[index] = 0.99
+        ranges.add(compute_fixed_ranges(scores, 0, order, [0]).tobytes())
+
+    assert len(ranges) == 1
 
 
 @expect_failure("the collusion scan reads all images without noise")
