@@ -63,3 +63,13 @@ def test_proxy_url_with_a_backslash_is_refused(monkeypatch):
     with pytest.raises(CredentialsError, match="%5C") as error:
         get_proxy_url(parse_url("https://127.0.0.1"))
     assert "secret" not in str(error.value)
+
+
+@pytest.mark.parametrize("delimiter", "#/?")
+@pytest.mark.parametrize("password", ["2024{}secret", "secret{}2024"])
+def test_proxy_password_with_a_delimiter_is_refused(monkeypatch, password, delimiter):
+    monkeypatch.setenv("https_proxy", f"http://engineer:{password.format(delimiter)}@127.0.0.1")
+    monkeypatch.setenv("no_proxy", "")
+    with pytest.raises(CredentialsError, match="%23") as error:
+        get_proxy_url(parse_url("https://127.0.0.1"))
+    assert "secret" not in str(error.value)

@@ -22,6 +22,10 @@ def get_proxy_url(url: Url) -> Url | None:
     if "\\" in proxy:
         # The parser ends the host at a backslash, so DOMAIN\user would select the host DOMAIN.
         raise CredentialsError("HTTPS_PROXY contains a backslash; write it as %5C")
+    if set(proxy.split("://", 1)[-1].rpartition("@")[0]) & set("#/?"):
+        raise CredentialsError(
+            "HTTPS_PROXY has #, / or ? in its user name or password; write it as %23, %2F or %3F"
+        )
     try:
         proxy_url = urllib3.util.parse_url(proxy if "://" in proxy else f"http://{proxy}")
     except urllib3.exceptions.LocationParseError:
