@@ -51,3 +51,10 @@ Figures are of version 5 of the rule. [The open limits](limits-of-the-rule.md) d
 | Two progress timeouts of the fault matrix on early code | Not investigated further; see [the suspected defects](suspected-defects.md) |
 | `test_recovery_sequences.py` depends on its seeds | This review ran no new seed |
 | A skip fails in CI | Expected failures are now exempt from that rule |
+
+## Tests of the cluster key
+
+c122b6c changed `admin/test_authorization.py`, `admin/test_cluster_key.py` and
+`admin/test_request_authorization.py`, because raising `min_contributors` now needs the key and a refused
+proof is used up. A model that did not write the change read them, and found them as strict: they use
+another setting that a token may change, and a fresh proof for each request.

@@ -110,8 +110,9 @@ async def _hold_unread_connection(sender: Sender, site: str):
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)
         async with asyncio.timeout(STALL_SECONDS):
             await asyncio.get_running_loop().sock_connect(connection, (url.hostname, url.port))
+            # A cancelled transport can outlive this block, so it needs its own descriptor.
             _, writer = await asyncio.open_connection(
-                sock=connection, ssl=sender.recorder.ssl_context, server_hostname=url.hostname
+                sock=connection.dup(), ssl=sender.recorder.ssl_context, server_hostname=url.hostname
             )
             try:
                 writer.transport.set_read_buffer_limits(high=1)
