@@ -12,4 +12,5 @@ closed the socket meanwhile, and the next connection got the same descriptor.
 
 **Test.** A script cancelled the function after 0 to 24 iterations of the event loop. The sixth gave that
 error before the fix, and none did afterwards. Cancellations before the handshake's end, the first guess,
-never gave it. The script is not in the suite, since it tests only the harness.
+never gave it. `tests/faults/test_hostile_traffic.py` forces that cancellation. A model that did not
+write the change measured the same held time and queued bytes on a real node before and after it.

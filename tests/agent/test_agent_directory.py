@@ -17,7 +17,16 @@ from tests.admin.operator_support import run_command, wait_until
 from tests.admin.small_network import start_small_network
 from tests.agent.test_agents import AgentSite, train_for_one_round, wait_for_uploads
 from tests.client.ordered_network import SETTINGS
+from tests.expected_failures import expect_failure
 
+FAIL_ONCE_ON_BEST = """
+load_model, errors = RecordingLearner.load, [RuntimeError("out of memory")]
+def load_with_error(self, directory):
+    if directory.name == "best" and errors:
+        raise errors.pop()
+    load_model(self, directory)
+RecordingLearner.load = load_with_error
+"""
 SCORES_FROM_FILE = """
 RecordingLearner.evaluate = lambda self: json.loads(Path("scores").read_text())[len(self.versions)]
 """
@@ -167,6 +176,29 @@ def test_damaged_checkpoint_that_loads_never_replaces_best(network, site, damage
     write_file(site.agent_directory / "checkpoints" / "2" / "model.json", damaged_model)
     run_until_prediction(site)
     assert site.list_saved_models() == [[], versions, versions]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "second_fault",
+    [
+        "learner_error",
+        "new_validation_data",
+        pytest.param("empty_marker", marks=expect_failure("best/ is not known to be its copy")),
+    ],
+)
+def test_intact_best_survives_a_damaged_checkpoint_and_a_second_fault(network, site, second_fault):
+    versions = [train_for_one_round(network, site) for _ in range(2)]
+    write_file(site.agent_directory / "checkpoints" / "2" / "model.json", "[]")
+    if second_fault == "learner_error":
+        with (site.directory / "recording_learner.py").open("a") as file:
+            file.write(FAIL_ONCE_ON_BEST)
+    elif second_fault == "new_validation_data":
+        write_file(site.directory / "offset", "-10")
+    else:
+        write_file(site.agent_directory / "best" / ".petrel-checkpoint", "")
+    run_until_prediction(site)
+    assert site.read_json("best/model.json") == versions
 
 
 @pytest.mark.slow

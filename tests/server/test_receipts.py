@@ -12,6 +12,7 @@ from petrel.client.errors import ProblemError
 from petrel.client.transport import Transport
 from petrel.protocol.errors import ErrorCode
 from petrel.simulation.local_cluster import LocalCluster
+from tests.admin.operator_support import wait_until
 from tests.expected_failures import expect_failure
 from tests.stored_files import read_written_bytes
 
@@ -101,6 +102,23 @@ def test_archived_key_with_another_body_is_refused(uploaders, receipts):
     assert caught.value.code is ErrorCode.IDEMPOTENCY_KEY_REUSED
 
 
+@expect_failure("a receipt has the unsalted SHA-256 of the upload")
+def test_receipt_does_not_reveal_the_last_unknown_score(uploaders, receipts):
+    scores = np.random.default_rng(0).random(SHAPE, np.float32)
+
+    def encode_scores(percentage):
+        buffer, scores[0, 0] = io.BytesIO(), percentage / 100
+        np.save(buffer, scores)
+        return buffer.getvalue()
+
+    _, receipt = uploaders[0].send_upload("unknown-score", encode_scores(37))
+    uploaders[0].abandon_round_of(receipt)
+    wait_until(lambda: uploaders[0].cluster.operator.get_current_round().state == "open")
+
+    digests = [hashlib.sha256(encode_scores(guess)).hexdigest() for guess in range(100)]
+    assert json.loads(receipt)["sha256"] not in digests
+
+
 def test_key_belongs_to_one_site(uploaders, receipts):
     status, receipt = uploaders[1].send_upload("key-0", create_body(0))
     assert (status, json.loads(receipt)["site"]) == (201, "b")
@@ -136,19 +154,3 @@ def test_retries_of_an_archived_key_abort_no_current_upload(uploaders, receipts)
         uploader.send_request("PATCH", path, headers={"Upload-Offset": "0"}, body=body).status
         == 201
     )
-
-
-@expect_failure("a receipt has the unsalted SHA-256 of the upload")
-def test_receipt_does_not_reveal_the_last_unknown_score(uploaders):
-    scores = np.random.default_rng(0).random(SHAPE, np.float32)
-
-    def encode_scores(percentage):
-        buffer, scores[0, 0] = io.BytesIO(), percentage / 100
-        np.save(buffer, scores)
-        return buffer.getvalue()
-
-    _, receipt = uploaders[0].send_upload("unknown-score", encode_scores(37))
-    uploaders[0].abandon_round_of(receipt)
-
-    digests = [hashlib.sha256(encode_scores(guess)).hexdigest() for guess in range(100)]
-    assert json.loads(receipt)["sha256"] not in digests

@@ -3,9 +3,11 @@
 import sys
 
 import numpy as np
+import pytest
 
 from petrel import Client
 from petrel.protocol.proxy_set import create_synthetic_image_ids
+from tests.expected_failures import expect_failure
 from tests.release import RELEASE_0_3, install_release
 from tests.upgrade.released_cluster import SHAPE, ReleasedCluster, create_predictions
 
@@ -63,7 +65,11 @@ def test_released_client_is_refused_until_it_accepts_the_new_order(tmp_path):
         assert np.array_equal(labels[::-1, ::-1], second.labels, equal_nan=True)
 
 
-def test_uploads_that_release_0_3_saved_on_a_small_accepted_set_count(tmp_path):
+@pytest.mark.parametrize(
+    "should_accept",
+    [False, pytest.param(True, marks=expect_failure("0.3.0 recorded only the last accepted set"))],
+)
+def test_uploads_that_release_0_3_saved_on_a_small_accepted_set_count(tmp_path, should_accept):
     release_python = install_release(tmp_path, commit=RELEASE_0_3)
     with ReleasedCluster(tmp_path / "cluster", release_python, SETTINGS, 1) as cluster:
         cluster.enrol_sites()
@@ -72,6 +78,9 @@ def test_uploads_that_release_0_3_saved_on_a_small_accepted_set_count(tmp_path):
         operator.update_proxy_set(operator.prepare_proxy_set_update(image_ids, findings))
         cluster.end_round(1, "abandon")
         cluster.upload_sites(2)
+        for index in range(len(cluster.sites)) if should_accept else ():
+            path = cluster.get_site_path(index)
+            cluster.run_command(release_python, path, "proxy-set", "accept")
         cluster.stop_nodes()
         cluster.start_nodes(sys.executable)
         cluster.wait_until_ready()

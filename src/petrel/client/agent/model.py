@@ -4,7 +4,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -107,7 +107,7 @@ class CheckpointedModel:
         path = self._directory.get_checkpoint_path(checkpoint.number)
         score, copy_score = map(self._score_directory, (path, self._directory.best_path))
         is_recorded = partial(math.isclose, checkpoint.score, rel_tol=SCORE_TOLERANCE)
-        if is_recorded(copy_score) and not is_recorded(score):
+        if not is_recorded(score) and (is_recorded(copy_score) or -math.inf < score < copy_score):
             logger.warning("%s is damaged; copying it from best/.", path)
             self._directory.restore_checkpoint(checkpoint.number)
         elif math.isfinite(score) and score >= copy_score:
@@ -117,14 +117,14 @@ class CheckpointedModel:
             raise StateError(f"it differs from {path}, which scores lower; delete the damaged one")
 
     def _score_directory(self, path: Path) -> float:
-        """Return minus infinity after a failure."""
+        """Return minus infinity after two failures; a single one is no evidence of damage."""
         self._loaded_number = None
-        try:
-            with translate_learner_errors(f"load({path})"):
-                self._learner.load(path)
-            return self._evaluate_learner()
-        except LearnerError:
-            return -math.inf
+        for _ in range(2):
+            with suppress(LearnerError):
+                with translate_learner_errors(f"load({path})"):
+                    self._learner.load(path)
+                return self._evaluate_learner()
+        return -math.inf
 
     def _find_load_error(self, checkpoint: Checkpoint) -> LearnerError | None:
         try:
