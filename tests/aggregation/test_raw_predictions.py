@@ -449,6 +449,14 @@ def test_blocks_without_positives_do_not_saturate_the_converted_votes_of_others(
     assert find_wrong_labels(labels, votes).sum() == 0
 
 
+@expect_failure("a finding that is common in few blocks has the ranges of a rare one")
+def test_converted_positives_of_a_small_image_type_are_published(rng):
+    is_positive = (rng.random(8000) < 0.3) & (np.arange(8000) < 1024)
+    votes = expit(rng.normal(rng.normal(np.where(is_positive, 2, -9), 0.5), 0.3, (100, 8000)))
+
+    assert np.isfinite(combine_converted_votes(votes, rng.permutation(8000))).all()
+
+
 def list_unsampled_images(image_count):
     pool = select_pool_indices(SECRET, image_count, AggregationSettings())
     return np.setdiff1d(np.arange(image_count), pool)

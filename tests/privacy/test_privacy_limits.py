@@ -14,7 +14,7 @@ from scipy.special import expit, logit
 from petrel.aggregation import AggregationSettings, Aggregator, choose_network_settings
 from petrel.aggregation.vote_conversion import compute_fixed_ranges
 from petrel.protocol.accounting import build_privacy_report, project_privacy
-from petrel.protocol.votes import list_range_images, list_range_indices
+from petrel.protocol.votes import NO_FIXED_RANGE, list_range_images, list_range_indices
 from tests.aggregation.synthetic_votes import SECRET
 from tests.aggregation.test_raw_predictions import list_unsampled_images
 from tests.expected_failures import expect_failure
@@ -117,7 +117,6 @@ def test_one_score_on_a_range_image_changes_one_vote():
     assert changed_vote_count == 1
 
 
-@expect_failure("a conversion counts the high scores on the target's range images")
 def test_typical_score_on_a_range_image_changes_no_converted_range():
     """Two high scores are fixed, so any further one is at most the block's second-highest."""
     scores, source_images = np.full((8192, 1), 0.001), list_range_images(8192, 1)
@@ -131,6 +130,19 @@ def test_typical_score_on_a_range_image_changes_no_converted_range():
         ranges.add(compute_fixed_ranges(scores, 0, order, [0]).tobytes())
 
     assert len(ranges) == 1
+
+
+@pytest.mark.parametrize("prevalence", [0.005, 0.03, 0.3])
+def test_converted_ranges_depend_only_on_the_range_images_of_the_upload(prevalence):
+    rng, source_images = np.random.default_rng(0), list_range_images(8192, 1)
+    scores = expit(rng.normal(np.where(rng.random((8192, 1)) < prevalence, 3, -8)))
+    other_scores, order = rng.random((8192, 1)), rng.permutation(8192)
+    other_scores[source_images] = scores[source_images]
+
+    ranges = compute_fixed_ranges(scores, 0, order, [0])
+
+    assert (ranges != NO_FIXED_RANGE).all()
+    np.testing.assert_array_equal(ranges, compute_fixed_ranges(other_scores, 0, order, [0]))
 
 
 @expect_failure("the collusion scan reads all images without noise")

@@ -12,7 +12,6 @@ from petrel.protocol.codes import (
     Codes,
     convert_to_float16,
     decode_codes,
-    get_decoding_table,
 )
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, quantize_logits
@@ -21,6 +20,13 @@ MAX_SATURATION_GROWTH = 8
 """A conversion saturates at most this many votes for each that would be wrong without a mark."""
 MAX_HARMLESS_LOGITS = 1.5
 """A vote is wrong if its score is further than this from its level."""
+MIN_UNCAPPED_SHARE = 1 / 3
+"""A finding is rare if a smaller share of its blocks has a range that does not saturate."""
+MIN_CLUSTERING_RATIO = 6
+"""Blocks count as sorted if a random order has this many times their changes of saturation."""
+MIN_RANGE_DISTANCE = 0.2
+"""In widths of a range, to that of another image type. It exceeds any rounding phase's shift."""
+TAIL_SIGNS = np.array([-1, 1], np.float32)
 
 
 def convert_to_codes(rows: votes.Rows, image_count: int) -> Codes:
@@ -53,51 +59,82 @@ def compute_fixed_ranges(
     blocks = _encode_predictions(predictions, rounding_phase, 1)
     ranges = np.array([votes.get_ranges(block_rows) for block_rows, _ in blocks])
     mapping = CellMapping(np.asarray(rows), np.asarray(columns))
-    values = round_predictions(predictions, rounding_phase, 1)
-    return convert_ranges(values, ranges, mapping)
+    return convert_ranges(ranges, sum(image_count for _, image_count in blocks), mapping)
 
 
 def convert_ranges(
-    values: votes.Probabilities, ranges: NDArray[np.uint16], mapping: CellMapping
+    ranges: NDArray[np.uint16], image_count: int, mapping: CellMapping
 ) -> votes.FixedRanges:
     """Return the ranges of vote version 1 [block, finding, 2] for the target set of `mapping`.
 
-    `values` [image, finding] are the decoded votes of an upload with `ranges`. Only its range marks
-    a vote as saturated. So of the blocks whose images it has, a target block keeps the range that
-    saturates first, if any does. That saturates other votes too, and is omitted for a finding if
-    they would be nearly all. Only the target's range images decide that.
+    `ranges` are those of an upload on `image_count` images. The result must depend on no other
+    part of the upload, because withholding reads it without noise.
+
+    Only its range marks a vote as saturated. So of the blocks whose images it has, a target block
+    keeps the range that saturates first. If none does, or the finding is common, it gets the
+    smallest range that contains theirs.
     """
-    levels = votes.compute_levels(ranges)[:, mapping.columns][..., [0, votes.ABSTENTION - 1]]
-    tail_logits = levels * (-1, 1)
-    limits = np.stack([levels, levels + np.array([-1, 1], np.float32) * MAX_HARMLESS_LOGITS])
-    limit_values = get_decoding_table()[quantize_logits(limits, MIN_LOGIT, 1 / CODES_PER_LOGIT)]
-    limit_values[:, tail_logits >= TAIL_LOGIT] = np.nan
-    tail_logits, columns = tail_logits.min(axis=-1), np.arange(len(mapping.columns))
-    source_step = votes.get_block_image_count(*values.shape)
-    step = votes.get_block_image_count(len(mapping.rows), len(columns))
+    source_step = votes.get_block_image_count(image_count, ranges.shape[1])
+    step = votes.get_block_image_count(len(mapping.rows), len(mapping.columns))
     blocks = np.split(mapping.rows, range(step, len(mapping.rows), step))
-    result = np.full((len(blocks), len(columns), 2), votes.NO_FIXED_RANGE, np.int32)
-    counts = np.zeros((3, len(columns)), np.int64)
-    for fixed_ranges, rows in zip(result, blocks, strict=True):
-        if not len(sources := np.unique(rows[rows >= 0] // source_step)):
-            continue
-        selected = sources[tail_logits[sources].argmin(axis=0)]
-        is_capped = (tail_logits[selected, columns] < TAIL_LOGIT) & (mapping.columns >= 0)
-        fixed_ranges[is_capped] = ranges[selected, mapping.columns][is_capped]
-        range_rows = rows[votes.list_range_indices(len(rows))]
-        scores = CellMapping(range_rows, mapping.columns).convert_cells(values, np.nan)
-        counts += [
-            ((scores <= ends[..., 0]) | (scores >= ends[..., 1])).sum(axis=0)
-            for ends in (
-                limit_values[0, range_rows // source_step],
-                *limit_values[:, selected, columns],
-            )
-        ]
-    # The newly saturated votes show which share of such scores lies far beyond the level.
-    old_counts, new_counts, far_counts = counts
-    wrong_counts = old_counts * (far_counts + 1) / ((new_counts - old_counts).clip(min=0) + 1)
-    result[:, new_counts > MAX_SATURATION_GROWTH * wrong_counts] = votes.NO_FIXED_RANGE
+    sources_by_block = [np.unique(rows[rows >= 0] // source_step) for rows in blocks]
+    result = np.full((len(blocks), len(mapping.columns), 2), votes.NO_FIXED_RANGE, np.int32)
+    for column in np.flatnonzero(mapping.columns >= 0):
+        source_ranges = ranges[:, mapping.columns[column]]
+        starts, stops, _ = votes.decode_ranges(source_ranges)
+        has_scores = (source_ranges != votes.DEFAULT_RANGE).any(axis=1)
+        tail_logits = _compute_tail_logits(source_ranges).min(axis=1)
+        is_capped = tail_logits < TAIL_LOGIT
+        affected_count = sum(is_capped[sources].any() for sources in sources_by_block)
+        should_saturate = affected_count and not _is_common_finding(
+            source_ranges[has_scores], is_capped[has_scores], affected_count * step / source_step
+        )
+        for index, sources in enumerate(sources_by_block):
+            if should_saturate and is_capped[sources].any():
+                result[index, column] = source_ranges[sources[tail_logits[sources].argmin()]]
+            elif len(sources):
+                scored = sources[has_scores[sources]] if has_scores[sources].any() else sources
+                result[index, column] = starts[scored].min(), stops[scored].max()
     return result
+
+
+def _compute_tail_logits(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:
+    """Return [block, 2]: the negated lowest level and the highest level of `ranges`."""
+    return votes.compute_levels(ranges)[:, [0, votes.ABSTENTION - 1]] * TAIL_SIGNS
+
+
+def _is_common_finding(
+    ranges: NDArray[np.uint16], is_capped: NDArray[np.bool_], affected_block_count: float
+) -> bool:
+    """Return whether a finding's `ranges` [block, 2] imply that few saturated votes need a mark.
+
+    At least one range `is_capped`. The target blocks that have images of such blocks are as large
+    as `affected_block_count` source blocks.
+    """
+    if (~is_capped).mean() < MIN_UNCAPPED_SHARE:
+        return False
+    ends = votes.compute_levels(ranges)[:, [votes.START_VOTE, votes.STOP_VOTE]]
+    if _is_sorted_by_image_type(ends, is_capped):
+        return True
+    # The ends of the uncapped ranges show which share of outlying scores lies far beyond the cap.
+    caps = _compute_tail_logits(ranges).min(axis=0)
+    is_far = (ends[~is_capped] * TAIL_SIGNS > caps + MAX_HARMLESS_LOGITS) & (caps < TAIL_LOGIT)
+    far_share = (is_far.any(axis=1).sum() + 1) / (len(is_far) + 1)
+    return bool(affected_block_count > MAX_SATURATION_GROWTH * is_capped.sum() * far_share)
+
+
+def _is_sorted_by_image_type(ends: NDArray[np.float32], is_capped: NDArray[np.bool_]) -> bool:
+    """Return whether the capped blocks differ from the others by more than sampling explains.
+
+    They do if they are consecutive, or lie outside the others' `ends` [block, 2], in logits.
+    """
+    expected_transition_count = 2 * is_capped.sum() * (~is_capped).mean()
+    if MIN_CLUSTERING_RATIO * np.diff(is_capped).sum() <= expected_transition_count:
+        return True
+    # Medians ignore a block that has images of both types.
+    start, stop = np.median(ends[~is_capped], axis=0)
+    midpoint = np.median(ends[is_capped].mean(axis=1))
+    return bool(max(start - midpoint, midpoint - stop) > MIN_RANGE_DISTANCE * (stop - start))
 
 
 def _encode_predictions(

@@ -87,7 +87,7 @@ class ConvertingPipeline(Pipeline):
         if self.reader.vote_version == 1:
             ranges = np.array(self._source_reader.vote_ranges)
             self.reader.fixed_ranges = await run_on_cpu(
-                convert_ranges, values, ranges, self._mapping
+                convert_ranges, ranges, len(values), self._mapping
             )
         rows, columns = self._mapping.rows, self._mapping.columns
         await super().add_chunk(build_labels_header(len(rows), len(columns)), priority)
