@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from petrel.aggregation import Aggregator
-from petrel.metadata import migrations
+from petrel.metadata import migrations, records
 from petrel.placement.geometry import Geometry
 from petrel.placement.membership import create_first_membership
 from petrel.placement.placement import Placement
@@ -28,6 +28,18 @@ from tests.server.test_simulated_cluster import (
 pytestmark = pytest.mark.usefixtures("collect_simulated_nodes")
 
 OWNER = 1
+STANDBY_BY_SHARD = {0: 1, 1: 0, 2: 0}
+
+
+def count_local_slices(node, shard):
+    """An upload that was saved as full copies is on the node's disk, and needs no cached copy."""
+    snapshot, cached = node.store.snapshot, node.slice_cache.get_offsets(1, shard)
+    round_, planner = snapshot.get(records.ROUNDS, 1), node.preparer._planner
+    return sum(
+        upload.attempt_id in cached
+        or planner.describe_upload(round_, upload).layout.has_slice(node.peers.node_index, shard)
+        for upload in snapshot.get_all(records.UPLOADS.select_round(1)).values()
+    )
 
 
 class OwnerLoss(Scenario):
@@ -41,6 +53,10 @@ class OwnerLoss(Scenario):
             await self.call_with_retries(self.enrol_sites)
             await asyncio.gather(*map(self.upload_site, range(1, SITE_COUNT)))
             await asyncio.sleep(120)
+            self.standby_counts = [
+                count_local_slices(self.cluster.nodes[standby], shard)
+                for shard, standby in STANDBY_BY_SHARD.items()
+            ]
             self.cluster.cut_off_nodes = {OWNER}
             await self.upload_site(0)
             labels = await self.read_labels(1)
@@ -73,9 +89,12 @@ def test_standby_caches_a_shard_if_memory_allows_and_the_teacher_is_equal(
     if not has_memory:
         monkeypatch.setattr(SliceCache, "get_capacity", lambda cache, round_number: 1000)
     scenario, labels = run_scenario(0, tmp_path, OwnerLoss)
-    assert sorted(cached_counts) == [(0, 1), (1, 0), (2, 0)] * has_memory
-    # The last upload is cached only if a pass falls between its receipt and the close.
-    assert set(cached_counts.values()) <= {SITE_COUNT - 1, SITE_COUNT}
+    if has_memory:
+        assert scenario.standby_counts == [SITE_COUNT - 1] * len(STANDBY_BY_SHARD)
+    # These counts omit slices that were cached while the owner's status was missing.
+    assert bool(cached_counts) == has_memory
+    assert cached_counts.keys() <= STANDBY_BY_SHARD.items()
+    assert all(count <= SITE_COUNT for count in cached_counts.values())
     secret = bytes.fromhex(scenario.cluster.nodes[0].directory.secrets.cluster_secret)
     aggregator = Aggregator(SITE_COUNT, *SHAPE, settings=SETTINGS.aggregation, secret=secret)
     predictions = {index: create_predictions(index, 0) for index in range(SITE_COUNT)}
