@@ -10,6 +10,7 @@ upload such a layout. A slice that was cached while the owner's status was missi
 contents failed in 4 of 300.
 
 **Fix.** Before the owner is cut off, the test requires each standby to have all five uploads in its cache
-or on its disk. All 450 runs passed, and the test fails if the standbys cache nothing.
+or on its disk, from which the test reads the fragment. A first version trusted the layout instead, which a
+second reader found weaker than the original test. All 450 runs passed, and the test fails if the standbys cache nothing.
 
 **Test.** `tests/server/test_standby.py`. The product is unchanged.

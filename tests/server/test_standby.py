@@ -31,13 +31,20 @@ OWNER = 1
 STANDBY_BY_SHARD = {0: 1, 1: 0, 2: 0}
 
 
+def is_slice_on_disk(node, upload, shard):
+    if not upload.layout.has_slice(node.peers.node_index, shard):
+        return False
+    stripe, _ = upload.layout.locate_slice(shard)
+    return node.fragments._store.read_fragment(upload.name, stripe.extent) is not None
+
+
 def count_local_slices(node, shard):
-    """An upload that was saved as full copies is on the node's disk, and needs no cached copy."""
+    """A slice that the node's disk has, as a full copy or a data fragment, needs no cached copy."""
     snapshot, cached = node.store.snapshot, node.slice_cache.get_offsets(1, shard)
     round_, planner = snapshot.get(records.ROUNDS, 1), node.preparer._planner
     return sum(
         upload.attempt_id in cached
-        or planner.describe_upload(round_, upload).layout.has_slice(node.peers.node_index, shard)
+        or is_slice_on_disk(node, planner.describe_upload(round_, upload), shard)
         for upload in snapshot.get_all(records.UPLOADS.select_round(1)).values()
     )
 
