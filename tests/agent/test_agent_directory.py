@@ -17,7 +17,6 @@ from tests.admin.operator_support import run_command, wait_until
 from tests.admin.small_network import start_small_network
 from tests.agent.test_agents import AgentSite, train_for_one_round, wait_for_uploads
 from tests.client.ordered_network import SETTINGS
-from tests.expected_failures import expect_failure
 
 FAIL_ONCE_ON_BEST = """
 load_model, errors = RecordingLearner.load, [RuntimeError("out of memory")]
@@ -37,6 +36,25 @@ WAIT_WITHOUT_TIMEOUT = """
 from petrel.client import teacher_wait
 from petrel.client.agent import loop
 loop.MAX_WAIT_SECONDS, teacher_wait.POLL_SECONDS = 3600, 1
+"""
+RECORD_RETRY_DELAYS = """
+import time, types
+from petrel.client.agent import loop
+def record_delay(seconds):
+    with Path("delays").open("a") as file:
+        print(seconds, file=file)
+    time.sleep(0.05)
+loop.time = types.SimpleNamespace(sleep=record_delay)
+"""
+SHUFFLE_DURING_TRAINING = """
+distill_teacher, predict_scores = RecordingLearner.distill, RecordingLearner.predict
+def distill_in_reverse(self, teacher):
+    teacher.image_ids.reverse()
+    distill_teacher(self, teacher)
+def predict_in_order(self, proxy_set):
+    assert proxy_set.image_ids == sorted(proxy_set.image_ids)
+    return predict_scores(self, proxy_set)
+RecordingLearner.distill, RecordingLearner.predict = distill_in_reverse, predict_in_order
 """
 FORK_INSIDE_LOCK = """
 import os, sys
@@ -184,7 +202,8 @@ def test_damaged_checkpoint_that_loads_never_replaces_best(network, site, damage
     [
         "learner_error",
         "new_validation_data",
-        pytest.param("empty_marker", marks=expect_failure("best/ is not known to be its copy")),
+        "empty_marker",
+        "flipped_marker_bit",
     ],
 )
 def test_intact_best_survives_a_damaged_checkpoint_and_a_second_fault(network, site, second_fault):
@@ -195,15 +214,24 @@ def test_intact_best_survives_a_damaged_checkpoint_and_a_second_fault(network, s
             file.write(FAIL_ONCE_ON_BEST)
     elif second_fault == "new_validation_data":
         write_file(site.directory / "offset", "-10")
-    else:
+    elif second_fault == "empty_marker":
         write_file(site.agent_directory / "best" / ".petrel-checkpoint", "")
+    else:
+        path = site.agent_directory / "best" / ".petrel-checkpoint"
+        write_file(path, path.read_text().replace("2", "3", 1))
     run_until_prediction(site)
     assert site.read_json("best/model.json") == versions
 
 
 @pytest.mark.slow
-def test_retracted_model_leaves_best_although_its_number_is_damaged(network, site):
+@pytest.mark.parametrize("is_report_outdated", [False, True])
+def test_retracted_model_leaves_best_although_its_number_is_damaged(
+    network, site, is_report_outdated
+):
     version = train_for_one_round(network, site)
+    if is_report_outdated:
+        report = site.read_json("report.json") | {"best_checkpoint": 0}
+        write_file(site.agent_directory / "report.json", json.dumps(report))
     write_file(site.agent_directory / "best" / ".petrel-checkpoint", "")
     network.operator.retract_teachers(version, "poisoned")
     run_until_prediction(site)
@@ -321,6 +349,35 @@ def test_changed_history_ends_the_wait_for_a_teacher(tmp_path, request, event):
         network.operator.retract_teachers(version, "poisoned")
     wait_until(lambda: len(site.read_json("report.json").get("checkpoints", [])) == 2)
     assert site.list_saved_models() == [[], kept, kept]
+
+
+@pytest.mark.slow
+def test_agent_keeps_polling_for_the_acknowledgement_of_a_fork(tmp_path, request):
+    request.addfinalizer((cleanup := ExitStack()).close)
+    network = cleanup.enter_context(start_small_network(tmp_path, 1))
+    site = AgentSite(tmp_path / "site", network.credentials[0], cleanup)
+    copy_disks(network.cluster)
+    train_for_one_round(network, site)
+    roll_back_disks(network.cluster)
+    with (site.directory / "recording_learner.py").open("a") as file:
+        file.write(RECORD_RETRY_DELAYS)
+    path = write_file(site.directory / "delays", "")
+    site.start_agent()
+    wait_until(lambda: len(path.read_text().split()) >= 8)
+    assert "acknowledge-fork" in site.read_log()
+    assert max(map(float, path.read_text().split())) <= 10
+
+
+@pytest.mark.slow
+def test_learner_that_reorders_the_teachers_ids_predicts_in_the_accepted_order(network, site):
+    with (site.directory / "recording_learner.py").open("a") as file:
+        file.write(SHUFFLE_DURING_TRAINING)
+    site.start_agent()
+    number = wait_for_uploads(network, [site])
+    network.upload_round()
+    network.close_round(number)
+    wait_for_uploads(network, [site])
+    assert len(site.list_predictions()[-1]["versions"]) == 1
 
 
 def test_forked_worker_of_a_killed_agent_does_not_hold_its_lock(tmp_path):

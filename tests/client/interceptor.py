@@ -89,6 +89,14 @@ class Interceptor:
         endpoints = [self.url, *other_urls]
         return msgspec.structs.replace(credentials, endpoints=endpoints, preferred_endpoint_index=0)
 
+    def set_tls_context(self, context):
+        """Serve new connections with the certificate of `context`."""
+
+        def select_context(connection, *_):
+            connection.context = context
+
+        self._server.socket.context.sni_callback = select_context
+
     def list_paths(self, method="GET"):
         return [path for command, path, _ in self.requests if command == method]
 

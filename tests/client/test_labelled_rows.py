@@ -16,7 +16,6 @@ from petrel import PredictionError
 from petrel.client.predictions import ReadOptions, load_predictions
 from petrel.client.proxy_set import ProxySet
 from petrel.protocol.proxy_set import join_image_ids
-from tests.expected_failures import expect_failure
 
 FINDINGS = ["Edema", "Pleural Effusion"]
 VALUES = np.random.default_rng(0).uniform(size=(8, 2)).astype(np.float16).astype(float)
@@ -109,15 +108,17 @@ def test_labels_of_rows_and_variants_of_ids_are_not_dropped():
 
 
 @pytest.mark.parametrize(
-    "change", [random.shuffle, np.random.default_rng(0).shuffle, lambda names: names.sort()]
+    "change", [random.Random(0).shuffle, np.random.default_rng(0).shuffle, list.sort]
 )
 def test_caller_cannot_reorder_the_shared_proxy_set(change):
     original = ProxySet("id", 8, TEXT_IDS[::-1], join_image_ids(TEXT_IDS[::-1]))
     assert original.image_ids == TEXT_IDS[::-1]
     for proxy_set in (original, pickle.loads(pickle.dumps(original))):
         change(proxy_set.image_ids.copy())
-        with pytest.raises(TypeError, match="read-only"):
-            change(proxy_set.image_ids)
+        load_predictions(np.full((8, 8), 0.5), proxy_set).require_unchanged_image_ids()
+        change(proxy_set.image_ids)
+        with pytest.raises(PredictionError, match="changed in place"):
+            load_predictions(np.full((8, 8), 0.5), proxy_set).require_unchanged_image_ids()
         change(proxy_set.findings)
         assert proxy_set.findings == TEXT_IDS[::-1]
         assert proxy_set.get_row_indices(TEXT_IDS).tolist() == list(range(8))[::-1]
@@ -125,10 +126,7 @@ def test_caller_cannot_reorder_the_shared_proxy_set(change):
     assert frame.loc[original.image_ids, original.findings].assign(id=original.image_ids).size == 72
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["findings", pytest.param("image_ids", marks=expect_failure("it is a subclass of list"))],
-)
+@pytest.mark.parametrize("name", ["findings", "image_ids"])
 def test_names_are_pickled_without_a_global_that_torch_would_refuse(name):
     names = getattr(ProxySet("id", 8, FINDINGS, join_image_ids(TEXT_IDS)), name)
     opcodes = [opcode.name for opcode, *_ in pickletools.genops(pickle.dumps(names, protocol=2))]

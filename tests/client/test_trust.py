@@ -9,6 +9,7 @@ from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from ipaddress import ip_address
 
+import numpy as np
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -20,6 +21,7 @@ from petrel.client.endpoint import Endpoint, create_tls_context
 from petrel.client.errors import TransportError
 from petrel.client.proxies import get_proxy_url
 from petrel.provisioning.certificates import Authority
+from tests.client.network import SiteShell, create_predictions, wait_for_process
 
 CLUSTER_CA, SYSTEM_CA = Authority.create("cluster"), Authority.create("system")
 TIMEOUT_SECONDS = 60
@@ -156,3 +158,23 @@ def test_ca_file_may_be_a_subordinate_authority_with_plain_certificates(
         monkeypatch.setenv("HTTPS_PROXY", url)
         url = start_server(CLUSTER_CA)
     assert request_status(url, tmp_path / "ca.pem") == 204
+
+
+def test_waiting_upload_continues_after_the_renewal_of_an_expired_certificate(
+    interceptor, credentials, tmp_path
+):
+    def install_certificate(validity_days):
+        issued = SYSTEM_CA.issue_certificate("node", ["127.0.0.1"], validity_days, is_client=False)
+        (tmp_path / "server.pem").write_bytes(issued.certificate + issued.private_key)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(tmp_path / "server.pem")
+        interceptor.set_tls_context(context)
+
+    (tmp_path / "ca.pem").write_bytes(SYSTEM_CA.certified_key.certificate)
+    np.save(tmp_path / "scores.npy", create_predictions(0))
+    install_certificate(-0.5)
+    shell = SiteShell(tmp_path, interceptor.route(credentials))
+    process = shell.start_petrel("upload", "scores.npy", "--wait", "--ca-file=ca.pem")
+    assert any("has expired" in line for line in process.stderr)
+    install_certificate(1)
+    assert wait_for_process(process).returncode == 0

@@ -16,7 +16,7 @@ from typing import TypeVar
 import msgspec
 import urllib3
 
-from petrel.client.certificate_errors import describe_certificate_error
+from petrel.client.certificate_errors import VALIDITY_ERROR_CODES, describe_certificate_error
 from petrel.client.errors import ProblemError, TransportError
 from petrel.client.proxies import build_proxy_headers, create_proxy_context, get_proxy_url
 from petrel.protocol.credentials import CredentialsError
@@ -221,7 +221,11 @@ class Endpoint:
             if self.proxy_url and isinstance(error, urllib3.exceptions.ProxyError):
                 owner, address, proxy = "the proxy's", self.proxy_url, None
             detail = describe_certificate_error(cause, address, proxy)
-            return TransportError(f"{route}: {owner} TLS certificate {detail}", is_permanent=True)
+            # A renewal, or a corrected clock, ends an error of the validity period.
+            return TransportError(
+                f"{route}: {owner} TLS certificate {detail}",
+                is_permanent=cause.verify_code not in VALIDITY_ERROR_CODES,
+            )
         is_permanent = PERMANENT_TUNNEL_ERROR.search(str(cause)) is not None
         return TransportError(f"{route}: {cause}", is_permanent=is_permanent)
 

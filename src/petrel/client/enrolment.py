@@ -45,6 +45,7 @@ class EnrolmentReader:
         self._path = state.get_token_path(token)
         self._proxy_set: ProxySet | None = None
         self._mappings: dict[tuple[str, str], CellMapping] = {}
+        self._image_id_lists: dict[str, list[str]] = {}
 
     def read_stored(self) -> Enrolment | None:
         """Return the record for offline use. The site's survives a rotation of the token."""
@@ -94,7 +95,7 @@ class EnrolmentReader:
         site = self.refresh_enrolment().site
         info = fetch_proxy_set_info(self._transport)
         self._store_set_info(info)
-        newest = load_proxy_set(info, self._transport, self._state)
+        newest = self._load_described_set(info)
         if site is not None:
             self._state.write_record(self._get_site_path(site, EXPORTED_SET_FILE), info)
         return newest
@@ -123,7 +124,7 @@ class EnrolmentReader:
 
     def load_accepted_set(self, enrolment: Enrolment) -> ProxySet:
         if self._proxy_set is None or self._proxy_set.id != enrolment.proxy_set.id:
-            self._proxy_set = load_proxy_set(enrolment.proxy_set, self._transport, self._state)
+            self._proxy_set = self._load_described_set(enrolment.proxy_set)
         return self._proxy_set
 
     def load_set(self, proxy_set_id: str) -> ProxySet:
@@ -134,7 +135,12 @@ class EnrolmentReader:
         if (info := self._state.read_record(path, ProxySetInfo)) is None:
             info = fetch_proxy_set_info(self._transport, proxy_set_id)
             self._store_set_info(info)
-        return load_proxy_set(info, self._transport, self._state)
+        return self._load_described_set(info)
+
+    def _load_described_set(self, info: ProxySetInfo) -> ProxySet:
+        proxy_set = load_proxy_set(info, self._transport, self._state)
+        proxy_set.share_image_ids(self._image_id_lists)
+        return proxy_set
 
     def list_cached_set_ids(self) -> list[str]:
         """Releases before 0.4.0 cached an accepted set without its ID, which the cluster has."""

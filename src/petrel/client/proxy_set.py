@@ -6,36 +6,21 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import repeat
-from typing import Any, NoReturn
+from typing import Any
 from urllib.parse import quote
 
 import numpy as np
 from numpy.typing import NDArray
 
 from petrel.client.download import download_file
-from petrel.client.errors import UnknownImageError
+from petrel.client.errors import ArrayOrderError, UnknownImageError
 from petrel.client.state import StateDirectory
 from petrel.client.transport import Transport
 from petrel.protocol.errors import VerificationError
 from petrel.protocol.messages import ProxySetInfo
 from petrel.protocol.proxy_set import MAX_IMAGE_ID_BYTES, CellMapping, compute_proxy_set_id
 
-
-class ReadOnlyList(list[str]):
-    """Every teacher and upload of a client shares it, and a copy per access would cost O(n)."""
-
-    def _refuse_change(self, *_: Any, **__: Any) -> NoReturn:
-        raise TypeError(
-            "image_ids and findings define the order of arrays, so they are read-only; change a "
-            "copy, such as list(teacher.image_ids)"
-        )
-
-    __setitem__ = __delitem__ = __iadd__ = __imul__ = _refuse_change
-    append = clear = extend = insert = pop = remove = reverse = sort = _refuse_change
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        """A copy is an ordinary list."""
-        return list, (self[:],)
+ORDER_SAMPLE_COUNT = 64
 
 
 class CopiedList:
@@ -63,7 +48,7 @@ class ProxySet:
     """Counts the cluster's sets from 0."""
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """The copy in a data loader's worker has read-only image IDs too."""
+        """A copy has its own `image_ids`, in the original order."""
         return ProxySet, (self.id, self.image_count, self.findings, self.image_id_file, self.number)
 
     @property
@@ -71,12 +56,41 @@ class ProxySet:
         return self.image_count, len(self.findings)
 
     @cached_property
+    def ordered_image_ids(self) -> tuple[str, ...]:
+        """The SDK reads these, because a caller can change `image_ids`."""
+        return tuple(self.image_id_file.decode().split("\n")[:-1])
+
+    @cached_property
     def image_ids(self) -> list[str]:
-        return ReadOnlyList(self.image_id_file.decode().split("\n")[:-1])
+        """A plain list, which `torch.load` requires. A copy per access would cost O(n)."""
+        return self._returned_lists.setdefault(self.id, list(self.ordered_image_ids))
+
+    @cached_property
+    def _returned_lists(self) -> dict[str, list[str]]:
+        return {}
+
+    def share_image_ids(self, returned_lists: dict[str, list[str]]) -> None:
+        """Keep `image_ids` in `returned_lists`, by set ID, so all instances detect its change."""
+        vars(self)["_returned_lists"] = returned_lists
+
+    def require_unchanged_image_ids(self, *, is_sampled: bool = False) -> None:
+        """Raise ArrayOrderError unless `image_ids` has the order of arrays.
+
+        With `is_sampled`, it takes constant time, and can miss a change of a few IDs.
+        """
+        if (image_ids := self._returned_lists.get(self.id)) is None:
+            return
+        expected = self.ordered_image_ids
+        step = max(1, len(expected) // ORDER_SAMPLE_COUNT) if is_sampled else 1
+        if len(image_ids) != len(expected) or tuple(image_ids[::step]) != expected[::step]:
+            raise ArrayOrderError(
+                "the list image_ids was changed in place, so it no longer has the order of arrays; "
+                "shuffle, sort or edit a copy, such as list(teacher.image_ids)"
+            )
 
     @cached_property
     def _row_indices(self) -> dict[str, int]:
-        return dict(zip(self.image_ids, range(self.image_count), strict=True))
+        return dict(zip(self.ordered_image_ids, range(self.image_count), strict=True))
 
     def get_row_indices(self, image_ids: Iterable[Any]) -> NDArray[np.intp]:
         """Return the row of each ID, compared as text; raise UnknownImageError."""
@@ -87,13 +101,13 @@ class ProxySet:
         if (row_indices < 0).any():
             raise UnknownImageError(
                 f"image_ids[{row_indices.argmin()}] is not in the proxy set; expected IDs such as "
-                f"{self.image_ids[0]!r} (for row indices, use teacher.labels[row_indices])"
+                f"{self.ordered_image_ids[0]!r} (for row indices, use teacher.labels[row_indices])"
             )
         return row_indices
 
     def build_mapping(self, target: "ProxySet") -> CellMapping:
         """Return what converts this set's arrays to the order of `target`."""
-        rows = map(self._row_indices.get, target.image_ids, repeat(-1))
+        rows = map(self._row_indices.get, target.ordered_image_ids, repeat(-1))
         columns = [self.findings.index(f) if f in self.findings else -1 for f in target.findings]
         return CellMapping(np.fromiter(rows, np.int32, target.image_count), np.array(columns))
 
@@ -111,7 +125,7 @@ class ProxySet:
             row_end = b"," * len(self.findings) + b"\n"
             return output.getvalue().encode() + self.image_id_file.replace(b"\n", row_end)
         empty_cells = ("",) * len(self.findings)
-        writer.writerows((image_id, *empty_cells) for image_id in self.image_ids)
+        writer.writerows((image_id, *empty_cells) for image_id in self.ordered_image_ids)
         return output.getvalue().encode()
 
 

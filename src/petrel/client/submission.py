@@ -205,6 +205,7 @@ class Submitter:
 
     def _check_array_order(self, predictions: Predictions, enrolment: Enrolment) -> None:
         """Raise PredictionError if a source that was matched by position may have another order."""
+        predictions.require_unchanged_image_ids()
         if predictions.is_positional and (
             problem := enrolment.describe_conflict()
             or self._describe_order_change(predictions.proxy_set.id)
@@ -301,6 +302,7 @@ class Submitter:
         proxy_set = self._enrolments.load_accepted_set(enrolment)
         try:
             loaded = load_predictions(predictions, proxy_set, ReadOptions(**options))
+            loaded.require_unchanged_image_ids()
             if loaded.is_positional and (conflict := enrolment.describe_conflict()):
                 raise PredictionError(conflict)
         except PredictionError as error:

@@ -69,6 +69,13 @@ class Teacher:
     retraction: Retraction | None = None
     """Set if the version was retracted when it was fetched, which the latest one never is."""
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Pickling and `deepcopy` make arrays writable."""
+        vars(self).update(state)
+        for value in state.values():
+            if isinstance(value, np.ndarray):
+                value.flags.writeable = False
+
     @property
     def version(self) -> int:
         return self.manifest.version
@@ -85,16 +92,26 @@ class Teacher:
     def image_ids(self) -> list[str]:
         return self.proxy_set.image_ids
 
-    @cached_property
+    @property
     def labels(self) -> NDArray[np.float16]:
         """Probabilities [image, finding]; NaN marks a withheld cell. It is read-only."""
+        self.proxy_set.require_unchanged_image_ids(is_sampled="_labels" in vars(self))
+        return self._labels
+
+    @cached_property
+    def _labels(self) -> NDArray[np.float16]:
         labels = decode_codes(self.codes)
         labels.flags.writeable = False
         return labels
 
-    @cached_property
+    @property
     def is_provisional(self) -> NDArray[np.bool_]:
         """[image, finding]: the label is provisional. Any other that is not NaN is trusted."""
+        self.proxy_set.require_unchanged_image_ids(is_sampled="_is_provisional" in vars(self))
+        return self._is_provisional
+
+    @cached_property
+    def _is_provisional(self) -> NDArray[np.bool_]:
         if self.trusted_codes is None:
             mask = np.zeros(self.codes.shape, np.bool_)
         else:
@@ -126,6 +143,7 @@ class Teacher:
 
                     write_teacher_table(self, file, is_csv=path.suffix.lower() == ".csv")
                     return
+                self.proxy_set.require_unchanged_image_ids()
                 header = build_labels_header(*self.codes.shape)
                 file.write(header)
                 digest = hashlib.sha256(header)

@@ -20,7 +20,9 @@ def write_teacher_table(teacher: "Teacher", file: BinaryIO, *, is_csv: bool) -> 
         # Formats 256 numbers instead of one per cell.
         probabilities = probabilities.cast(pa.string())
     columns = [probabilities.take(np.ascontiguousarray(codes)) for codes in teacher.codes.T]
-    table = pa.table([pa.array(teacher.image_ids), *columns], ["image_id", *teacher.findings])
+    table = pa.table(
+        [pa.array(teacher.proxy_set.ordered_image_ids), *columns], ["image_id", *teacher.findings]
+    )
     if not is_csv:
         pyarrow.parquet.write_table(table, file)
         return

@@ -38,6 +38,7 @@ LOCK_TIMEOUT_SECONDS = 10
 """A killed agent holds its lock until the kernel has freed its memory."""
 GROUP_READABLE_MODE = 0o750
 NUMBER_FILE_NAME = ".petrel-checkpoint"
+"""It has the number twice, so that damage gives no other number. Before 0.4.0, it had it once."""
 
 
 class AgentState(Struct, frozen=True):
@@ -66,6 +67,11 @@ class Health(Struct, frozen=True):
 
 class _FormatVersion(Struct):
     format_version: int
+
+
+class _ReportedBest(Struct):
+    best_checkpoint: int
+    best_directory: str | None
 
 
 class AgentDirectory:
@@ -251,7 +257,7 @@ class AgentDirectory:
         """`best` is whole or, between two renames, absent."""
         delete_tree(self._deleted_path)
         with self._copy_tree(self.get_checkpoint_path(number)) as copy_path:
-            (copy_path / NUMBER_FILE_NAME).write_text(str(number))
+            (copy_path / NUMBER_FILE_NAME).write_text(f"{number} {number}")
             sync_tree(copy_path)
             if self._read_best_number() is not None:
                 self.best_path.rename(self._deleted_path)
@@ -259,13 +265,26 @@ class AgentDirectory:
         delete_tree(self._deleted_path)
 
     def _read_best_number(self) -> int | None:
-        """A damaged number counts as later than every checkpoint, so `best` is replaced."""
         try:
-            return int((self.best_path / NUMBER_FILE_NAME).read_text())
+            [number] = set((self.best_path / NUMBER_FILE_NAME).read_text().split())
+            return int(number)
         except (FileNotFoundError, NotADirectoryError):
             return None
         except ValueError:
-            return sys.maxsize
+            return self._recover_best_number()
+
+    def _recover_best_number(self) -> int:
+        """The state is written before `best` and the report after it, so together they name it.
+
+        Otherwise it may hold a retracted model, and counts as later than every checkpoint.
+        """
+        with suppress(OSError, StateError, ValueError, msgspec.DecodeError):
+            number = self._decode_state(self.path / "state.json").lineage.best.number
+            content = (self.path / "report.json").read_bytes()
+            report = msgspec.json.decode(content, type=_ReportedBest)
+            if report.best_checkpoint == number and report.best_directory is not None:
+                return number
+        return sys.maxsize
 
     @contextmanager
     def _copy_tree(self, source: Path) -> Iterator[Path]:

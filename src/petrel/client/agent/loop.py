@@ -24,6 +24,7 @@ from petrel.client.agent.steps import Step, compute_retry_seconds, select_step
 from petrel.client.enrolment import check_not_departed
 from petrel.client.errors import (
     ArrayOrderError,
+    HistoryForkError,
     ProblemError,
     RoundAbandonedError,
     SiteDepartedError,
@@ -110,7 +111,8 @@ class Agent:
                         raise
                     if refusal_count >= MAX_LEARNER_ATTEMPT_COUNT and round_count < math.inf:
                         raise AgentError(f"stopped after {refusal_count} attempts") from error
-                    time.sleep(compute_retry_seconds(failure_count))
+                    is_fork = isinstance(error, HistoryForkError)
+                    time.sleep(compute_retry_seconds(failure_count, is_fork))
             # The last teacher may have been retracted during the training.
             with suppress(PetrelError):
                 self._check_history()

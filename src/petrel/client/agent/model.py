@@ -1,5 +1,6 @@
 """A learner together with its checkpoints."""
 
+import copy
 import logging
 import math
 from collections import Counter
@@ -134,10 +135,13 @@ class CheckpointedModel:
             return error
 
     def predict_scores(self, lineage: Lineage, proxy_set: ProxySet) -> Predictions:
+        proxy_set = copy.copy(proxy_set)  # `distill` may have shuffled the shared `image_ids`.
         with self._use_checkpoint(lineage.latest), translate_learner_errors("predict"):
             scores = self._learner.predict(proxy_set)
         try:
-            return load_predictions(scores, proxy_set)
+            predictions = load_predictions(scores, proxy_set)
+            predictions.require_unchanged_image_ids()
+            return predictions
         except PredictionError as error:
             raise LearnerError(f"predict returned invalid predictions: {error}") from None
 

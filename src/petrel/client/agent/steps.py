@@ -9,6 +9,8 @@ from enum import Enum
 from petrel.protocol.messages import Receipt, RoundInfo
 
 MAX_RETRY_SECONDS = 60
+MAX_FORK_RETRY_SECONDS = 10
+"""Until the agent sees the acknowledgement, `best` can hold a model of the lost history."""
 
 
 class Step(Enum):
@@ -35,5 +37,6 @@ def select_step(
     return Step.UPLOAD if current.state == "open" else Step.WAIT_FOR_WINDOW
 
 
-def compute_retry_seconds(failure_count: int) -> float:
-    return float(min(2 ** (failure_count - 1), MAX_RETRY_SECONDS))
+def compute_retry_seconds(failure_count: int, is_fork: bool = False) -> float:
+    max_seconds = MAX_FORK_RETRY_SECONDS if is_fork else MAX_RETRY_SECONDS
+    return float(min(2 ** (failure_count - 1), max_seconds))

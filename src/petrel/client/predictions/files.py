@@ -97,7 +97,9 @@ def _label_matrix(arrays: dict[str, NDArray[Any]], proxy_set: ProxySet) -> dict[
             "optionally with image_ids and findings, or one array per column"
         )
     matrix = arrays.popitem()[1]
-    row_names = np.array(proxy_set.image_ids) if image_ids is None else image_ids.reshape(-1)
+    row_names = (
+        np.array(proxy_set.ordered_image_ids) if image_ids is None else image_ids.reshape(-1)
+    )
     column_names = proxy_set.findings if findings is None else findings.astype(str).ravel().tolist()
     expected_shape = (len(row_names), len(column_names))
     if matrix.shape != expected_shape:

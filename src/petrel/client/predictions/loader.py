@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.client.errors import PredictionError
+from petrel.client.errors import ArrayOrderError, PredictionError
 from petrel.client.paths import expand_home
 from petrel.client.predictions.files import PositionalColumns, read_file
 from petrel.client.predictions.options import ReadOptions
@@ -44,6 +44,14 @@ class Predictions:
     def codes(self) -> Codes:
         """The 8-bit logit codes [finding, image]."""
         return encode_by_finding(self.probabilities.T)
+
+    def require_unchanged_image_ids(self) -> None:
+        """Raise PredictionError if the rows may follow a list of IDs that the caller changed."""
+        try:
+            if self.is_positional:
+                self.proxy_set.require_unchanged_image_ids()
+        except ArrayOrderError as error:
+            raise PredictionError(str(error)) from error
 
     def list_abstained_findings(self) -> list[str]:
         is_abstained = find_abstained_rows(self.probabilities)

@@ -131,7 +131,7 @@ def _find_id_column(
             return index
     raise TableError(
         "no column holds the image IDs, and rows are never matched by position; add a column "
-        f"'image_id' with IDs such as {proxy_set.image_ids[0]!r}"
+        f"'image_id' with IDs such as {proxy_set.ordered_image_ids[0]!r}"
     )
 
 
@@ -198,7 +198,7 @@ def _find_rows(
     elif is_unknown.all():
         cause = (
             "unknown image ID, as in every row; the column has another spelling or other images. "
-            f"Write IDs such as {proxy_set.image_ids[0]!r}"
+            f"Write IDs such as {proxy_set.ordered_image_ids[0]!r}"
         )
     else:
         cause = (
@@ -217,7 +217,7 @@ def _check_missing_rows(
 ) -> None:
     summary = (
         f"rows are missing for {is_missing.sum()} of {proxy_set.image_count} images, first for "
-        f"{proxy_set.image_ids[is_missing.argmax()]!r}"
+        f"{proxy_set.ordered_image_ids[is_missing.argmax()]!r}"
     )
     if table.may_be_truncated:
         raise TableError(
