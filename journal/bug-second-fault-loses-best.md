@@ -11,8 +11,13 @@ the higher score replaces the other.
 
 **Cost.** If damage raises the score just as the validation data changes, the damaged copy is kept.
 
-**Still open.** If `best/.petrel-checkpoint` is damaged too, the agent replaces `best/`, because it could
-hold a retracted model. Identifying it by its recorded score is untried.
+**A damaged number.** If `best/.petrel-checkpoint` was damaged too, the agent replaced `best/`, because it
+could hold a retracted model. It now takes the number from `state.json` and `report.json` if they agree:
+one is written before `best/` changes, and the other after. The recorded score would not do, since a
+retracted model can have the same score, and new validation data changes it. The file also has the number
+twice, because one flipped bit gave another valid number. Release 0.3.0 copies `best/` again when it reads
+that form.
 
 **Test.** `test_intact_best_survives_a_damaged_checkpoint_and_a_second_fault` in
-`tests/agent/test_agent_directory.py`. Its case `empty_marker` is expected to fail.
+`tests/agent/test_agent_directory.py`. `test_retracted_model_leaves_best_although_its_number_is_damaged`
+checks that an outdated report keeps no retracted model.

@@ -12,14 +12,12 @@ One mutable list defined the order for every teacher and upload of a client.
 
 ## Fix
 
-The lists of image IDs and findings refuse changes, also after pickling. A copy per access would make `image_ids[index]` linear in the set's size, and a tuple would break `frame[findings]`.
+The SDK keeps the order in a tuple, and refuses arrays while the caller's list differs from it. The first fix made the lists refuse changes, which [broke PyTorch checkpoints](bug-read-only-list-in-checkpoint.md); that file has the present design. A public tuple would break `frame[findings]`.
 
 ## Cost
 
-A program that changes either list in place gets a `TypeError`, and must copy it.
+A program that changes `image_ids` in place and uses arrays gets an error, and must copy the list.
 
 ## Test
 
-`test_caller_cannot_reorder_the_shared_proxy_set` in `tests/client/test_labelled_rows.py`.
-
-The finder's script now stops at that `TypeError`. It passes when it shuffles a copy.
+`test_caller_cannot_reorder_the_shared_proxy_set` in `tests/client/test_labelled_rows.py`, and `tests/client/test_changed_image_ids.py`.

@@ -12,7 +12,7 @@ The wait discarded every manifest of an earlier round.
 
 ## Fix
 
-The agent sees each such answer through the callback `on_poll` of `wait_for_teacher`, and starts its next step if the manifest has changed. A retraction ends a long poll at once. After a fork, the poll takes up to 20 s. An agent that has met the fork before its acknowledgement is not waiting, and retries at least once a minute, as after any failure.
+The agent sees each such answer through the callback `on_poll` of `wait_for_teacher`, and starts its next step if the manifest has changed. A retraction ends a long poll at once. After a fork, the poll takes up to 20 s. An agent that has met the fork before its acknowledgement is not waiting, and [retries every 10 s](bug-agent-backs-off-at-fork.md).
 
 ## Cost
 
