@@ -113,7 +113,7 @@ def test_token_replaces_only_the_challenge_for_settings():
     cluster = Cluster(3)
     site_challenge, settings_challenge = get_challenges()
 
-    cluster.run_action(administration.change_settings, {"aggregation.noise_sigma_logits": 17})
+    cluster.run_action(administration.change_settings, {"round.window_seconds": 601})
 
     assert get_challenges()[0] == site_challenge
     assert get_challenges()[1] != settings_challenge
@@ -135,9 +135,9 @@ def test_proxy_set_changes_need_the_key():
         ("aggregation.min_contributors", 29, True),
         ("aggregation.min_contributors", 31, True),
         ("aggregation.noise_sigma_logits", 15.9, True),
-        ("aggregation.noise_sigma_logits", 17, False),
+        ("aggregation.noise_sigma_logits", 17, True),
         ("aggregation.clip_radius_logits", 3, True),
-        ("aggregation.clip_radius_logits", 1, False),
+        ("aggregation.clip_radius_logits", 1, True),
         ("aggregation.max_faulty_fraction", 0.1, True),
         ("aggregation.max_faulty_fraction", 0.2, True),
         ("aggregation.pool_fraction", 1, True),

@@ -44,6 +44,7 @@ def cluster(tmp_path_factory):
     "command",
     [
         "config set aggregation.min_contributors=2",
+        "config set aggregation.noise_sigma_logits=256",
         "config set aggregation.noise_sigma_logits=0.001 storage.teacher_retention_days=9",
         f"site approve {' '.join(NAMES[1:])} --finding finding-01",
         f"site revoke {' '.join(NAMES[1:])}",
@@ -142,4 +143,4 @@ def test_commands_find_the_key_beside_the_admin_credentials(cluster, tmp_path):
     restoration = ["config", "set", "aggregation.quorum_margin=2"]
     assert "needs the cluster key" in run_command(cluster.token_path, *restoration, exit_code=1)
     run_command(cluster.admin_credentials_path, *restoration)
-    run_command(cluster.token_path, "config", "set", "aggregation.noise_sigma_logits=17")
+    run_command(cluster.token_path, "config", "set", "round.max_backlog=4")

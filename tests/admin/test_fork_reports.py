@@ -90,11 +90,7 @@ def test_operator_recovers_a_token_that_is_newer_than_the_copy_on_a_stale_node(n
 
 @pytest.mark.parametrize(
     ("is_operator_recovery", "has_witness"),
-    [
-        (False, True),
-        (True, True),
-        pytest.param(False, False, marks=expect_failure("no node knows of the rollback")),
-    ],
+    [(False, True), (True, True), (False, False), (True, False)],
 )
 def test_key_proof_of_the_lost_history_is_stale(
     network, monkeypatch, is_operator_recovery, has_witness

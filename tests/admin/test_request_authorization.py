@@ -99,7 +99,7 @@ def record_requests(client, call, is_delivered=True):
     def send_and_record(endpoint, method, path, *, headers, body):
         requests.append((f"{method} {path}", dict(headers or {}), body or b""))
         is_probe = "Petrel-Request-Id" in (headers or {}) and "Petrel-Action-Count" not in headers
-        if not (is_delivered or is_probe):
+        if not (is_delivered or is_probe or method == "GET"):
             raise TransportError("the link has stalled", is_permanent=True)
         return send_once(endpoint, method, path, headers=headers, body=body)
 
@@ -302,3 +302,16 @@ def test_late_addition_does_not_follow_the_revocation_of_its_name(network, token
     deliver_requests()
 
     assert "delayed" not in [each.name for each in token_only.list_operators()]
+
+
+@pytest.mark.parametrize("command", ["revoke", "suspend"])
+def test_late_enrolment_does_not_follow_a_command_that_found_no_such_site(network, command):
+    operator, name = network.operator, f"delayed-{command}"
+    add_site = partial(operator.add_sites, [name])
+    deliver_requests = record_requests(operator, add_site, is_delivered=False)
+    output = run_command(network.cluster.admin_credentials_path, "site", command, name, exit_code=1)
+
+    deliver_requests()
+
+    assert name not in [site.name for site in operator.list_sites()]
+    assert f"no site is named {name!r}" in output

@@ -187,6 +187,32 @@ def test_dry_run_sends_no_token_to_a_removed_node_that_it_does_not_name(tmp_path
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("is_recovery", [False, True])
+def test_credentials_omit_a_removed_endpoint_once_a_current_node_answers(tmp_path, is_recovery):
+    with start_small_network(tmp_path, 1, spare_node_count=1) as network:
+        roll_back_past_node_move(network, tmp_path)
+        cluster = network.cluster
+        (cluster.get_node_directory(0) / "removed").touch()
+        option = f"--removed-endpoint={cluster.addresses[0].endpoint}"
+        run_operator_command(network, "teacher", "acknowledge-fork", "--dry-run", option)
+        cluster.kill_node(0)
+        cluster.start_node(1)
+        cluster.wait_until_ready([1])
+
+        if is_recovery:
+            run_operator_command(network, "operator", "recover", cluster.directory)
+            paths = [cluster.admin_credentials_path]
+        else:
+            commands = ["operator add second", "site rotate site-0", "site add new"]
+            for command in commands:
+                run_operator_command(network, *command.split(), "--output-directory", tmp_path)
+            paths = [tmp_path / f"{command.split()[-1]}.toml" for command in commands]
+
+        for path in paths:
+            assert read_credentials(path).endpoints == [cluster.addresses[1].endpoint]
+
+
+@pytest.mark.slow
 @expect_failure("a client sends no token to a retired endpoint, so it presents no evidence there")
 def test_site_reveals_a_rollback_past_a_move_of_all_nodes(tmp_path):
     with start_small_network(tmp_path, 1, spare_node_count=1) as network:

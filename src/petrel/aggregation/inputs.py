@@ -88,15 +88,16 @@ class RoundInputs:
         """[finding]: the fewest votes with which a cell is first trusted without a support test.
 
         It is 0 if `min_contributors` is set so low for the noise that unanimous votes would fail,
-        and the fault budget is below the noise's deviation. More noise than the default never
-        removes the test; it keeps more cells provisional.
+        and the fault budget is below the noise's deviation. More noise than the default always
+        has the test; it keeps more cells provisional.
         """
         budgets, multiplier = np.array(self.fault_budgets, np.int32), _get_multiplier(self.settings)
-        capped_multiplier = min(multiplier, _get_multiplier(AggregationSettings()))
-        min_testable_counts = budgets + ceil(MARGIN_PER_NOISE_MULTIPLIER * capped_multiplier)
         safe_counts = [_compute_safe_vote_count(b, multiplier) for b in self.fault_budgets]
+        if multiplier > _get_multiplier(AggregationSettings()):
+            return np.array(safe_counts, np.int32)
+        min_testable_counts = budgets + ceil(MARGIN_PER_NOISE_MULTIPLIER * multiplier)
         is_testable = self.trusted_vote_counts >= min_testable_counts
-        return np.where(is_testable | (budgets >= ceil(capped_multiplier)), safe_counts, 0).astype(
+        return np.where(is_testable | (budgets >= ceil(multiplier)), safe_counts, 0).astype(
             np.int32
         )
 

@@ -240,7 +240,7 @@ def show_categories(client: OperatorClient, names: tuple[str, ...]) -> Output:
     """Show whose votes were missing or failed a check in the latest version."""
     report = client.get_site_categories()
     if names:
-        names = _check_enrolled(client, names)
+        names = _check_enrolled(client, names, is_change=False)
         sites = {name: row for name, row in report.sites.items() if name in names}
         report = msgspec.structs.replace(report, sites=sites)
     rows = []
@@ -316,13 +316,18 @@ def _check_addition(
         )
 
 
-def _check_enrolled(client: OperatorClient, names: Sequence[str]) -> tuple[str, ...]:
+def _check_enrolled(
+    client: OperatorClient, names: Sequence[str], is_change: bool = True
+) -> tuple[str, ...]:
     """Return the enrolled spellings. Refuse an unknown name before any change."""
     known_names = [site.name for site in client.list_sites()]
     names = tuple(dict.fromkeys(resolve_names(names, known_names)))
     for name in names:
         if name not in known_names:
-            raise click.ClickException(f"no site is named {name!r}")
+            if not is_change:
+                raise click.ClickException(f"no site is named {name!r}")
+            # This changes no site. Its refusal keeps a delayed enrolment from committing.
+            client.schedule_sites([name])
     return names
 
 

@@ -96,7 +96,7 @@ class OperatorClient:
     def create_credentials(self, name: str, token: str | None = None) -> Credentials:
         """Return credentials for this cluster, which work once their token is enrolled."""
         token = token or generate_token()
-        endpoints = self.transport.endpoint_store.list_endpoints()
+        endpoints = self.transport.list_issuable_endpoints()
         credentials = replace(self.credentials, endpoints=endpoints, preferred_endpoint_index=None)
         return replace(credentials, name=name, token=token)
 
@@ -263,7 +263,7 @@ class OperatorClient:
         credentials = self.create_credentials(name, token)
         request = messages.NewOperator(name, role, hash_token(credentials.token))
         self._post("operators", request, list[messages.OperatorDetails])
-        return credentials
+        return self.create_credentials(name, credentials.token)
 
     def list_operators(self) -> list[messages.OperatorDetails]:
         return self._get("operators", list[messages.OperatorDetails])

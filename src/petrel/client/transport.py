@@ -288,6 +288,13 @@ class Transport:
             if endpoint.url in retired_urls:
                 self._present_evidence(endpoint)
 
+    def list_issuable_endpoints(self) -> list[str]:
+        """Return those for new credentials: a rollback review's only if one answered last."""
+        urls, known = self.endpoint_store.list_endpoints(), self.endpoint_store.endpoint_list
+        if known is None or self.endpoints[0].url in known.retired_endpoints:
+            return urls
+        return [url for url in urls if url not in known.retired_endpoints]
+
     def demote_endpoint(self, endpoint: Endpoint) -> None:
         self._sort_endpoints(lambda other: other is endpoint)
 

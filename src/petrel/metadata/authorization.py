@@ -19,7 +19,7 @@ from petrel.etcd.node_table import NODE_LIST
 from petrel.etcd.transaction import Snapshot, Table, Transaction
 from petrel.metadata import records
 from petrel.metadata.lost_changes import is_recovery_unconfirmed
-from petrel.metadata.operator_recovery import LAST_RECOVERY
+from petrel.metadata.operator_recovery import LAST_RECOVERY, START_NONCE
 from petrel.metadata.records import ClusterKeyState
 from petrel.metadata.rounds import get_settings
 from petrel.protocol.cluster_key import StaleChallengeError
@@ -102,8 +102,20 @@ def invalidate_earlier_proofs(
     """
     tables: list[Table[Any]] = [*PROTECTED_TABLES.values(), records.SETTINGS]
     if any(table.path in confirmed_paths for table in tables):
-        state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
-        invalidate_challenge(transaction, state.challenge, now)
+        invalidate_current_challenge(transaction, now)
+
+
+def invalidate_current_challenge(transaction: Transaction, now: datetime) -> None:
+    state = transaction.get(records.CLUSTER_KEY_STATE) or ClusterKeyState()
+    invalidate_challenge(transaction, state.challenge, now)
+
+
+def record_start_nonce(transaction: Transaction, nonce: str) -> None:
+    """Make every challenge depend on `nonce`. A repetition returns to no earlier challenge."""
+    challenge = f"{nonce}{transaction.snapshot.revision}"
+    transaction.require_unchanged(records.CLUSTER_KEY_STATE)
+    transaction.put(records.CLUSTER_KEY_STATE, "", ClusterKeyState(challenge))
+    transaction.put(START_NONCE, "", challenge)
 
 
 def _derive_nonce(challenge: str, now: datetime) -> str:
@@ -151,7 +163,12 @@ def _list_setting_reasons(previous: Settings, settings: Settings) -> list[str]:
     if settings.aggregation.min_contributors > previous.aggregation.min_contributors:
         # At the count of the uploads, the withheld labels are the abstentions of single sites.
         weakened_names.append("aggregation.min_contributors")
-    return [f"this change of {name} can weaken privacy" for name in weakened_names] + [
+    reasons = [f"this change of {name} can weaken privacy" for name in weakened_names]
+    if settings.aggregation.noise_sigma_logits > previous.aggregation.noise_sigma_logits:
+        reasons.append("a higher aggregation.noise_sigma_logits can make trusted labels wrong")
+    if settings.aggregation.clip_radius_logits < previous.aggregation.clip_radius_logits:
+        reasons.append("a lower aggregation.clip_radius_logits can make trusted labels wrong")
+    return reasons + [
         f"a lower limits.{name} can exclude the uploads of sites with slow connections"
         for name, value in asdict(settings.limits).items()
         if value < getattr(previous.limits, name)

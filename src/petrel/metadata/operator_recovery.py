@@ -18,6 +18,8 @@ from petrel.metadata.records import Principal
 from petrel.protocol.cluster_key import StaleChallengeError
 
 LAST_RECOVERY = Table("last-operator-recovery", datetime)
+START_NONCE = Table("start-nonce", str)
+"""A random value of the node process that started last."""
 
 
 def recover_operator(
@@ -39,6 +41,7 @@ def recover_operator(
     forks = map(transaction.snapshot.get, (records.FORK, records.UNCONFIRMED_FORK))
     state = (
         transaction.get(LAST_RECOVERY),
+        transaction.get(START_NONCE),
         sorted(transaction.get_all(records.LOST_HISTORIES)),
         *(fork.detected_at for fork in forks if fork),
     )

@@ -60,6 +60,8 @@ def replace_operator_tokens(
                 f"{error}. If the cluster was rolled back, first run `petrel teacher "
                 "acknowledge-fork --dry-run` on this machine, even with an invalid token"
             ) from error
+        if reviewed_urls:
+            credentials = client.create_credentials(FIRST_OPERATOR_NAME, credentials.token)
         try:
             replace_private_file(path, msgspec.toml.encode(credentials))
         except OSError as error:

@@ -4,7 +4,8 @@ etcd says which generation applies from which round, by fingerprint. The values 
 node's secrets.toml, so a leaked generation and a stolen disk together do not give the next one.
 """
 
-from datetime import UTC, datetime
+from collections.abc import Awaitable, Callable
+from datetime import datetime
 from pathlib import Path
 from typing import Literal
 
@@ -42,7 +43,14 @@ logger = structlog.get_logger()
 
 
 class ClusterKeys:
-    def __init__(self, node_path: Path, store: MetadataStore, peers: Peers) -> None:
+    def __init__(
+        self,
+        node_path: Path,
+        store: MetadataStore,
+        peers: Peers,
+        fetch_fork_time: Callable[[], Awaitable[datetime]],
+    ) -> None:
+        self._fetch_fork_time = fetch_fork_time
         self._node_path = node_path
         self._store = store
         self._peers = peers
@@ -126,7 +134,7 @@ class ClusterKeys:
             if not await self.has_generation(generation.fingerprint):
                 raise ConfigError(self._describe_missing(generation))
         if key := self._find_unknown_key():
-            reporter, now = f"node {self._peers.node_index}", datetime.now(UTC)
+            reporter, now = f"node {self._peers.node_index}", await self._fetch_fork_time()
             await self._store.run_transaction(record_witnessed_key, key, reporter, now)
 
     async def require_on_nodes(self, fingerprint: str) -> None:

@@ -55,6 +55,7 @@ from petrel.server.resources import detect_budget
 from petrel.server.round_plans import RoundPlanner
 from petrel.server.scheduling.monitor import ScheduleMonitor
 from petrel.server.scheduling.scheduler import Scheduler
+from petrel.server.start_nonce import StartNonce
 from petrel.server.step_failures import StepFailures
 from petrel.server.upload.attempt_budget import AttemptBudget
 from petrel.server.upload.gateway import Gateway
@@ -113,7 +114,10 @@ class Services:
         self.quota = QuotaMonitor(self.etcd)
         self.store = store = MetadataStore(self.etcd, self.supervisor, self._should_pace_reads)
         self.load = load = NodeLoad(peers, store)
-        self.keys = keys = ClusterKeys(directory.path, store, peers)
+        self.start_nonce = StartNonce(store)
+        self.keys = keys = ClusterKeys(
+            directory.path, store, peers, lambda: self.schedule_monitor.fetch_fork_time()
+        )
         self.keyring = keyring = Keyring(config.cluster_id, keys.list_secrets)
         self.epoch = epoch = StorageEpoch(index, store)
         self.blobs = blobs = ReplicatedBlobs(
@@ -198,14 +202,7 @@ class Services:
             get_expiry(directory.peer_certificates.certificate_path.read_bytes()),
             self.get_membership,
             self.gateway.count_waiting_uploads,
-            lambda: join_cluster(
-                directory,
-                data,
-                store,
-                planner.rule,
-                self.supervisor,
-                self.schedule_monitor.get_time(),
-            ),
+            self._join_cluster,
         )
         self.node_reporter = NodeReporter(directory, peers, self.health, data_path)
         self.schedule_monitor: ScheduleMonitor = ScheduleMonitor(
@@ -230,6 +227,17 @@ class Services:
             sites,
             step_failures,
         )
+
+    async def _join_cluster(self) -> None:
+        await join_cluster(
+            self.directory,
+            self.data,
+            self.store,
+            self.planner.rule,
+            self.supervisor,
+            self.schedule_monitor.get_time(),
+        )
+        await self.start_nonce.record_nonce()
 
     def _should_pace_reads(self) -> bool:
         """In a burst etcd's leader is the slowest holder. A round must not wait, though."""

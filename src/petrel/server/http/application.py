@@ -48,7 +48,7 @@ def create_application(services: Services) -> web.Application:
     application.on_response_prepare.append(endpoints.announce_version)
     actions = OperatorActions(services.store, services.schedule_monitor.get_time)
     application.cleanup_ctx.append(actions.count_history.follow_mirror)
-    router = Router(Authorizer(services.store), authority, actions)
+    router = Router(Authorizer(services.store), authority, actions, services.start_nonce)
     groups = [*_create_handlers(services, actions), endpoints]
     classes = [*map(type, groups), DocumentHandlers]
     operations = [route.operation for group in classes for route in get_routes(group).values()]
@@ -74,7 +74,9 @@ def _create_handlers(services: Services, actions: OperatorActions) -> list[objec
             keyring,
         ),
         SiteReportHandlers(store, services.receipts, services.upload_checker),
-        SeenVersionHandlers(store, archive, services.keys, rule, get_time),
+        SeenVersionHandlers(
+            store, archive, services.keys, rule, services.schedule_monitor.fetch_fork_time
+        ),
         TeacherHandlers(store, archive, TeacherReader(services.blobs, services.codes), get_time),
         StatusHandlers(
             config,
@@ -114,6 +116,6 @@ def create_endpoint_handlers(services: Services) -> EndpointHandlers:
         services.peers.registry,
         services.store,
         services.keys,
-        services.schedule_monitor.get_time,
+        services.schedule_monitor.fetch_fork_time,
         services.data.path,
     )

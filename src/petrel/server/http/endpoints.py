@@ -1,6 +1,6 @@
 """The signed list of endpoints, through which clients follow a change of the nodes."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
@@ -75,7 +75,7 @@ class EndpointHandlers:
         registry: NodeRegistry,
         store: MetadataStore,
         keys: ClusterKeys,
-        get_time: Callable[[], datetime],
+        fetch_fork_time: Callable[[], Awaitable[datetime]],
         data_path: Path,
     ) -> None:
         self._cluster_id = cluster_id
@@ -83,7 +83,7 @@ class EndpointHandlers:
         self._registry = registry
         self._store = store
         self._keys = keys
-        self._get_time = get_time
+        self._fetch_fork_time = fetch_fork_time
         self._cached: tuple[NodeList, int, EndpointList] | None = None
         self._stored_path = data_path / "etcd" / "endpoints.json"
         self._stored_list: EndpointList | None = None
@@ -132,7 +132,9 @@ class EndpointHandlers:
         # The registry can lag behind etcd, and etcd has no list before the first change.
         node_list = snapshot.get(NODE_LIST) or self._registry.node_list
         change_count = create_endpoint_list(self._cluster_id, node_list, 0).version
-        fork = Fork(None, caller.name, self._get_time(), endpoints_version=body.version)
+        fork = Fork(
+            None, caller.name, await self._fetch_fork_time(), endpoints_version=body.version
+        )
         if await self._store.run_transaction(record_lost_endpoints, fork, change_count):
             raise ApiError(ErrorCode.HISTORY_FORKED, fork.describe_evidence())
         return body

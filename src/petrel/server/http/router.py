@@ -23,6 +23,7 @@ from petrel.server.http.exchange import EXCHANGE
 from petrel.server.http.operator.actions import OperatorActions
 from petrel.server.http.responses import create_json_response, create_problem_response
 from petrel.server.http.routes import Route, get_routes
+from petrel.server.start_nonce import StartNonce
 
 HTTP_ERROR_CODES = {
     404: ErrorCode.NOT_FOUND,
@@ -35,8 +36,13 @@ KEY_HOLDER = Caller("cluster key", "")
 
 class Router:
     def __init__(
-        self, authorizer: Authorizer, authority: x509.Certificate, actions: OperatorActions
+        self,
+        authorizer: Authorizer,
+        authority: x509.Certificate,
+        actions: OperatorActions,
+        start_nonce: StartNonce,
     ) -> None:
+        self._start_nonce = start_nonce
         self._actions = actions
         self._authorizer = authorizer
         self._authority = authority
@@ -69,6 +75,7 @@ class Router:
             query = request.rel_url.raw_query_string
             target = f"{request.path}?{query}" if query else request.path
             challenge = verify_proof(self._authority, proof, target, body)
+            await self._start_nonce.record_nonce()
             caller = replace(caller or KEY_HOLDER, signed_challenge=challenge)
         if route.checks_proof and caller and REQUEST_ID_HEADER in request.headers:
             caller = _add_request_id(caller, request)

@@ -1,6 +1,6 @@
 """The routes on which a site presents the newest version and signing key that it saw."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from datetime import datetime
 
@@ -41,7 +41,7 @@ class SeenVersionHandlers:
     archive: Archive
     keys: ClusterKeys
     rule: RoundRule
-    get_time: Callable[[], datetime]
+    fetch_fork_time: Callable[[], Awaitable[datetime]]
 
     @route(
         "POST",
@@ -71,7 +71,7 @@ class SeenVersionHandlers:
         signer = find_signer(body, manifest, states)
         if signer is not None and is_in_lost_page(snapshot, manifest.version):
             return SeenVersion(manifest.version, is_lost=False)
-        fork = Fork(manifest, caller.name, self.get_time())
+        fork = Fork(manifest, caller.name, await self.fetch_fork_time())
         if signer is None or states[signer] == "retired":
             # This is no proof, so it must not raise the privacy loss of a known lost history.
             unconfirmed = replace(fork, is_confirmed=False)
@@ -112,7 +112,7 @@ class SeenVersionHandlers:
             raise ApiError(
                 ErrorCode.INVALID_SIGNATURE, "this node's authority endorsed no such key"
             )
-        now = self.get_time()
+        now = await self.fetch_fork_time()
 
         def record_key(transaction: Transaction) -> bool:
             # An acknowledgement can add a generation between two evaluations.

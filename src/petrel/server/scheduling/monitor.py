@@ -1,6 +1,7 @@
 """Exchanges schedule reports with the other nodes, and keeps the clock that they agree on."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -58,9 +59,21 @@ class ScheduleMonitor:
 
     def get_time(self) -> datetime:
         """Return the agreed time: this node's own, unless the others contradict it."""
+        return self._apply_clock_offset(self._clock_offset)
+
+    async def fetch_fork_time(self) -> datetime:
+        """Like `get_time`, but of two median clocks the later one. Raises UnavailableError.
+
+        A fork is often found before the first poll, and an early date would understate its loss.
+        """
+        if not self._reports:
+            await self.observe_cluster()
+        return self._apply_clock_offset(select_clock_offset(self._reports.values(), math.inf))
+
+    def _apply_clock_offset(self, clock_offset: float | None) -> datetime:
         now = time.time()
-        if self._clock_offset is not None:
-            agreed = time.monotonic() + self._clock_offset
+        if clock_offset is not None:
+            agreed = time.monotonic() + clock_offset
             now = now if abs(now - agreed) < ARRIVAL_GRACE.total_seconds() else agreed
         return datetime.fromtimestamp(now, UTC)
 

@@ -13,6 +13,7 @@ from petrel.metadata.authorization import (
     authorize_read,
     authorize_writes,
     invalidate_challenge,
+    invalidate_current_challenge,
     invalidate_earlier_proofs,
     is_current_challenge,
 )
@@ -52,7 +53,10 @@ class OperatorActions:
         try:
             result = await self._run_and_record_refusal(caller, handle_request)
         except ApiError as error:
-            if _is_final_refusal(error):
+            if error.code is ErrorCode.NOT_FOUND and caller and caller.signed_challenge is not None:
+                # An earlier request must not create the record whose absence this reports.
+                await self.store.run_transaction(invalidate_current_challenge, self.get_time())
+            elif _is_final_refusal(error):
                 await self._invalidate_proof(caller)
             raise
         await self._invalidate_proof(caller)

@@ -1,0 +1,60 @@
+"""One node's slow clock must not shorten the lost history of a fork."""
+
+from datetime import UTC, datetime
+
+import pytest
+from msgspec.structs import replace
+
+from petrel.client.errors import ProblemError
+from petrel.client.transport import Transport
+from tests.admin.disk_copies import copy_disks, roll_back_disks
+from tests.admin.operator_support import (
+    SMALL_NETWORK_SETTINGS,
+    publish_round,
+    run_command,
+    wait_until,
+)
+from tests.client.network import create_predictions
+from tests.faults.test_round_deadlines import FaultyCluster
+
+pytestmark = pytest.mark.slow
+CLOCK_OFFSET_SECONDS = -1800
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with FaultyCluster(tmp_path, 2, SMALL_NETWORK_SETTINGS) as cluster:
+        cluster.enrol_sites(7)
+        copy_disks(cluster)
+        yield cluster
+
+
+def test_slow_clock_does_not_date_a_lost_rotation(cluster):
+    secrets_path = cluster.get_node_directory(1) / "secrets.toml"
+    old_secrets = secrets_path.read_bytes()
+    run_command(cluster.admin_credentials_path, "cluster", "rotate-keys", cluster.directory)
+    secrets_path.write_bytes(old_secrets)  # Only node 0 witnesses the rotation.
+    lost_until = datetime.now(UTC)
+    cluster.set_clock_offset(0, CLOCK_OFFSET_SECONDS)
+
+    roll_back_disks(cluster)
+
+    assert wait_until(cluster.operator.get_fork_report).fork.detected_at >= lost_until
+
+
+def test_slow_clock_does_not_date_a_lost_version(cluster):
+    uploads = [(site, create_predictions(index)) for index, site in enumerate(cluster.sites[:-1])]
+    publish_round(cluster.operator, uploads)
+    [lost] = cluster.operator.list_teachers(1)
+    lost_until = datetime.now(UTC)
+    cluster.set_clock_offset(0, CLOCK_OFFSET_SECONDS)
+    roll_back_disks(cluster)
+
+    site = replace(cluster.sites[0], endpoints=[cluster.addresses[0].endpoint])
+    with (
+        Transport(site, retry_seconds=60) as transport,
+        pytest.raises(ProblemError, match="history_forked"),
+    ):
+        transport.send_request("POST", "/v1/teachers/seen", json=lost)
+
+    assert cluster.operator.get_fork_report().fork.detected_at >= lost_until
