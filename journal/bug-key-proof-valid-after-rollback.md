@@ -12,11 +12,12 @@ challenge of `operator recover` had the same gap until the acknowledgement.
 **Fix.** The first evidence of a fork replaces both challenges. Further evidence does not, so a token cannot
 postpone a change by presenting it.
 
-**What remains.** Nodes that [cannot recognize their snapshots](bug-rollback-reuses-numbers.md) accept such
-a proof until a witness reaches them, as they do revoked tokens. A challenge for each process would end that,
-but the documented API lets a client obtain the challenge from one node and use it on another.
+**Second fix.** A rollback that nothing had revealed still accepted the proof. Now each node process
+replaces both challenges with random ones before it accepts a proof. They stay common to all nodes, because
+a client may obtain one from one node and use it on another. Only a snapshot that includes a running node's
+memory escapes this, and [no node can recognize that](bug-rollback-reuses-numbers.md).
 
-**Cost.** A request that is under way when a fork is recorded is signed once more.
+**Cost.** A request that is under way when a fork is recorded, or when a node starts, is signed once more.
+Each start writes one more transaction, with the record `start-nonce`.
 
-**Test.** `test_key_proof_of_the_lost_history_is_stale` in `tests/admin/test_fork_reports.py`. Its case
-without a witness is expected to fail.
+**Test.** `test_key_proof_of_the_lost_history_is_stale` in `tests/admin/test_fork_reports.py`.
