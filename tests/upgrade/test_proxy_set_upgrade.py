@@ -7,7 +7,6 @@ import pytest
 
 from petrel import Client
 from petrel.protocol.proxy_set import create_synthetic_image_ids
-from tests.expected_failures import expect_failure
 from tests.release import RELEASE_0_3, install_release
 from tests.upgrade.released_cluster import SHAPE, ReleasedCluster, create_predictions
 
@@ -65,10 +64,7 @@ def test_released_client_is_refused_until_it_accepts_the_new_order(tmp_path):
         assert np.array_equal(labels[::-1, ::-1], second.labels, equal_nan=True)
 
 
-@pytest.mark.parametrize(
-    "should_accept",
-    [False, pytest.param(True, marks=expect_failure("0.3.0 recorded only the last accepted set"))],
-)
+@pytest.mark.parametrize("should_accept", [False, True])
 def test_uploads_that_release_0_3_saved_on_a_small_accepted_set_count(tmp_path, should_accept):
     release_python = install_release(tmp_path, commit=RELEASE_0_3)
     with ReleasedCluster(tmp_path / "cluster", release_python, SETTINGS, 1) as cluster:

@@ -160,6 +160,7 @@ def record_scored_sets(transaction: Transaction) -> bool:
     """Give a batch of unpublished uploads their site's accepted set; return whether any.
 
     The image keys may be unavailable, so the share is the upper bound that the set sizes give.
+    The acceptance may be later than the upload, so the smallest set up to the accepted one counts.
     """
     snapshot = transaction.snapshot
     if is_current(snapshot) or len(proxy_sets := list_proxy_sets(snapshot)) < 2:
@@ -173,7 +174,8 @@ def record_scored_sets(transaction: Transaction) -> bool:
     ]
     for round_, name, upload in uploads[:BATCH_RECORD_COUNT]:
         accepted = proxy_sets[get_stored_order(snapshot, name).proxy_set_number]
-        share = min(accepted.image_count / proxy_sets[round_.proxy_set_number].image_count, 1.0)
+        image_count = min(each.image_count for each in proxy_sets[: accepted.number + 1])
+        share = min(image_count / proxy_sets[round_.proxy_set_number].image_count, 1.0)
         scored = replace(upload, scored_set_number=accepted.number, image_share=share)
         transaction.put(records.UPLOADS.select_round(round_.number), name, scored)
     return transaction.has_writes
