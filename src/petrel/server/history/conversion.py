@@ -7,11 +7,16 @@ from petrel.protocol.codes import NAN_CODE
 from petrel.protocol.proxy_set import CellMapping, Indices, match_keys
 from petrel.server.history.quality import Baseline
 
+MIN_KEPT_SHARE = 1 / 8
+"""Of the sample. Until the added images have labels, fewer kept ones may lack every positive, and
+the noise of the negatives would then raise alerts."""
+
 
 def convert_baseline(baseline: Baseline, fresh: Baseline, mapping: CellMapping) -> Baseline:
     """`mapping` leads from the set of `baseline` to that of `fresh`, which is empty.
 
     The result's sample has the added images of the fresh sample, and otherwise the old one's.
+    The latter get at least MIN_KEPT_SHARE of it, if there are enough.
     """
 
     def convert_codes(content: bytes, row_count: int, positions: Indices) -> bytes:
@@ -23,7 +28,9 @@ def convert_baseline(baseline: Baseline, fresh: Baseline, mapping: CellMapping) 
     fresh_rows = fresh.get_image_indices()
     added_rows = fresh_rows[mapping.rows[fresh_rows] < 0]
     rows = match_keys(mapping.rows, baseline.get_image_indices())
-    kept = np.flatnonzero(rows >= 0)[: len(fresh_rows) - len(added_rows)]
+    kept_count = max(len(fresh_rows) - len(added_rows), int(MIN_KEPT_SHARE * len(fresh_rows)))
+    # A converted sample begins with its oldest images, so its first rows are no random subset.
+    kept = np.random.default_rng(fresh_rows).permutation(np.flatnonzero(rows >= 0))[:kept_count]
     # Withdrawn images are replaced too, so that the sample never shrinks.
     candidates = dict.fromkeys(np.concatenate([rows[kept], added_rows, fresh_rows]).tolist())
     sample = np.array(list(candidates)[: len(fresh_rows)], "<i8")
