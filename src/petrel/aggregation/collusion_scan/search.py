@@ -59,12 +59,12 @@ class GroupSearch:
         self._ordinary_patterns, ordinary = model.whiten_votes(sample)
         typical_norm = float(np.median(np.sqrt(sum_squares(ordinary)))) + EPSILON
         self._ordinary = _limit_norms(ordinary, typical_norm)
-        patterns, whitened = model.whiten_votes(
-            np.pad(selection.votes.T, padding, constant_values=NAN_CODE)
-        )
+        votes = np.pad(selection.votes.T, padding, constant_values=NAN_CODE)
+        patterns, whitened = model.whiten_votes(votes)
         self._whitened = _limit_norms(whitened, typical_norm)
         whitened *= (1 - UNWHITENED_SHARE) / model.whitening.scales
         self._deviations = (UNWHITENED_SHARE * patterns + whitened).T
+        self._imputed_deviations = _impute_abstentions(self._deviations, votes.T != NAN_CODE)
 
     def find_groups(
         self, evidence_count: int, threshold: float, min_size: int
@@ -132,7 +132,7 @@ class GroupSearch:
 
         weights = np.square(np.minimum(sizes, ordered[:, -count // 2, None]))
         weights *= np.sign(projections) * (sizes >= ordered[:, -2 * count, None])
-        loadings = weights @ self._deviations
+        loadings = weights @ self._imputed_deviations
         loadings -= np.median(loadings, axis=1, keepdims=True)
         # The sign is arbitrary; orient each candidate so that its minority is positive.
         loadings *= np.sign((loadings * loadings * loadings).sum(axis=1, keepdims=True))
@@ -166,6 +166,21 @@ class GroupSearch:
         is_member = self._mark_members(loadings) & (loadings > MIN_MEMBER_LOADING)
         means = (loadings * is_member).sum(axis=1) / is_member.sum(axis=1).clip(min=1)
         return np.asarray(is_member & (loadings > means[:, None] / 2))
+
+
+def _impute_abstentions(deviations: Floats, has_voted: Mask) -> Floats:
+    """Give each abstention in `deviations` [image, site] the deviation of the image's majority.
+
+    A deviation of 0 is the voters' mean, which lies between a group and the other voters. Many
+    abstentions there would widen the spread of the other sites, and hide the group's separation.
+    """
+    ordered = np.sort(np.where(has_voted, deviations, np.nan), axis=1)
+    indices = np.arange(ordered.shape[1]) + has_voted.sum(axis=1, keepdims=True) // 2
+    # The last column is NaN wherever a site abstains.
+    stops = np.take_along_axis(ordered, indices.clip(max=ordered.shape[1] - 1), axis=1)
+    shortest = np.nan_to_num(stops - ordered, nan=np.inf).argmin(axis=1, keepdims=True)
+    midpoints = np.take_along_axis(ordered + stops, shortest, axis=1) / 2
+    return np.where(has_voted, deviations, np.nan_to_num(midpoints))
 
 
 def _estimate_deviations(values: Floats) -> Floats:
