@@ -38,8 +38,9 @@ from petrel.protocol.codes import NAN_CODE, Codes
 from petrel.protocol.errors import PetrelError, VerificationError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.signatures import decode_signed
+from petrel.protocol.split_rows import compute_row_levels
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT
-from petrel.protocol.votes import RANGE_SIZE, Rows, compute_levels, get_ranges
+from petrel.protocol.votes import RANGE_SIZE, Rows, get_ranges
 from petrel.server.config import NodeDirectory
 from petrel.simulation.enrolment import parse_site_index
 
@@ -308,13 +309,15 @@ def release_images(
 ) -> NDArray[np.uint16]:
     """Like `combine_shard`, with the reference implementation and for any `image_indices`."""
     finding_count = parent_state.shape[1]
-    levels = [compute_levels(get_ranges(part)) for part in parts]
+    levels = [compute_row_levels(get_ranges(part)) for part in parts]
     tables = list(map(statistics.build_tables, levels))
     raw_tables = list(map(build_raw_tables, levels))
     signs = list(map(_compute_saturation_signs, levels))
     thresholds = np.concatenate(
         [
-            _compute_saturation_thresholds(logits, table).repeat(part.shape[2] - RANGE_SIZE, -1)
+            np.take_along_axis(
+                _compute_saturation_thresholds(logits, table), part[None, ..., RANGE_SIZE:], -1
+            )
             for logits, table, part in zip(levels, tables, parts, strict=True)
         ],
         axis=-1,
@@ -362,20 +365,30 @@ def release_images(
     return state
 
 
+def _find_outer_votes(levels: NDArray[np.float32]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the lowest and the highest vote of each vote's range, as [site, finding, level]."""
+    is_split, is_second = levels[..., 6:7] < levels[..., 5:6], np.arange(16) >= 6
+    return np.where(is_split & is_second, 6, 0), np.where(is_split & ~is_second, 5, 14)
+
+
 def _compute_saturation_signs(levels: NDArray[np.float32]) -> Rows:
     """Return the bytes of `ReferenceFinding.saturation_signs` as tables [site, finding, level]."""
+    is_lowest, is_highest = np.arange(16) == _find_outer_votes(levels)
     signs = np.zeros(levels.shape, np.int8)
-    signs[levels[..., 0] > -3, 0], signs[levels[..., 14] < 3, 14] = -1, 1
+    signs[is_lowest & (levels > -3)], signs[is_highest & (levels < 3)] = -1, 1
     return signs.view(np.uint8)
 
 
 def _compute_saturation_thresholds(
     levels: NDArray[np.float32], tables: Rows
 ) -> NDArray[np.float64]:
-    """Return `ReferenceFinding.saturation_thresholds` as [end, site, finding, 1]."""
-    lower = np.where(levels[..., 0] > -3, tables[..., :2].mean(axis=-1), np.nan)
-    upper = np.where(levels[..., 14] < 3, tables[..., 13:15].mean(axis=-1), np.nan)
-    return np.stack([lower, upper])[..., None]
+    """Return `ReferenceFinding.saturation_thresholds` as tables [end, site, finding, level]."""
+    ends = []
+    for sign, outer in zip((-1, 1), _find_outer_votes(levels), strict=True):
+        codes = [np.take_along_axis(tables, votes, -1) for votes in (outer, outer - sign)]
+        is_capped = sign * np.take_along_axis(levels, outer, -1) < 3
+        ends.append(np.where(is_capped, np.mean(codes, axis=0), np.nan))
+    return np.stack(ends)
 
 
 def _analyze_finding(

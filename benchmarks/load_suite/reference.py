@@ -59,7 +59,7 @@ class ReferenceFinding:
         parent = parent_state.astype(np.int64)
         codes, was_trusted, was_released = parent // 256, parent // 4 % 2 == 1, parent != 0
         was_saturated = was_released & (parent % 4 == SATURATED)
-        offsets = np.where(was_saturated, parent // 8 % 8 - 4, parent // 8 % 32 - 16)
+        offsets = np.where(was_saturated, parent // 8 % 4 * 2 - 4, parent // 8 % 32 - 16)
         centers = np.where(was_released, 8 * codes + offsets, 0)
         counts = (self.votes != NAN_CODE).sum(axis=0)
         is_trusted = counts >= self.quorum
@@ -89,9 +89,9 @@ class ReferenceFinding:
         rounded = _divide_rounding(centers, 8)
         codes = np.where(is_first | was_saturated, rounded, (codes + moves).clip(0, 254))
         tiers = np.select([is_trusted, has_contributors], [TRUSTED, PROVISIONAL], WITHHELD)
-        is_moved, converged_counts = is_updated & ~is_first & ~is_retested, parent // 64 % 4
-        converged_counts[is_moved] = ((converged_counts + 1) * is_converged)[is_moved]
-        tiers[was_saturated & (converged_counts < 4) & (centers * 18 / 254 / 8 - 12 < 3)] = (
+        is_moved, converged_counts = is_updated & ~is_first & ~is_retested, parent // 32 % 8
+        converged_counts[is_moved] = (converged_counts + 2 * is_converged - 1)[is_moved].clip(0)
+        tiers[was_saturated & (converged_counts < 8) & (centers * 18 / 254 / 8 - 12 < 3)] = (
             SATURATED
         )
         for sign, thresholds in zip((-1, 1), self.saturation_thresholds, strict=True):
@@ -99,11 +99,13 @@ class ReferenceFinding:
             saturated_counts = is_saturated.sum(axis=0)
             is_unknown = saturated_counts > self.fault_budget
             is_unknown &= was_saturated | (2 * (saturated_counts + self.fault_budget) >= counts)
+            limits = np.maximum(55 * counts, 367 * self.fault_budget)
+            is_unknown &= was_saturated | (100 * (counts - saturated_counts) <= limits)
             is_unknown &= sign * (rounded * 18 / 254 - 12) < 3
             tiers[is_unknown], converged_counts[is_unknown] = SATURATED, 0
         state = np.where(
             tiers == SATURATED,
-            256 * rounded + 64 * converged_counts + 8 * (centers - 8 * rounded + 4),
+            256 * rounded + 32 * converged_counts + 8 * ((centers - 8 * rounded + 4) // 2),
             256 * codes + 8 * (centers - 8 * codes + 16),
         )
         state += 4 * (was_trusted | is_trusted) + tiers

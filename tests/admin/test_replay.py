@@ -129,11 +129,16 @@ def test_replay_follows_votes_on_another_proxy_set_than_that_of_the_round(tmp_pa
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("positive_indices", [(0, 200), (0, 127)])
-def test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label(tmp_path, positive_indices):
+@pytest.mark.parametrize(
+    ("saturated_indices", "unsaturated_indices"),
+    [([0, 200], []), ([0, 127], []), ([0], [127, 200])],
+)
+def test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label(
+    tmp_path, saturated_indices, unsaturated_indices
+):
     """Images 0 and 127 share a block only in the round's order, where they would set its range."""
     rng = np.random.default_rng(0)
-    is_positive = np.isin(np.arange(SHAPE[0]), positive_indices)
+    is_positive = np.isin(np.arange(SHAPE[0]), saturated_indices + unsaturated_indices)
     order = np.roll(np.arange(SHAPE[0]), 1)
     predictions = {index: create_predictions(SHAPE, index) for index in SITE_INDICES}
     truth = rng.normal(np.where(is_positive, 5.5, -9), 0.7)
@@ -153,7 +158,8 @@ def test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label(tmp_path, po
             labels = np.load(io.BytesIO(client.transport.send_request("GET", path).body))
         secret = bytes.fromhex(read_secrets(cluster.get_node_directory(0)).cluster_secret)
 
-    assert np.isnan(labels[is_positive, 0]).all()
+    assert np.isnan(labels[saturated_indices, 0]).all()
+    assert (labels[unsaturated_indices, 0] > 0.95).all()
     assert np.isfinite(labels[~is_positive, 0]).mean() > 0.9
     aggregator = Aggregator(len(network.credentials), *SHAPE, settings=SETTINGS, secret=secret)
     aggregator.vote_versions = dict.fromkeys(predictions, 1)

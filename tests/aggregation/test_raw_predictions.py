@@ -373,16 +373,14 @@ def test_saturated_labels_return_at_the_votes_after_a_partial_upgrade(
     assert np.isfinite(labels).mean() > 0.8
 
 
-@expect_failure(
-    "colluders weaken a distant center's pull, so noise can hide it four times in a row"
-)
 def test_colluders_do_not_make_a_saturated_label_return_early():
     for labels, votes in upgrade_sites(np.random.default_rng(2), [100] * 3 + [15] * 30, 15):
         assert find_wrong_labels(labels, votes).sum() == 0
 
 
-def test_saturated_votes_do_not_help_colluders_to_lower_a_label(rng):
-    for labels, votes in upgrade_sites(rng, [33] * 3, 15):
+@pytest.mark.parametrize("released_sdk_count", [33, 44])
+def test_saturated_votes_do_not_help_colluders_to_lower_a_label(rng, released_sdk_count):
+    for labels, votes in upgrade_sites(rng, [released_sdk_count] * 3, 15):
         assert np.isfinite(labels).all()
         assert find_wrong_labels(labels, votes).sum() == 0
 
@@ -410,7 +408,6 @@ def combine_converted_votes(votes, order):
     return aggregator.combine_round(uploads)[np.argsort(order), 0]
 
 
-@expect_failure("the ranges of many unsaturated positives unmark a few saturated votes")
 def test_few_saturated_votes_among_converted_positives_give_no_wrong_label(rng):
     is_positive = rng.random(8000) < np.where(np.arange(8000) < 3072, 0.3, 0.003)
     votes = expit(rng.normal(rng.normal(np.where(is_positive, 5.5, -10), 0.5), 0.3, (100, 8000)))
@@ -435,7 +432,22 @@ def test_saturated_levels_near_the_scores_do_not_saturate_other_converted_votes(
 
     labels = combine_converted_votes(votes, rng.permutation(8000))
 
-    assert np.isfinite(labels[is_positive]).mean() > 0.8
+    aggregator = Aggregator(100, 8000, 1, secret=SECRET)
+    aggregator.vote_versions = dict.fromkeys(range(100), 1)
+    unconverted = aggregator.combine_round(dict(enumerate(votes[..., None])))
+    assert np.isnan(labels).sum() <= np.isnan(unconverted).sum()
+    assert find_wrong_labels(labels, votes).sum() == 0
+
+
+def test_converted_votes_do_not_publish_a_saturated_level_that_is_near_other_positives(rng):
+    """The votes cannot show whether the first blocks' positives are at logit 2 or at 5.5."""
+    is_positive = rng.random(8000) < 0.04
+    is_positive[list_range_images(8000, 1)[:384]] = False
+    truth = np.where(is_positive, np.where(np.arange(8000) < 1536, 5.5, 2), -4)
+    votes = expit(rng.normal(rng.normal(truth, 0.7), 0.5, (100, 8000)))
+
+    labels = combine_converted_votes(votes, rng.permutation(8000))
+
     assert find_wrong_labels(labels, votes).sum() == 0
 
 
@@ -449,12 +461,25 @@ def test_blocks_without_positives_do_not_saturate_the_converted_votes_of_others(
     assert find_wrong_labels(labels, votes).sum() == 0
 
 
-@expect_failure("a finding that is common in few blocks has the ranges of a rare one")
 def test_converted_positives_of_a_small_image_type_are_published(rng):
     is_positive = (rng.random(8000) < 0.3) & (np.arange(8000) < 1024)
     votes = expit(rng.normal(rng.normal(np.where(is_positive, 2, -9), 0.5), 0.3, (100, 8000)))
 
     assert np.isfinite(combine_converted_votes(votes, rng.permutation(8000))).all()
+
+
+THREE_CAPS = pytest.param((-9, 0, 0, 4), marks=expect_failure("a split row has only two ranges"))
+
+
+@pytest.mark.parametrize("type_logits", [(-10, -10, -3, -3), (5, 0, 0, 0), THREE_CAPS])
+def test_converted_votes_of_image_types_with_different_caps_are_published(rng, type_logits):
+    votes = expit(rng.normal(rng.normal(np.repeat(type_logits, 2048), 0.5), 0.1, (100, 8192)))
+
+    labels = combine_converted_votes(votes, rng.permutation(8192))
+
+    if (wrong_count := find_wrong_labels(labels, votes).sum()) > 0:
+        pytest.fail(f"{wrong_count} labels are wrong")
+    assert np.isfinite(labels).mean() > 0.99
 
 
 def list_unsampled_images(image_count):

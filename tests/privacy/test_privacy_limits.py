@@ -141,7 +141,7 @@ def test_converted_ranges_depend_only_on_the_range_images_of_the_upload(prevalen
 
     ranges = compute_fixed_ranges(scores, 0, order, [0])
 
-    assert (ranges != NO_FIXED_RANGE).all()
+    assert (ranges["header"] != NO_FIXED_RANGE).all()
     np.testing.assert_array_equal(ranges, compute_fixed_ranges(other_scores, 0, order, [0]))
 
 

@@ -26,11 +26,11 @@ from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.settings import Settings, override_settings
 from petrel.protocol.vote_formats import VOTE_FORMATS, Indices, SliceSplitter, VoteFormat
 from petrel.protocol.votes import (
-    NO_FIXED_RANGE,
     VOTE_VERSION,
     FixedRanges,
     Probabilities,
     Rows,
+    create_fixed_ranges,
     get_block_image_count,
     get_rounding_phase,
 )
@@ -252,7 +252,7 @@ class Aggregator:
         splitter = SliceSplitter(self._format, image_count, self._shard_image_count)
         step = get_block_image_count(image_count, finding_count)
         blocks = np.split(values, range(step, image_count, step), axis=1)
-        no_ranges = np.full((len(blocks), finding_count, 2), NO_FIXED_RANGE, np.int32)
+        no_ranges = create_fixed_ranges(image_count, finding_count)
         fixed_ranges = np.hstack([self.fixed_ranges.get(i, no_ranges) for i in sites])
         for block, ranges in zip(blocks, fixed_ranges, strict=True):
             rows = self._format.encode_block(block, phases, versions, ranges)

@@ -1,9 +1,11 @@
 """Withholds the labels that saturated votes of vote version 1 leave unknown.
 
 The highest vote of that version stands for any score above its threshold, but its level can be far
-below 0.5; likewise the lowest. Withholding reads only the ranges, the site statistics, the
+below 0.5; likewise the lowest. Withholding reads only each image's range, the site statistics, the
 abstentions and the noisy state, so it adds no privacy loss.
 """
+
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -23,27 +25,48 @@ from petrel.aggregation.state import (
 )
 from petrel.aggregation.statistics import SiteStatistics
 from petrel.protocol.codes import CODES_PER_LOGIT, MIN_LOGIT, NAN_CODE, Codes
+from petrel.protocol.split_rows import RANGE_VOTES, SECOND_RANGE_VOTE, TAIL_LOGIT
 from petrel.protocol.votes import ABSTENTION
 
-TAIL_LOGIT = 3
-"""A more extreme score differs by under 0.05. Vote version 2 reaches it at both ends."""
-OUTER_VOTES = {1: [ABSTENTION - 2, ABSTENTION - 1], -1: [1, 0]}
-"""By direction: the last unsaturated vote, and the saturated one."""
 MAX_CONVERGED_SHIFT = 4 << CENTER_BITS
+MIN_UNSATURATED_PERCENT, MIN_UNSATURATED_BUDGET_PERCENT = 55, 367
+"""Of a cell's votes, and of the fault budget. More unsaturated votes than both can find a label."""
 
 
-def select_capped_rows(levels: Floats, sign: int) -> Mask:
-    """Return the rows of `levels` [..., 16] whose outermost vote in direction `sign` saturates."""
-    return np.asarray(sign * levels[..., OUTER_VOTES[sign][1]] < TAIL_LOGIT)
+def _list_capped_ranges(levels: Floats) -> Iterator[tuple[int, range, Mask]]:
+    """Yield a direction, the votes of a range, and the rows of `levels` in which it saturates.
+
+    The last of the votes is the saturated one.
+    """
+    is_split = levels[..., SECOND_RANGE_VOTE] < levels[..., SECOND_RANGE_VOTE - 1]
+    for votes in (range(ABSTENTION), *RANGE_VOTES):
+        has_range = is_split == (votes in RANGE_VOTES)
+        for sign in (1, -1):
+            is_capped = has_range & (sign * levels[..., votes[::sign][-1]] < TAIL_LOGIT)
+            if is_capped.any():
+                yield sign, votes[::sign], is_capped
 
 
 def build_saturation_tables(levels: Floats, tables: Codes) -> dict[int, Codes]:
     """Return, for each direction that saturates, `tables` in which every other vote abstains."""
-    result = {}
-    for sign, (_, vote) in OUTER_VOTES.items():
-        if (is_capped := select_capped_rows(levels, sign)).any():
-            result[sign] = np.full_like(tables, NAN_CODE)
-            np.copyto(result[sign][..., vote], tables[..., vote], where=is_capped)
+    result: dict[int, Codes] = {}
+    for sign, (*_, vote), is_capped in _list_capped_ranges(levels):
+        output = result.setdefault(sign, np.full_like(tables, NAN_CODE))
+        np.copyto(output[..., vote], tables[..., vote], where=is_capped)
+    return result
+
+
+def _build_threshold_tables(levels: Floats, tables: Codes) -> dict[int, Codes]:
+    """Return, by direction, tables that map every vote of a saturating range to its threshold.
+
+    Every other vote abstains. So a vote's entry depends on its range, and not on its score.
+    """
+    result: dict[int, Codes] = {}
+    for sign, votes, is_capped in _list_capped_ranges(levels):
+        output = result.setdefault(sign, np.full_like(tables, NAN_CODE))
+        thresholds = sign * np.ceil(sign * tables[..., votes[-2:]].mean(axis=-1, keepdims=True))
+        entries = output[..., min(votes) : max(votes) + 1]
+        np.copyto(entries, thresholds.astype(np.uint8), where=is_capped[..., None])
     return result
 
 
@@ -52,11 +75,12 @@ def withhold_saturated_cells(
 ) -> State:
     """Withhold the `is_unknown` cells, and those of `parent` that have not yet reached the votes.
 
-    Noise makes a distant center `is_converged` in some updates, so a label returns only after more
-    than MAX_CONVERGED_COUNT consecutive ones. A cell without an update keeps its count. A center
-    above TAIL_LOGIT returns at once: it is above every saturated level, and cannot be 0.05 too low.
+    Noise makes a distant center `is_converged` in some updates, so a label returns only once those
+    outnumber the others by over MAX_CONVERGED_COUNT. A cell without an update keeps its count. A
+    center above TAIL_LOGIT returns at once: it is above every saturated level, and cannot be 0.05
+    too low.
     """
-    counts = np.where(is_unknown | is_distant, 0, get_converged_counts(parent) + is_converged)
+    counts = (get_converged_counts(parent) + is_converged - is_distant).clip(min=0) * ~is_unknown
     is_pending = select_saturated_cells(parent) & (counts <= MAX_CONVERGED_COUNT)
     is_pending &= get_centers(state) < (TAIL_LOGIT - MIN_LOGIT) * CENTERS_PER_LOGIT
     return mark_saturated_cells(state, is_unknown | is_pending, counts)
@@ -75,26 +99,27 @@ def select_unknown_cells(
     """Return the cells [finding, image] whose center saturates more voters than the fault budget.
 
     Unless a cell `was_saturated`, those and the faulty sites must also be half of its
-    `vote_counts`. With fewer, the other votes keep a center in place, but pull too weakly to show
-    that it has reached them. `levels` and `tables` are [site, finding, 16].
+    `vote_counts`, and the unsaturated votes must be few. Otherwise those keep a center in place,
+    but pull too weakly to show that it has reached them. `levels` and `tables` are
+    [site, finding, 16].
     """
     budgets, is_unknown = np.array(inputs.fault_budgets), np.zeros(state.shape, np.bool_)
     if levels is None:
         return is_unknown
-    for sign, outer_votes in OUTER_VOTES.items():
-        is_capped = (statistics.weights > 0) & select_capped_rows(levels, sign)
+    for sign, thresholds in _build_threshold_tables(levels, tables).items():
+        is_capped = (statistics.weights > 0) & (thresholds != NAN_CODE).any(axis=2)
         for index in np.flatnonzero(is_capped.sum(axis=0) > budgets):
             codes = round_centers(get_centers(state[index]).clip(min=0)).astype(np.uint8)
-            # Every vote of a site maps to its threshold, so only abstentions are read.
-            thresholds = sign * np.ceil(sign * tables[:, index, outer_votes].mean(axis=1))
-            constants = np.full(tables[:, index].shape, NAN_CODE, np.uint8)
-            constants[:, :ABSTENTION] = thresholds[:, None]
             voters = Voters.from_weights(is_capped[:, index].astype(np.int32))
             sums = ClippedSums(
-                *compute_clipped_sums(votes[:, index], constants, voters, codes, codes)
+                *compute_clipped_sums(votes[:, index], thresholds[:, index], voters, codes, codes)
             )
             site_counts = sums.vote_counts - (sums.above_counts if sign > 0 else sums.below_counts)
             is_withheld = 2 * (site_counts + budgets[index]) >= vote_counts[index]
+            is_withheld &= 100 * (vote_counts[index] - site_counts) <= np.maximum(
+                MIN_UNSATURATED_PERCENT * vote_counts[index],
+                MIN_UNSATURATED_BUDGET_PERCENT * budgets[index],
+            )
             is_withheld |= was_saturated[index]
             is_withheld &= site_counts > budgets[index]
             is_withheld &= sign * (codes / CODES_PER_LOGIT + MIN_LOGIT) < TAIL_LOGIT

@@ -11,8 +11,9 @@ The published code moves by a multiple of a *stride* of up to 3 codes, once the 
 deadband of 2/3 of the stride. Both keep patches small (journal/teacher-wait.md).
 A cell that was never released has state 0.
 
-A saturated cell publishes no code. Bits 8..15 have its rounded center, bits 3..5 the remainder
-plus 4, and bits 6..7 its *converged count*: the consecutive updates that found it near the votes.
+A saturated cell publishes no code. Bits 8..15 have its rounded center, bits 3..4 the remainder in
+quarters of a code plus 2, and bits 5..7 its *converged count*: the updates that found it near the
+votes, minus those that did not.
 """
 
 from enum import IntEnum
@@ -30,12 +31,12 @@ CENTER_BITS = 3
 """A center is in codes << CENTER_BITS."""
 CENTERS_PER_LOGIT = CODES_PER_LOGIT * (1 << CENTER_BITS)
 MAX_STRIDE = 3
-MAX_CONVERGED_COUNT = 3
+MAX_CONVERGED_COUNT = 7
 
 _DEADBAND = 2 << CENTER_BITS
 _CODE_SHIFT = 8
 _OFFSET_SHIFT = 3
-_CONVERGED_COUNT_SHIFT = 6
+_CONVERGED_COUNT_SHIFT = 5
 _HALF_CODE = 1 << CENTER_BITS - 1
 _TRUSTED_BEFORE_FLAG = 0b100
 _TIER_MASK = 0b11
@@ -60,7 +61,7 @@ def get_centers(state: State) -> Integers:
     """The result is meaningless where the state is 0."""
     offsets = state >> _OFFSET_SHIFT & 2 * _DEADBAND - 1
     is_saturated = select_saturated_cells(state)
-    offsets[is_saturated] = offsets[is_saturated] % (1 << CENTER_BITS) + (_DEADBAND - _HALF_CODE)
+    offsets[is_saturated] = offsets[is_saturated] % _HALF_CODE * 2 + (_DEADBAND - _HALF_CODE)
     return ((state >> _CODE_SHIFT << CENTER_BITS) + offsets).astype(np.int32) - _DEADBAND
 
 
@@ -110,7 +111,7 @@ def update_state(
 def mark_saturated_cells(state: State, is_saturated: Mask, converged_counts: Integers) -> State:
     """Lower only this version's tier. A cell keeps its center, so it repeats no first release."""
     codes, remainders = np.divmod(get_centers(state) + _HALF_CODE, 1 << CENTER_BITS)
-    fields = codes << _CODE_SHIFT | remainders << _OFFSET_SHIFT | state & _TRUSTED_BEFORE_FLAG
+    fields = codes << _CODE_SHIFT | remainders // 2 << _OFFSET_SHIFT | state & _TRUSTED_BEFORE_FLAG
     fields |= converged_counts << _CONVERGED_COUNT_SHIFT
     return np.where(is_saturated, fields.astype(np.uint16), state)
 

@@ -4,10 +4,10 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from petrel.aggregation.clipped_sums import unpack_votes
-from petrel.aggregation.saturation import TAIL_LOGIT
-from petrel.protocol import votes
+from petrel.protocol import split_rows, votes
 from petrel.protocol.codes import (
     CODES_PER_LOGIT,
+    MAX_LOGIT,
     MIN_LOGIT,
     Codes,
     convert_to_float16,
@@ -16,17 +16,8 @@ from petrel.protocol.codes import (
 from petrel.protocol.proxy_set import CellMapping
 from petrel.protocol.vote_formats import FOUR_BIT_FORMAT, quantize_logits
 
-MAX_SATURATION_GROWTH = 8
-"""A conversion saturates at most this many votes for each that would be wrong without a mark."""
-MAX_HARMLESS_LOGITS = 1.5
-"""A vote is wrong if its score is further than this from its level."""
-MIN_UNCAPPED_SHARE = 1 / 3
-"""A finding is rare if a smaller share of its blocks has a range that does not saturate."""
-MIN_CLUSTERING_RATIO = 6
-"""Blocks count as sorted if a random order has this many times their changes of saturation."""
-MIN_RANGE_DISTANCE = 0.2
-"""In widths of a range, to that of another image type. It exceeds any rounding phase's shift."""
-TAIL_SIGNS = np.array([-1, 1], np.float32)
+MAX_CAP_DIFFERENCE = 1
+"""In logits. Blocks whose saturated levels are this close share one range, with all 15 levels."""
 
 
 def convert_to_codes(rows: votes.Rows, image_count: int) -> Codes:
@@ -65,76 +56,70 @@ def compute_fixed_ranges(
 def convert_ranges(
     ranges: NDArray[np.uint16], image_count: int, mapping: CellMapping
 ) -> votes.FixedRanges:
-    """Return the ranges of vote version 1 [block, finding, 2] for the target set of `mapping`.
+    """Return the ranges of vote version 1 [block, finding] for the target set of `mapping`.
 
     `ranges` are those of an upload on `image_count` images. The result must depend on no other
     part of the upload, because withholding reads it without noise.
 
-    Only its range marks a vote as saturated. So of the blocks whose images it has, a target block
-    keeps the range that saturates first. If none does, or the finding is common, it gets the
-    smallest range that contains theirs.
+    Only its range marks a vote as saturated. So a target block gets a split row if the blocks whose
+    images it has do not saturate alike.
     """
     source_step = votes.get_block_image_count(image_count, ranges.shape[1])
     step = votes.get_block_image_count(len(mapping.rows), len(mapping.columns))
-    blocks = np.split(mapping.rows, range(step, len(mapping.rows), step))
-    sources_by_block = [np.unique(rows[rows >= 0] // source_step) for rows in blocks]
-    result = np.full((len(blocks), len(mapping.columns), 2), votes.NO_FIXED_RANGE, np.int32)
-    for column in np.flatnonzero(mapping.columns >= 0):
-        source_ranges = ranges[:, mapping.columns[column]]
-        starts, stops, _ = votes.decode_ranges(source_ranges)
-        has_scores = (source_ranges != votes.DEFAULT_RANGE).any(axis=1)
-        tail_logits = _compute_tail_logits(source_ranges).min(axis=1)
-        is_capped = tail_logits < TAIL_LOGIT
-        affected_count = sum(is_capped[sources].any() for sources in sources_by_block)
-        should_saturate = affected_count and not _is_common_finding(
-            source_ranges[has_scores], is_capped[has_scores], affected_count * step / source_step
-        )
-        for index, sources in enumerate(sources_by_block):
-            if should_saturate and is_capped[sources].any():
-                result[index, column] = source_ranges[sources[tail_logits[sources].argmin()]]
-            elif len(sources):
-                scored = sources[has_scores[sources]] if has_scores[sources].any() else sources
-                result[index, column] = starts[scored].min(), stops[scored].max()
+    result = votes.create_fixed_ranges(len(mapping.rows), len(mapping.columns))
+    has_scores, gaps = (ranges != votes.DEFAULT_RANGE).any(axis=2), _compute_cap_gaps(ranges)
+    for index, rows in enumerate(np.split(mapping.rows, range(step, len(mapping.rows), step))):
+        if not len(all_sources := np.unique(rows[rows >= 0] // source_step)):
+            continue
+        for column in np.flatnonzero(mapping.columns >= 0):
+            source_column = mapping.columns[column]
+            is_scored = has_scores[all_sources, source_column]
+            sources = all_sources[is_scored] if is_scored.any() else all_sources
+            groups = [sources[group] for group in _group_blocks(gaps[sources, source_column])]
+            merged = [
+                _merge_ranges(ranges[i, source_column], gaps[i, source_column]) for i in groups
+            ]
+            if len(groups) == 1:
+                result["header"][index, column] = merged[0]
+            else:
+                result["header"][index, column] = split_rows.build_header(np.array(merged))
+                is_second = np.isin(rows // source_step, groups[1])
+                result["range_indices"][index, column, : len(rows)] = is_second
     return result
 
 
-def _compute_tail_logits(ranges: NDArray[np.uint16]) -> NDArray[np.float32]:
-    """Return [block, 2]: the negated lowest level and the highest level of `ranges`."""
-    return votes.compute_levels(ranges)[:, [0, votes.ABSTENTION - 1]] * TAIL_SIGNS
+def _compute_cap_gaps(ranges: NDArray[np.uint16]) -> NDArray[np.int64]:
+    """Return how many codes the saturated level of each range lacks to a magnitude of MAX_LOGIT.
 
-
-def _is_common_finding(
-    ranges: NDArray[np.uint16], is_capped: NDArray[np.bool_], affected_block_count: float
-) -> bool:
-    """Return whether a finding's `ranges` [block, 2] imply that few saturated votes need a mark.
-
-    At least one range `is_capped`. The target blocks that have images of such blocks are as large
-    as `affected_block_count` source blocks.
+    The result is negative at the lower end, and 0 for a range that does not saturate.
     """
-    if (~is_capped).mean() < MIN_UNCAPPED_SHARE:
-        return False
-    ends = votes.compute_levels(ranges)[:, [votes.START_VOTE, votes.STOP_VOTE]]
-    if _is_sorted_by_image_type(ends, is_capped):
-        return True
-    # The ends of the uncapped ranges show which share of outlying scores lies far beyond the cap.
-    caps = _compute_tail_logits(ranges).min(axis=0)
-    is_far = (ends[~is_capped] * TAIL_SIGNS > caps + MAX_HARMLESS_LOGITS) & (caps < TAIL_LOGIT)
-    far_share = (is_far.any(axis=1).sum() + 1) / (len(is_far) + 1)
-    return bool(affected_block_count > MAX_SATURATION_GROWTH * is_capped.sum() * far_share)
+    tail_logits = split_rows.compute_tail_logits(ranges)
+    gaps = np.rint((MAX_LOGIT - tail_logits) * CODES_PER_LOGIT).astype(np.int64)
+    return np.asarray(np.diff(gaps * (tail_logits < split_rows.TAIL_LOGIT))[..., 0])
 
 
-def _is_sorted_by_image_type(ends: NDArray[np.float32], is_capped: NDArray[np.bool_]) -> bool:
-    """Return whether the capped blocks differ from the others by more than sampling explains.
+def _group_blocks(gaps: NDArray[np.int64]) -> list[NDArray[np.intp]]:
+    """Return one or two groups of indices of `gaps`, in the order of a split row's ranges.
 
-    They do if they are consecutive, or lie outside the others' `ends` [block, 2], in logits.
+    A group saturates like its block with the largest gap, so the split minimizes the added gaps.
     """
-    expected_transition_count = 2 * is_capped.sum() * (~is_capped).mean()
-    if MIN_CLUSTERING_RATIO * np.diff(is_capped).sum() <= expected_transition_count:
-        return True
-    # Medians ignore a block that has images of both types.
-    start, stop = np.median(ends[~is_capped], axis=0)
-    midpoint = np.median(ends[is_capped].mean(axis=1))
-    return bool(max(start - midpoint, midpoint - stop) > MIN_RANGE_DISTANCE * (stop - start))
+    if np.ptp(gaps) <= MAX_CAP_DIFFERENCE * CODES_PER_LOGIT:
+        return [np.arange(len(gaps))]
+    gaps = gaps if gaps.min() < 0 else -gaps
+    order = np.argsort(gaps, kind="stable")
+    gaps, sizes = gaps[order], np.arange(1, len(gaps))
+    totals = sizes * -gaps[0] + sizes[::-1] * np.maximum(-gaps[1:], gaps[-1])
+    # No range saturates at both ends.
+    is_valid = (gaps[:-1] <= 0) & (gaps[1:] * gaps[-1] >= 0)
+    return np.split(order, [sizes[is_valid][totals[is_valid].argmin()]])
+
+
+def _merge_ranges(ranges: NDArray[np.uint16], gaps: NDArray[np.int64]) -> NDArray[np.uint16]:
+    """Return the one of `ranges` that saturates first, or else the smallest that contains all."""
+    if gaps.any():
+        return np.asarray(ranges[np.abs(gaps).argmax()])
+    starts, stops, _ = votes.decode_ranges(ranges)
+    return np.array([starts.min(), stops.max()])
 
 
 def _encode_predictions(

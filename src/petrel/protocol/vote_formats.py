@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from petrel.protocol import votes
+from petrel.protocol import split_rows, votes
 from petrel.protocol._vote_packing import fill_pairs
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.codes import MAX_CODE, NAN_CODE, Codes, decode_codes, encode_by_finding
@@ -98,7 +98,11 @@ class FourBitFormat(_Format):
         fixed_ranges: FixedRanges | None = None,
     ) -> list[Rows]:
         probabilities = list(map(_convert_to_probabilities, blocks))
-        return votes.encode_blocks(probabilities, phases, versions, pack_votes, fixed_ranges)
+        encoded = votes.encode_blocks(probabilities, phases, versions, pack_votes, fixed_ranges)
+        if fixed_ranges is not None:
+            for index, ranges in enumerate(fixed_ranges.reshape(len(blocks), -1)):
+                split_rows.encode_split_rows(encoded[index], probabilities[index], ranges)
+        return encoded
 
     def select_images(self, rows: Rows, start: int, stop: int) -> Rows:
         """Return a C-contiguous part of `rows`."""
@@ -108,7 +112,7 @@ class FourBitFormat(_Format):
 
     def read_tile(self, rows: Rows) -> tuple[Codes, Floats]:
         """Return the `votes` and `levels` of `combine_shard`."""
-        return rows[..., RANGE_SIZE:], votes.compute_levels(votes.get_ranges(rows))
+        return rows[..., RANGE_SIZE:], split_rows.compute_row_levels(votes.get_ranges(rows))
 
     def extract_votes(self, rows: Rows, image_indices: Indices) -> Rows:
         selected = votes.get_votes(rows[..., RANGE_SIZE:], image_indices)
@@ -117,7 +121,8 @@ class FourBitFormat(_Format):
     def build_sample(self, parts: Sequence[Rows], like: Rows | None = None) -> Rows:
         ranges = votes.get_ranges(np.stack([part[..., :RANGE_SIZE] for part in parts], axis=-2))
         selected = np.concatenate([part[..., RANGE_SIZE:] for part in parts], axis=-1)
-        levels, counts = votes.compute_levels(ranges), [p.shape[-1] - RANGE_SIZE for p in parts]
+        levels = split_rows.compute_row_levels(ranges)
+        counts = [part.shape[-1] - RANGE_SIZE for part in parts]
         tables = np.arange(0, levels.size, levels.shape[-1]).reshape(levels.shape[:-1])
         logits = levels.take(tables.repeat(counts, axis=-1) + selected)
         if like is None:

@@ -29,8 +29,8 @@ Phases = int | NDArray[np.int64]
 """One rounding phase, or one for each row."""
 VoteVersions = int | NDArray[np.int64]
 """One vote version, or one for each row."""
-FixedRanges = NDArray[np.int32]
-"""[..., 2]: ranges as stored, which replace those of the range images, or NO_FIXED_RANGE."""
+FixedRanges = NDArray[np.void]
+"""One record of `create_fixed_ranges` for each row."""
 VotePacker = Callable[[Probabilities, Thresholds], Rows]
 
 VOTE_VERSION = 2
@@ -95,6 +95,19 @@ def list_range_images(image_count: int, finding_count: int) -> NDArray[np.int64]
     return np.concatenate([i + list_range_indices(min(step, image_count - i)) for i in starts])
 
 
+def create_fixed_ranges(image_count: int, finding_count: int) -> FixedRanges:
+    """Return records [block, finding] that fix no range yet.
+
+    `header` is a range as stored, which replaces that of the range images, or NO_FIXED_RANGE.
+    In a row of `petrel.protocol.split_rows`, `range_indices` selects each image's range.
+    """
+    step = get_block_image_count(image_count, finding_count)
+    dtype = np.dtype([("header", np.int32, 2), ("range_indices", np.uint8, step)])
+    records = np.zeros((-(-image_count // step), finding_count), dtype)
+    records["header"] = NO_FIXED_RANGE
+    return records
+
+
 def pack_votes(probabilities: Probabilities, thresholds: Thresholds) -> Rows:
     """Return [row, pair]: how many of the row's `thresholds` each bit pattern reaches."""
     patterns = np.bitwise_and(probabilities.view(np.int16), 0x7FFF, order="C")
@@ -128,8 +141,8 @@ def encode_blocks(
     range_scores = np.concatenate([block[:, indices] for block in blocks])
     ranges = _compute_ranges(range_scores, row_phases, row_versions)
     if fixed_ranges is not None:
-        fixed_ranges = fixed_ranges.reshape(ranges.shape)
-        ranges = np.where(fixed_ranges == NO_FIXED_RANGE, ranges, fixed_ranges).astype("<u2")
+        fixed = fixed_ranges["header"].reshape(ranges.shape)
+        ranges = np.where(fixed == NO_FIXED_RANGE, ranges, fixed).astype("<u2")
     thresholds = _compute_thresholds(ranges).reshape(*shape, ABSTENTION)
     headers = ranges.view(np.uint8).reshape(*shape, RANGE_SIZE)
     return [

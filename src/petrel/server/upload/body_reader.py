@@ -40,7 +40,7 @@ class BodyReader:
         self.vote_version = VOTE_VERSION
         """Encodes a body of probabilities. `read_probabilities` lowers it to that of any vote."""
         self.fixed_ranges: FixedRanges | None = None
-        """[block, finding, 2]: also encodes a body of probabilities."""
+        """[block, finding]: also encodes a body of probabilities."""
         self.vote_ranges: list[NDArray[np.uint16]] = []
         """[finding, 2] for each block of votes that `read_probabilities` has returned."""
         self._header: BodyHeader | None = None
