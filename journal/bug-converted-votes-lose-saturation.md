@@ -16,16 +16,21 @@ That was not enough if images changed their blocks: a new block's range images c
 
 A model that tested that on a real node found a regression: one block without positives saturated a whole reordered upload, and 1,577 of 1,582 positives of a common finding were withheld. The first remedy counted the saturated scores on the target's range images, which broke the privacy bound for typical scores there. The same model built an upload at the threshold, in which one such score decided whether 240 labels were withheld.
 
-So `convert_ranges` now gets only the upload's ranges and the mapping. A finding drops its saturating ranges if at least a third of its blocks do not saturate, and one of these holds:
+So `convert_ranges` gets only the upload's ranges and the mapping. At first it guessed from them whether a finding is common, and then dropped its saturating ranges. One range cannot both mark saturated votes and keep higher ones, so either all positives were withheld, or up to an eighth lost their mark and got labels that were too low.
 
-- The set is sorted by image type: the saturating blocks are far more consecutive than in a random order, or their ranges lie outside the others.
-- Keeping the ranges would cap over 8 images for each one of a saturating block whose positives are likely over 1.5 logits off. The ends of the other ranges give that likelihood.
+That guess is deleted. A target block whose source blocks do not saturate alike is stored as a *split row* (`protocol/split_rows.py`): votes 0 to 5 are the levels of one range, and votes 6 to 14 those of another. So each vote says which range its image has. That choice follows from the upload's ranges and the mapping alone, so withholding may read it without noise. The row has the same size, and its header is one that a node refuses in a body. A group of blocks keeps the range that saturates first, or else gets the smallest range that contains theirs.
 
-A block that keeps no saturating range gets the smallest range that contains those of its source blocks, so the target's range images are never read. On a real node, none of the 1,582 positives is withheld, and neither score of the constructed upload withholds a label.
+| 156 first versions of `Aggregator`: 26 populations, 100 sites, 8,000 images | Wrong labels | Withheld labels |
+|---|---|---|
+| The same votes without a conversion | 5 | 4,030 |
+| Shuffled, with one range | 229 | 77,688 |
+| Shuffled, with split rows | 13 | 44,408 |
+
+In the 22 populations without distant image types, split rows withhold 4,118 labels, one range 16,822, and no conversion 3,742. The remaining wrong labels that were examined have scores in the gap of 3 to 5 logits below a saturated level, which version 1 also rounds badly without a conversion.
 
 ## What stays open
 
-A block has one range, so it cannot both mark saturated votes and keep higher ones. With mixed ranges, either the positives are withheld, or the saturated ones, about an eighth at most in the measured cases, lose their mark. A finding that is common in under a third of the blocks counts as rare, so a shuffle withholds its positives. A full fix needs a stored format with a mark for each vote, which was not tried.
+A row has two ranges. If a shuffled set was sorted into three or more image types that saturate at different levels, two of them share a range, and labels are withheld. With types at the logits -9, 0 and 4, that was 54% of the labels, with 1 wrong one in 6 runs; one range had withheld none, and made 28 wrong. The 32 bits of a header cannot hold a third range, and with 4 or 5 levels for each, the rounding itself would exceed 1.5 logits. A larger row needs slices whose size varies by upload, which was not built.
 
 ## Failed and rejected attempts
 
@@ -33,14 +38,18 @@ Computing the new range with the saturated votes clamped to their own range left
 
 Comparing the saturating blocks with all blocks, whatever the mapping, gave 32 wrong labels on a set that was only shifted. A weaker test for consecutive blocks was rejected, because about 1% of random orders of 10 blocks pass it. Comparing the extreme ends of the ranges instead of their medians withheld 1,581 of the 1,582 positives, because one block had both image types.
 
+Rounding to the nearest level of a split row gave 531 wrong labels with those three types, because the gap below a saturated level is wide. A value that is over 1 logit into that gap now gets the saturated vote.
+
 ## Cost
 
 A replay of such an upload must set `vote_versions` and `fixed_ranges`, also if no range saturates. A block with several source blocks has coarser levels.
 
-The ranges say less than the scores. The comparison had 100 first versions of `Aggregator` with 100 sites, 10,000 shuffled or shifted images, and prevalences of 0.5% to 3%. With 15,898 positives in all, the counted scores gave 111 wrong labels and withheld 9,361 positives; the ranges give 118 and withhold 9,269. The largest losses were one run with 16 wrong labels instead of none, and five shuffles at 2% with 549 of 991 positives withheld instead of 201.
+Split rows are a new stored format, and are coarser: in a converted first version, the mean error of the common class is 0.22 logits, against 0.19 with one range and 0.12 without a conversion. Positives whose votes were saturated are now withheld as without a conversion, also where their saturated level happened to be right.
 
 ## Test
 
-`test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label` in `tests/admin/test_replay.py`, on a real node, and `test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label` in `tests/aggregation/test_raw_predictions.py` fail without the fix, and `test_blocks_without_positives_do_not_saturate_the_converted_votes_of_others` without its limit. `test_few_saturated_votes_among_converted_positives_give_no_wrong_label` and `test_converted_positives_of_a_small_image_type_are_published` are expected failures.
+`test_saturated_votes_on_a_pending_proxy_set_give_no_wrong_label` in `tests/admin/test_replay.py`, on a real node, and `test_saturated_votes_on_a_shuffled_proxy_set_give_no_wrong_label` in `tests/aggregation/test_raw_predictions.py` fail without the fix, and `test_blocks_without_positives_do_not_saturate_the_converted_votes_of_others` without its limit. `test_few_saturated_votes_among_converted_positives_give_no_wrong_label` and `test_converted_positives_of_a_small_image_type_are_published` fail without split rows, as does the third case of the test on a real node. `tests/aggregation/test_vote_conversion.py` has their invariants, and compares them with the second implementation. The last case of `test_converted_votes_of_image_types_with_different_caps_are_published` is an expected failure.
+
+`test_saturated_levels_near_the_scores_do_not_saturate_other_converted_votes` demanded 80% of the positives, although 26% had saturated votes. It now demands as many labels as without a conversion. The next test shows that the old demand gives wrong labels if those positives are higher.
 
 `test_typical_score_on_a_range_image_changes_no_converted_range` and `test_converted_ranges_depend_only_on_the_range_images_of_the_upload` in `tests/privacy/test_privacy_limits.py` fail if the conversion counts scores.

@@ -13,7 +13,7 @@ The withholding read only the current round's ranges. The center had followed th
 ## Fix
 
 - A saturated vote never pulls inward. Both guards still count it at its level, and it changes the pull by at most as much as before, so the guarantee and the privacy loss are the same.
-- The state marks a withheld cell with the tier value 0. It returns after four consecutive updates whose noisy mean distance is within a third of the window's radius, and within 4 codes. Such a cell publishes no code, so two bits of its offset hold the count.
+- The state marks a withheld cell with the tier value 0. A count rises with each update whose noisy mean distance is within a third of the window's radius, and within 4 codes, and falls with any other. The label returns at 8. Such a cell publishes no code, so three bits of its offset hold the count, and its center is kept in quarters of a code.
 - Updates do not count while the label saturates more than b sites, because the other votes then pull too weakly for the test.
 - A center above logit 3 returns at once, since it cannot be 0.05 too low.
 
@@ -21,14 +21,12 @@ The withholding read only the current round's ranges. The center had followed th
 
 With one update instead of four, noise returned 1 to 9 of 37 labels early after a full upgrade. A count that falls by one instead of restarting was faster, but returned a wrong label in two of 18 cases instead of one. A support test would never pass a cell with few or split votes, and another first release exceeds the privacy ledger's two per cell; both were rejected by reasoning alone.
 
-## What stays open
-
-If 15% of the sites keep version 1 and 15% collude, 0 to 2 of 40 labels returned early in each of five runs. The test reads noisy values, so no finite count excludes that.
+Four consecutive updates were too few if 15% of the sites kept version 1 and 15% colluded: 17 of 800 labels returned too low in 20 runs of 60 rounds. With the count of 8, none did, and none of 4,800 in six other cases, which had 1. The test reads noisy values, so no finite count excludes an early return. By calculation, its probability is about 1 in 10,000 per attacked label, against the guarantee's 1%.
 
 ## Cost
 
-After a full upgrade of 100 precise sites, clear positives return within 16 rounds. Of 37 labels near 0.8, 10 were still withheld after 24 rounds, and 1 after 40. Such labels stay withheld while over 15% of the sites keep version 1.
+After a full upgrade of 100 precise sites, clear positives return within 16 rounds. Of 800 labels near 0.8, 399 were still withheld after 24 rounds, 102 after 40 and 15 after 60; with four consecutive updates, 160, 27 and 4. Such labels stay withheld while over 15% of the sites keep version 1.
 
 ## Test
 
-`test_labels_of_saturated_votes_return_once_the_sites_have_upgraded`, `test_saturated_labels_return_at_the_votes_after_a_partial_upgrade` and `test_saturated_votes_do_not_help_colluders_to_lower_a_label` in `tests/aggregation/test_raw_predictions.py` fail without the fix. `test_colluders_do_not_make_a_saturated_label_return_early` is an expected failure.
+`test_labels_of_saturated_votes_return_once_the_sites_have_upgraded`, `test_saturated_labels_return_at_the_votes_after_a_partial_upgrade` and `test_saturated_votes_do_not_help_colluders_to_lower_a_label` in `tests/aggregation/test_raw_predictions.py` fail without the fix. `test_colluders_do_not_make_a_saturated_label_return_early` fails with four consecutive updates.

@@ -31,6 +31,11 @@ of 8 with 6. The other runs had a mean error of 0.42 to 0.49 logits, against 0.3
 and 0.25 to 0.30 with 250. A sample of the kept images alone would add them all to the secret pool,
 which has no privacy bound, and an open round's sample is already stored with its uploads.
 
+**Second failed attempt:** Neither screening nor calibration for such a round. With 100 sites and 10 of
+20,000 images kept, the finding was still withheld in 4 of 8 runs. If 54 sites had never seen the finding,
+all 112 published positives of the runs with 10, 40 and 100 kept images were wrong and trusted. Only the
+sample may tell such sites apart without noise, so without sampled votes, withholding is the safe result.
+
 **Cost:** Two more fields in an upload's record, and `image_shares` in a round's inputs, which a replay
 needs. A site on another set can be calibrated on 16 sampled images instead of 250.
 
