@@ -33,7 +33,7 @@ Votes of the released SDKs lack the information, so the server cannot restore th
 
 Now that a saturated vote no longer pulls inward, labels above 0.95 are published with 40% such sites. The lower ones are withheld as a precaution: without the withholding, 15 colluders made none of 40 wrong at 40%, 12 at 60% and 22 at 70%. By calculation, the other votes lose the margin that a first release needs at about 45%.
 
-The threshold was 35% at first, and is now 45%. With 12 to 200 sites, of which 40% or 44% had saturated votes and 15% pushed up or down, 35% withheld 4,843 of 7,680 rare scores' labels. With 45%, none is withheld, and 2 were wrong in one of three versions. A cell with few votes keeps the old threshold unless its unsaturated votes exceed 3.67 fault budgets, as they do at 45% of a full network.
+The threshold was 35% at first, and is now 45%. With 12 to 200 sites, of which 40% or 44% had saturated votes and 15% pushed up or down, 35% withheld 4,836 of 7,680 rare scores' labels. With 45%, none is withheld, and 2 were wrong in one of three versions. A cell with few votes keeps the old threshold unless its unsaturated votes exceed 3.67 fault budgets, as they do at 45% of a full network.
 
 ## Test
 
