@@ -10,6 +10,7 @@ setting it deleted no version.
 **Fix.** The coordinator also applies a changed value, except during an unconfirmed recovery. Ages still
 count only up to the latest publication, so that a clock that jumps ahead deletes nothing.
 
-**Cost.** A mistyped value deletes labels at once, instead of after the next round.
+**Cost.** A mistyped value deleted labels at once, so [a later fix](bug-retention-precedes-its-round.md) waits
+until the next round opens.
 
 **Test.** `admin/test_retention_setting.py`.

@@ -1,4 +1,6 @@
-"""The retention that the manual offers for a full disk applies without a further round."""
+"""A retention applies once the next round opens, also if full disks let no round finish."""
+
+import time
 
 import pytest
 
@@ -28,6 +30,10 @@ def test_new_retention_prunes_while_no_round_finishes(tmp_path):
         assert not is_pruned(1)
         settings = {"storage.teacher_retention_days": 1e-9, "round.period_seconds": 1}
         network.operator.set_settings(settings)
+        time.sleep(3)
+        assert not is_pruned(1)
+
+        network.operator.abandon_round(4)
 
         wait_until(lambda: is_pruned(1))
         assert not is_pruned(3)

@@ -75,6 +75,7 @@ def test_retention_resumes_without_a_round_when_the_alert_ends(network):
     for _ in range(5):
         publish_swapped_rounds(network)
     network.operator.set_settings({"storage.teacher_retention_days": 1e-9})
+    network.operator.abandon_round(network.operator.get_current_round().round)
     wait_until(lambda: is_pruned(network, 2))
     time.sleep(5)  # The last archivals also apply the retention.
     assert not is_pruned(network, 3)

@@ -103,6 +103,23 @@ async def test_action_that_etcd_applies_late_does_not_recreate_a_deleted_record(
     assert node.etcd.snapshot.get(records.PAUSE) is None
 
 
+async def test_action_with_the_cluster_key_competes_with_one_action_of_tokens(node):
+    actors, has_key_decided = [], asyncio.Event()
+
+    def record_actor(transaction, actor, now):
+        actors.append(actor)
+        increment_counter(transaction)
+        if actor == "cluster key":
+            has_key_decided.set()
+
+    node.client.intercept_commit = lambda _: has_key_decided.wait()
+    callers = [*[CALLER] * 20, access.Caller("cluster key", "", signed_challenge="")]
+    await asyncio.gather(*(node.actions.run_action(each, record_actor) for each in callers))
+
+    assert actors.index("cluster key") <= 1
+    assert node.etcd.snapshot.get(COUNTER) == len(callers)
+
+
 async def test_age_of_a_read_includes_the_delay_of_its_reply(node):
     node.client.read_delay_seconds = 0.2
     await node.store.read_snapshot()

@@ -12,8 +12,10 @@ from petrel.cli.operator_support import (
     pass_operator_client,
 )
 from petrel.cli.options import json_option, print_json
+from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient
 from petrel.protocol.admin_messages import OperatorDetails, OperatorRole
+from petrel.protocol.errors import ErrorCode
 from petrel.protocol.names import compose_name, resolve_names
 
 
@@ -56,9 +58,16 @@ def list_operators(client: OperatorClient) -> Output:
 @pass_operator_client
 def revoke_operator(client: OperatorClient, name: str) -> Output:
     """Invalidate an operator's token at once. Safe to repeat after an interruption."""
-    known_names = [other.name for other in client.list_operators()]
+    known_operators = client.list_operators()
+    known_names = [other.name for other in known_operators]
     [name] = resolve_names([name], known_names)
-    operators = client.revoke_operator(name)  # Also keeps a delayed addition from committing.
+    try:
+        operators = client.revoke_operator(name)  # Also keeps a delayed addition from committing.
+    except ProblemError as error:
+        if error.code is not ErrorCode.INVALID_TOKEN or name != client.credentials.name:
+            raise
+        # The token was valid for the list above, so it has been revoked since.
+        operators = [other for other in known_operators if other.name != name]
     if name not in known_names and not any(
         entry.action == "operator.revoke"
         and compose_name(entry.details["name"]) == compose_name(name)

@@ -21,13 +21,16 @@ from petrel.cli.operator_support import (
     yes_option,
 )
 from petrel.cli.tier_forecast import describe_tiers
+from petrel.client.errors import ProblemError
 from petrel.client.operator import OperatorClient, get_enrolment_batch_size
 from petrel.protocol.admin_messages import (
+    RosterChange,
     Rosters,
     SiteDetails,
     check_new_name,
 )
 from petrel.protocol.credentials import Credentials
+from petrel.protocol.errors import ErrorCode
 from petrel.protocol.names import fold_name, match_findings, resolve_names
 from petrel.tables.options import ColumnOptions
 
@@ -191,16 +194,11 @@ def approve_findings(
         raise click.UsageError("expected at most one of --add and --withdraw, with --finding")
     rosters = _collect_rosters(client, names, findings, csv_path, column_options)
     _check_enrolled(client, list(rosters))
-    current = {site.name: site for site in client.list_sites()}
     if is_addition or is_withdrawal:
-        rosters = _edit_rosters(client, rosters, is_addition)
-    changes: dict[tuple[str, ...] | None, list[str]] = {}
-    for name, roster in rosters.items():
-        # The request for an unchanged roster keeps a delayed earlier one from committing.
-        if current[name].state != "revoked" or roster != current[name].findings:
-            changes.setdefault(None if roster is None else tuple(roster), []).append(name)
-    for changed_names in changes.values():
-        client.approve_findings(changed_names, rosters[changed_names[0]])
+        while not _edit_rosters(client, rosters, is_addition):
+            pass  # Each further iteration follows another operator's committed change.
+    else:
+        _replace_rosters(client, rosters)
     sites, table = _format_sites([site for site in client.list_sites() if site.name in rosters])
     return sites, table + describe_tiers(client)
 
@@ -280,18 +278,42 @@ def _collect_rosters(
     return dict.fromkeys(names, match_findings(findings, known_findings) if findings else None)
 
 
-def _edit_rosters(client: OperatorClient, edits: Rosters, is_addition: bool) -> Rosters:
-    """Return the current rosters with or without the findings of `edits`. Skip revoked sites."""
-    known_findings, rosters = client.get_proxy_set().findings, Rosters()
-    for details in client.list_sites():
+def _replace_rosters(client: OperatorClient, rosters: Rosters) -> None:
+    current = {site.name: site for site in client.list_sites()}
+    changes: dict[tuple[str, ...] | None, list[str]] = {}
+    for name, roster in rosters.items():
+        # The request for an unchanged roster keeps a delayed earlier one from committing.
+        if current[name].state != "revoked" or roster != current[name].findings:
+            changes.setdefault(None if roster is None else tuple(roster), []).append(name)
+    for changed_names in changes.values():
+        client.approve_findings(changed_names, rosters[changed_names[0]])
+
+
+def _edit_rosters(client: OperatorClient, edits: Rosters, is_addition: bool) -> bool:
+    """Add or remove the findings of `edits`, except for revoked sites.
+
+    Return False if a roster has changed since it was read.
+    """
+    known_findings, sites = client.get_proxy_set().findings, client.list_sites()
+    changes: dict[bytes, RosterChange] = {}
+    for details in sites:
         if (edited := edits.get(details.name)) and details.state != "revoked":
             approved = set(known_findings if details.findings is None else details.findings)
             changed = approved.union(edited) if is_addition else approved.difference(edited)
             roster = [finding for finding in known_findings if finding in changed]
-            rosters[details.name] = (
-                None if details.findings is None and changed == approved else roster
+            has_all = details.findings is None and changed == approved
+            change = RosterChange([], None if has_all else roster, details.findings)
+            changes.setdefault(msgspec.json.encode(change), change).names.append(details.name)
+    try:
+        for each in changes.values():
+            client.approve_findings(
+                each.names, each.findings, previous_findings=each.previous_findings
             )
-    return rosters
+    except ProblemError as error:
+        if error.code is not ErrorCode.CONFLICT or client.list_sites() == sites:
+            raise
+        return False
+    return True
 
 
 def _check_addition(

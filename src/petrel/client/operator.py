@@ -69,6 +69,7 @@ class OperatorClient:
     ) -> None:
         self.credentials = credentials
         self._cluster_key = cluster_key
+        self._downloaded_set_id: str | None = None
         self.transport = Transport(credentials, retry_seconds=retry_seconds)
 
     @classmethod
@@ -105,7 +106,9 @@ class OperatorClient:
         return fetch_proxy_set_info(self.transport)
 
     def download_proxy_set(self) -> ProxySet:
-        return download_proxy_set(self.get_proxy_set(), self.transport)
+        proxy_set = download_proxy_set(self.get_proxy_set(), self.transport)
+        self._downloaded_set_id = proxy_set.id
+        return proxy_set
 
     def prepare_proxy_set_update(self, image_id_file: bytes, findings: list[str]) -> ProxySetUpdate:
         """Send a successor's image IDs, each with a newline. That changes nothing yet."""
@@ -121,7 +124,10 @@ class OperatorClient:
 
     def update_proxy_set(self, update: ProxySetUpdate, is_preview: bool = False) -> ProxySetChange:
         """Replace the proxy set from the next round, or only describe that."""
-        return self._post("proxy-set", replace(update, is_preview=is_preview), ProxySetChange)
+        change = self._post("proxy-set", replace(update, is_preview=is_preview), ProxySetChange)
+        if self._downloaded_set_id and not is_preview:
+            self._downloaded_set_id = change.id  # The caller has the order that it sent.
+        return change
 
     def set_proxy_set_description(self, description: ProxySetDescription) -> ProxySetDescription:
         """Replace what the sites read about the images and the findings."""
@@ -146,6 +152,11 @@ class OperatorClient:
                 "reference-labels set` matches a table by image ID"
             )
         info = self.get_proxy_set()
+        if labels is not None and self._downloaded_set_id not in (None, info.id):
+            raise InvalidInputError(
+                f"proxy set {info.id} has replaced the downloaded set {self._downloaded_set_id}; "
+                "repeat the command, or use the order of a new download_proxy_set()"
+            )
         shape = (info.image_count, len(info.findings))
         array = convert_with_masks(np.empty((0, shape[1])) if labels is None else labels)
         array = np.asarray(np.ma.filled(array.astype(np.float32), np.nan))
@@ -234,10 +245,20 @@ class OperatorClient:
         return replace(credentials, preferred_endpoint_index=site.index)
 
     def approve_findings(
-        self, names: Sequence[str], findings: list[str] | None
+        self,
+        names: Sequence[str],
+        findings: list[str] | None,
+        *,
+        previous_findings: list[str] | msgspec.UnsetType | None = msgspec.UNSET,
     ) -> list[SiteDetails]:
-        """Replace the sites' rosters; None approves every finding."""
-        requests = [messages.RosterChange(batch, findings) for batch in _split_batches(names)]
+        """Replace the sites' rosters; None approves every finding.
+
+        With `previous_findings`, a site that has a third roster causes a `conflict`.
+        """
+        requests = [
+            messages.RosterChange(batch, findings, previous_findings)
+            for batch in _split_batches(names)
+        ]
         return self._change_sites("sites/approve", requests)
 
     def schedule_sites(
@@ -270,7 +291,12 @@ class OperatorClient:
 
     def revoke_operator(self, name: str) -> list[messages.OperatorDetails]:
         request = messages.OperatorRevocation(name)
-        operators = self._post("operators/revoke", request, list[messages.OperatorDetails])
+        try:
+            operators = self._post("operators/revoke", request, list[messages.OperatorDetails])
+        except ProblemError as error:
+            if error.code is ErrorCode.INVALID_TOKEN and name == self.credentials.name:
+                self._copy_revoked_tokens()  # An earlier copy of the request may have committed.
+            raise
         self._copy_revoked_tokens()
         return operators
 

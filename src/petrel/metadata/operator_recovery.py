@@ -18,6 +18,8 @@ from petrel.metadata.records import Principal
 from petrel.protocol.cluster_key import StaleChallengeError
 
 LAST_RECOVERY = Table("last-operator-recovery", datetime)
+LAST_REVOKED_NAMES = Table("last-revoked-operators", list[str])
+"""The result of the last recovery, for its retries."""
 START_NONCE = Table("start-nonce", str)
 """A random value of the node process that started last."""
 
@@ -36,7 +38,7 @@ def recover_operator(
     """
     principal = Principal("operator", FIRST_OPERATOR_NAME)
     if transaction.get_all(records.TOKENS).get(token_sha256) == principal:
-        return []
+        return transaction.snapshot.get(LAST_REVOKED_NAMES) or []
     # A proof from a lost history must not be valid again.
     forks = map(transaction.snapshot.get, (records.FORK, records.UNCONFIRMED_FORK))
     state = (
@@ -59,5 +61,6 @@ def recover_operator(
         transaction.delete(records.TOKENS, digest)
     transaction.put(LAST_RECOVERY, "", now)
     names = sorted(revoked.values())
+    transaction.put(LAST_REVOKED_NAMES, "", names)
     record_action(transaction, now, actor, "operator.recover", revoked=names)
     return names

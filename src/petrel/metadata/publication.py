@@ -13,9 +13,16 @@ from petrel.metadata.epochs import Acknowledgements, select_current_nodes
 from petrel.metadata.high_water_marks import get_next_version
 from petrel.metadata.membership import get_membership
 from petrel.metadata.records import ArchivePointer, KeyRun, Round, Version
-from petrel.metadata.rounds import get_settings, list_backlog, list_rounds, require_no_pause
+from petrel.metadata.rounds import (
+    get_newest_round,
+    get_settings,
+    list_backlog,
+    list_rounds,
+    require_no_pause,
+)
 from petrel.placement.membership import Membership
 from petrel.protocol.errors import ApiError, ConflictError, ErrorCode, NotDurableError
+from petrel.protocol.settings import StorageSettings
 
 ROUNDS_PER_ARCHIVE_PAGE = 128
 MAX_ARCHIVED_VERSION_COUNT = 16
@@ -36,8 +43,13 @@ def list_versions(snapshot: Snapshot) -> list[Version]:
     return [versions[name] for name in sorted(versions, key=int)]
 
 
+def list_storage_settings(snapshot: Snapshot) -> list[StorageSettings]:
+    """Return those of the newest round and of the next. A deletion must satisfy both."""
+    return [get_newest_round(snapshot).settings.storage, get_settings(snapshot).storage]
+
+
 def list_archivable_versions(snapshot: Snapshot) -> list[Version]:
-    kept_count = get_settings(snapshot).storage.kept_state_count
+    kept_count = max(each.kept_state_count for each in list_storage_settings(snapshot))
     return list_versions(snapshot)[:-kept_count][:MAX_ARCHIVED_VERSION_COUNT]
 
 

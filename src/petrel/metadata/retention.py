@@ -7,12 +7,19 @@ from itertools import pairwise
 from petrel.etcd.transaction import Snapshot, Transaction
 from petrel.metadata.history import TEACHER_QUALITY, list_alerts
 from petrel.metadata.lost_retractions import LOST_RETRACTIONS
+from petrel.metadata.publication import list_storage_settings
 from petrel.protocol.errors import UnavailableError
 from petrel.protocol.messages import Manifest
 from petrel.protocol.settings import RoundSettings
 
 # Without a period, one round counts for at most this fraction of the retention period.
 MAX_RETENTION_FRACTION_PER_ROUND = 0.1
+
+
+def get_retention_days(snapshot: Snapshot) -> float | None:
+    """A shorter retention applies once the next round opens, and a longer one at once."""
+    current, pending = (each.teacher_retention_days for each in list_storage_settings(snapshot))
+    return None if current is None or pending is None else max(current, pending)
 
 
 def list_pending_retractions(snapshot: Snapshot) -> set[int]:

@@ -4,7 +4,7 @@ import re
 from datetime import datetime
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from petrel.protocol.aggregation_settings import AggregationSettings
 from petrel.protocol.cluster_problems import ClusterProblem
@@ -93,10 +93,14 @@ class SiteSchedule(Request, frozen=True):
 
 
 class RosterChange(Request, frozen=True):
-    """Null `findings` approves every finding."""
+    """Null `findings` approves every finding.
+
+    With `previous_findings`, each site must have that roster or `findings`, as the list shows it.
+    """
 
     names: Names
     findings: Roster | None
+    previous_findings: Roster | UnsetType | None = UNSET
 
 
 class TokenRotation(Request, frozen=True):

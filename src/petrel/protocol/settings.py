@@ -3,6 +3,7 @@
 Decoding ignores unknown fields, so that stored settings outlive the removal of one.
 """
 
+import re
 from collections.abc import Mapping
 from typing import Annotated, Any, Literal
 
@@ -93,6 +94,12 @@ def apply_new_values(settings: Settings, overrides: Mapping[str, Any]) -> Settin
     """Like `override_settings`, for an operator's values, which must be in NEW_VALUE_RANGES."""
     result = override_settings(settings, overrides)
     values = flatten_settings(result)
+    for name, value in overrides.items():
+        if type(values[name]) is int and re.fullmatch(r"\d{1,3}\.000", str(value)):
+            raise ApiError(
+                ErrorCode.INVALID_SETTING,
+                f"invalid setting: {name} is {value!r}; expected an integer without a separator",
+            )
     for name, (minimum, maximum) in NEW_VALUE_RANGES.items():
         if name in overrides and not minimum <= values[name] <= maximum:
             raise ApiError(

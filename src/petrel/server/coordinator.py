@@ -11,6 +11,7 @@ from petrel.metadata import history, publication, rounds
 from petrel.metadata.lost_changes import is_recovery_unconfirmed
 from petrel.metadata.retention import (
     find_first_kept_version,
+    get_retention_days,
     list_pending_retractions,
     require_known_retractions,
 )
@@ -104,7 +105,7 @@ class Coordinator:
 
     async def apply_changed_retention(self) -> None:
         """Full disks stop the rounds, and with them the archivals that apply the retention."""
-        days = rounds.get_settings(self._store.snapshot).storage.teacher_retention_days
+        days = get_retention_days(self._store.snapshot)
         inputs = (days, list_pending_retractions(self._store.snapshot))
         if self.is_active and inputs != self._applied_retention_inputs:
             snapshot = await self._store.read_snapshot()
@@ -114,10 +115,10 @@ class Coordinator:
                 self._applied_retention_inputs = inputs
 
     async def _apply_retention(self, snapshot: Snapshot) -> None:
-        settings = rounds.get_settings(snapshot)
-        if settings.storage.teacher_retention_days is None:
+        settings = rounds.get_newest_round(snapshot).settings
+        if (days := get_retention_days(snapshot)) is None:
             return
-        retention = timedelta(days=settings.storage.teacher_retention_days)
+        retention = timedelta(days=days)
         first_version = publication.get_first_kept_version(snapshot)
         if manifests := await self._archive.list_manifests(snapshot, first_version):
             first_version = find_first_kept_version(

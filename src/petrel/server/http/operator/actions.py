@@ -24,6 +24,7 @@ from petrel.protocol.request_ids import ACTION_COUNT_HEADER
 from petrel.server.http.access import OBSERVERS, OPERATORS, Caller
 from petrel.server.http.openapi import Parameter
 from petrel.server.http.operator.action_counts import ActionCountHistory
+from petrel.server.http.operator.action_pacing import ActionPacer
 from petrel.server.http.routes import Handler, route
 
 Result = TypeVar("Result")
@@ -45,6 +46,7 @@ class OperatorActions:
         self.store = store
         self.get_time = get_time
         self.count_history = ActionCountHistory(store)
+        self._pacer = ActionPacer()
 
     async def run_request(
         self, caller: Caller | None, handle_request: Callable[[], Awaitable[Result]]
@@ -85,9 +87,11 @@ class OperatorActions:
                 is_final and caller and caller.request_id and caller.seen_action_count is not None
             ):
                 raise
-            if await self.store.run_transaction(
-                operator_requests.record_refusal, caller.request_id
-            ):
+            async with self._pacer.admit_action(caller):
+                is_refused = await self.store.run_transaction(
+                    operator_requests.record_refusal, caller.request_id
+                )
+            if is_refused:
                 raise
         # A copy has committed, perhaps after the handler's read.
         return await handle_request()
@@ -136,7 +140,8 @@ class OperatorActions:
             operator_requests.record_commit(transaction, action)
             return result
 
-        return await self.store.run_transaction(decide_and_authorize)
+        async with self._pacer.admit_action(caller):
+            return await self.store.run_transaction(decide_and_authorize)
 
 
 def require_cluster_key(caller: Caller, snapshot: Snapshot, reason: str) -> None:

@@ -1,11 +1,16 @@
 """The operator API for sites, operators and settings."""
 
 from dataclasses import dataclass
+from datetime import datetime
+
+from msgspec import UNSET
 
 from petrel.etcd.store import MetadataStore
+from petrel.etcd.transaction import Transaction
 from petrel.metadata import administration, enrolment, rounds
 from petrel.protocol import admin_messages as messages
 from petrel.protocol.admin_messages import SiteDetails
+from petrel.protocol.errors import ConflictError
 from petrel.protocol.settings import flatten_settings
 from petrel.server.http.access import Caller
 from petrel.server.http.operator import reports
@@ -68,7 +73,16 @@ class AdministrationHandlers:
         self, caller: Caller, body: messages.RosterChange
     ) -> list[SiteDetails]:
         """Replace the findings that sites are approved for."""
-        await self.actions.run_action(caller, enrolment.change_rosters, body, self.findings)
+
+        def change_rosters(transaction: Transaction, actor: str, now: datetime) -> None:
+            enrolment.change_rosters(transaction, body, self.findings, actor, now)
+            if body.previous_findings is not UNSET:
+                sites = reports.describe_sites(transaction.snapshot, self.findings)
+                for name in body.names:
+                    if sites[name].findings not in (body.previous_findings, body.findings):
+                        raise ConflictError(f"the roster of {name!r} is not previous_findings")
+
+        await self.actions.run_action(caller, change_rosters)
         return await self._select_sites(body.names)
 
     @operator_route("POST", "sites/schedule")

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from petrel.etcd.store import MetadataStore
 from petrel.etcd.transaction import Snapshot
 from petrel.metadata import records
+from petrel.metadata.last_proxy_set_change import apply_and_record_change, find_committed_change
 from petrel.metadata.proxy_sets import (
     LabelConversion,
-    add_successor,
     confirm_newest_set,
     record_image_ids,
 )
@@ -140,6 +140,9 @@ class ProxySetUpdateHandlers:
                     await self.proxy_sets.record_first_image_ids(name)
                 if not body.is_preview:
                     await self.actions.run_action(caller, confirm_newest_set, new_id)
+                    change = find_committed_change(self.store.snapshot, caller.request_id)
+                    if change and (change.predecessor, change.id) == (body.predecessor, new_id):
+                        return change
                 return ProxySetChange(new_id, new_id, newest.first_round, newest.image_count)
             if body.predecessor != newest.id:
                 raise ConflictError(f"predecessor is not the newest proxy set, {newest.id}")
@@ -174,7 +177,7 @@ class ProxySetUpdateHandlers:
         acknowledgements = await self.blobs.distribute_blobs([name, keys_name])
         labels = LabelConversion(previous, label_set, encrypted, origin)
         return await self.actions.run_action(
-            caller, add_successor, successor.record, acknowledgements, change, labels
+            caller, apply_and_record_change, successor.record, acknowledgements, change, labels
         )
 
     async def _find_label_origin(self, snapshot: Snapshot) -> LabelOrigin:
