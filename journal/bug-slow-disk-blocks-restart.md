@@ -16,11 +16,11 @@ fails for a node that answers with its data, and on a node whose own disk has fa
 
 **Second fix.** The same model found that a refused declaration stayed recorded on a node whose member ran,
 and took effect once the declared node fell silent. A refusal now withdraws it. With syncs of 4 s, the slow
-member can also still give one node a leader, which then refuses a declaration. That error now says to stop
-the slow node first.
+member can also still give one node a leader, which then refuses a declaration. Both needed further fixes:
+[the refused declaration](bug-refused-declaration-takes-effect.md) and [the leader](bug-slow-voter-refuses-declaration.md).
 
 **Cost.** One more peer method. After two failed barriers, a peer that stops answering can delay a restart
 by 10 s. With a disk of over 3 s, a recovery waits for a declaration, where it sometimes succeeded by chance.
 
 **Tests.** `test_node_restarts_while_another_disk_is_slow` and the case `12s` of the test before it in
-`tests/faults/test_failed_disks.py`, and the last two tests of `tests/metadata/test_recovery_plans.py`.
+`tests/faults/test_failed_disks.py`, and the tests of refused declarations in `tests/metadata/test_recovery_plans.py`.

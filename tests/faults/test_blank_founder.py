@@ -22,7 +22,7 @@ def test_erased_founder_copies_the_log_over_a_slow_link(tmp_path, leader_fault):
             await cluster.wait_for_status(0, "petrel node declare-lost")
             limit = ("rate", "6mbit", "burst", "128k", "limit", "256k")
             run_command("tc", "qdisc", "add", "dev", "lo", "root", "tbf", *limit)
-            cluster.supervisors[1].declare_lost([0])
+            await cluster.supervisors[1].declare_lost([0])
             await cluster.wait_until(lambda: cluster.count_copied_bytes() > 2**19)
             if leader_fault == "kill":
                 await cluster.kill(1)

@@ -164,12 +164,9 @@ async def test_declaration_of_one_of_two_copies_is_reported_as_not_enough(tmp_pa
             await cluster.wait_for_status(index, "[0, 1] are copies")
         supervisor = cluster.supervisors[2]
 
-        supervisor.declare_lost([0])
-
         with pytest.raises(ConflictError, match=r"not enough.*\[1\] are copies"):
-            await supervisor.require_possible_recovery()
-        supervisor.declare_lost([1])
-        await supervisor.require_possible_recovery()
+            await supervisor.declare_lost([0])
+        await supervisor.declare_lost([1])
         await cluster.check_receipts()
 
 

@@ -1,10 +1,14 @@
 """A node's file system returns only errors, blocks every sync, or loses its power."""
 
 import asyncio
+import os
 import shutil
 import subprocess
 import sys
+import threading
 from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -20,6 +24,7 @@ from tests.faults.testbed.disk import Disk
 from tests.faults.testbed.isolation import RUNTIME_DIRECTORY, mount_runtime_directory
 from tests.faults.testbed.network import build_namespace_prefix
 from tests.faults.testbed.node import kill_nodes
+from tests.metadata.member_cluster import MemberCluster
 
 
 async def wait_for_readiness_text(run, node_index, expected):
@@ -93,6 +98,24 @@ def test_node_restarts_while_another_disk_is_slow(tmp_path):
 
 
 @pytest.mark.isolated
+def test_status_blames_a_hung_disk_and_not_the_quorum(tmp_path):
+    async def run_steps(run):
+        Workload(run.sender).start_readers()
+        await complete_round(run, 1)
+        with run.nodes[2].tamper_with_syncs("delay_enter=900s"):
+            await wait_for_readiness_text(run, 2, "cannot use its disk")
+            status = await node_changes.run_command(run, "status")
+        detail = status["nodes"][2]["detail"]
+        assert "cannot use its disk" in detail and "quorum" not in detail
+        assert any(f"Node 2: {detail}" in problem["details"] for problem in status["problems"])
+        await wait_until_ready(run.sender)
+        await complete_round(run, 2)
+
+    report = run_scenario(run_steps, tmp_path, 3, MANUAL_ROUND_SETTINGS)
+    assert not report.violations, str(report)
+
+
+@pytest.mark.isolated
 def test_unsynced_copy_of_a_restored_directory_survives_a_power_cut_after_the_start(tmp_path):
     mount_runtime_directory()
     disk, restore_id = Disk(RUNTIME_DIRECTORY / "disk"), "0" * 64
@@ -107,3 +130,34 @@ def test_unsynced_copy_of_a_restored_directory_survives_a_power_cut_after_the_st
     data = DataDirectory(disk.data_directory, restore_id)
     assert data.blobs.read_range(name, 0, 100) == b"content"
     assert data.restore_plan_path.read_bytes() == b"plan"
+
+
+async def test_disk_that_hangs_in_a_replacement_blocks_no_other_replacement(tmp_path, monkeypatch):
+    has_hung, has_resumed = threading.Event(), threading.Event()
+
+    def delay_sync(sync, descriptor):
+        path = cluster.get_etcd_path(0)
+        # The learner's log is created after its node has taken the replacement record.
+        if (path / "member").exists() and path in Path(f"/dev/fd/{descriptor}").resolve().parents:
+            has_hung.set()
+            has_resumed.wait()
+        sync(descriptor)
+
+    async with MemberCluster(tmp_path, 5) as cluster:
+        await cluster.write_receipts(0)
+        await cluster.kill(0)
+        cluster.erase_disk(0)
+        for name in ("fsync", "fdatasync"):
+            monkeypatch.setattr(os, name, partial(delay_sync, getattr(os, name)))
+        try:
+            cluster.start(0)
+            await cluster.wait_until(has_hung.is_set)
+            await cluster.kill(1)
+            cluster.erase_disk(1)
+            cluster.start(1)
+            await cluster.wait_until_serving(1, 2, 3, 4)
+            await cluster.write_receipts(1)
+            assert not cluster.supervisors[0].is_serving
+        finally:
+            has_resumed.set()
+        await cluster.check_receipts()

@@ -219,7 +219,7 @@ async def test_recovery_waits_for_a_paused_node_until_it_is_declared_lost(tmp_pa
         await asyncio.sleep(25)
         await cluster.wait_for_status(1, "nodes [0] do not answer")
         assert not any(cluster.supervisors[index].is_serving for index in (1, 2, 3, 4))
-        cluster.supervisors[1].declare_lost([0])
+        await cluster.supervisors[1].declare_lost([0])
         await cluster.wait_until_serving(1, 2, 3, 4)
         await cluster.write_receipts(1)
         cluster.resume(0)

@@ -74,7 +74,7 @@ async def test_operator_can_declare_a_silent_node_lost(tmp_path):
             ([3], ErrorCode.INVALID_REQUEST),
         ]:
             with pytest.raises(ApiError) as raised:
-                cluster.supervisors[0].declare_lost(node_indices)
+                await cluster.supervisors[0].declare_lost(node_indices)
             assert raised.value.code is code
 
         await cluster.kill(1, 2)
@@ -82,7 +82,7 @@ async def test_operator_can_declare_a_silent_node_lost(tmp_path):
         cluster.start(1)
         await cluster.wait_for_status(1, "declare-lost")
         await cluster.wait_for_status(0, "cannot reach a quorum")
-        cluster.supervisors[0].declare_lost([2])
+        await cluster.supervisors[0].declare_lost([2])
         await cluster.check_receipts()
 
         cluster.start(2)
@@ -161,11 +161,14 @@ async def test_erased_disk_of_two_is_declared_lost(tmp_path, erased_index):
         cluster.erase_disk(erased_index)
         await cluster.wait_for_status(1 - erased_index, "cannot reach a quorum")
         with pytest.raises(ApiError, match="start them with empty disks"):
-            await intact.require_possible_recovery()
-        cluster.start(erased_index)
+            await intact.declare_lost([erased_index])
+        # A restart discards that declaration.
+        await cluster.kill(1 - erased_index)
+        cluster.start(0, 1)
+        intact = cluster.supervisors[1 - erased_index]
+        await cluster.wait_for_status(1 - erased_index, "have no usable data")
         await cluster.wait_for_status(erased_index, "petrel node declare-lost")
-        intact.declare_lost([erased_index])
-        await intact.require_possible_recovery()
+        await intact.declare_lost([erased_index])
         await cluster.check_receipts()
         await cluster.write_receipts(erased_index)
         await cluster.kill(0, 1)

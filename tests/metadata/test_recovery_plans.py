@@ -1,17 +1,19 @@
 """Which members a recovery starts after failed starts, and when a declaration has no effect."""
 
+import asyncio
 from collections import Counter
 from itertools import combinations
 
 import pytest
 
 from petrel.etcd.supervisor.branches import BLANK_LOG, select_current_logs
-from petrel.etcd.supervisor.messages import GET_STATUS
+from petrel.etcd.supervisor.messages import CALL_ETCD, CALL_SLOW_ETCD, GET_STATUS
+from petrel.etcd.supervisor.monitor import PROBE_INTERVAL_SECONDS
 from petrel.etcd.supervisor.start_rules import LogState, plan_recovery
-from petrel.protocol.errors import ConflictError
+from petrel.protocol.errors import ConflictError, UnavailableError
 from petrel.rpc.methods import Empty
 from petrel.rpc.node_list import NodeList
-from tests.metadata.member_cluster import MemberCluster
+from tests.metadata.member_cluster import TIMEOUT_SECONDS, GrowingCluster, MemberCluster
 
 
 @pytest.mark.parametrize(
@@ -40,9 +42,8 @@ async def test_declaration_is_refused_in_a_first_start(tmp_path):
     try:
         cluster.start(0, 1)
         await cluster.wait_for_status(0, "first start")
-        cluster.supervisors[0].declare_lost([2])
         with pytest.raises(ConflictError, match="has no effect"):
-            await cluster.supervisors[0].require_possible_recovery()
+            await cluster.supervisors[0].declare_lost([2])
     finally:
         await cluster.__aexit__()
 
@@ -76,14 +77,12 @@ async def test_declaration_of_one_of_two_silent_nodes_is_reported_as_not_enough(
         await cluster.wait_for_status(0, "may hold the newest data")
         supervisor = cluster.supervisors[0]
 
-        supervisor.declare_lost([3])
         with pytest.raises(ConflictError, match=r"not enough.*4\] do not answer"):
-            await supervisor.require_possible_recovery()
+            await supervisor.declare_lost([3])
 
         # The second iteration repeats the declaration after the recovery.
         for _ in range(2):
-            supervisor.declare_lost([4])
-            await supervisor.require_possible_recovery()
+            await supervisor.declare_lost([4])
             await cluster.wait_for_status(0, "is serving")
 
 
@@ -96,12 +95,9 @@ async def test_declaration_of_a_node_that_answers_with_its_log_is_refused(tmp_pa
         await cluster.wait_for_status(0, "[2] do not answer and may")
         supervisor = cluster.supervisors[0]
 
-        supervisor.declare_lost([1])
-
         with pytest.raises(ConflictError, match=r"nodes \[1\] answer"):
-            await supervisor.require_possible_recovery()
-        supervisor.declare_lost([2])
-        await supervisor.require_possible_recovery()
+            await supervisor.declare_lost([1])
+        await supervisor.declare_lost([2])
 
 
 @pytest.mark.slow
@@ -112,9 +108,76 @@ async def test_refused_declaration_takes_no_effect_later(tmp_path):
         await cluster.kill(2, 3, 4)
         await cluster.wait_for_status(0, "cannot reach a quorum")
         supervisor = cluster.supervisors[0]
-        supervisor.declare_lost([1, 2])
-
         with pytest.raises(ConflictError, match=r"nodes \[1\] answer"):
-            await supervisor.require_possible_recovery()
+            await supervisor.declare_lost([1, 2])
 
-        assert (await supervisor.handlers[GET_STATUS](Empty())).lost_nodes == {2}
+        assert (await supervisor.handlers[GET_STATUS](Empty())).lost_nodes == set()
+
+
+async def decline_request(_):
+    raise UnavailableError("declined by the test")
+
+
+async def test_no_peer_sees_a_declaration_before_its_refusal(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(0, 1, 2)
+        cluster.start(0, 1)
+        await cluster.wait_for_status(0, "[2] do not answer and may")
+        get_status, seen_nodes = cluster.supervisors[0].handlers[GET_STATUS], set()
+
+        declaration = asyncio.create_task(cluster.supervisors[0].declare_lost([1]))
+        while not declaration.done():
+            seen_nodes |= (await get_status(Empty())).lost_nodes
+
+        assert "has no effect" in str(declaration.exception())
+        assert not seen_nodes
+
+
+@pytest.mark.slow
+async def test_leader_that_commits_no_barrier_keeps_a_declaration(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.kill(1)
+        await cluster.write_receipts(0)
+        # As with syncs of 4 s on node 2: it declines, its member votes, and each barrier fails.
+        supervisor = cluster.supervisors[0]
+        supervisor.handlers |= dict.fromkeys([CALL_ETCD, CALL_SLOW_ETCD], decline_request)
+        cluster.supervisors[2].handlers[GET_STATUS] = decline_request
+        cluster.start(1)
+        await cluster.wait_for_status(1, "waits for a write")
+
+        await supervisor.declare_lost([2])
+
+        await asyncio.sleep(2 * PROBE_INTERVAL_SECONDS)
+        await cluster.kill(2)
+        await cluster.check_receipts()
+
+
+@pytest.mark.slow
+async def test_declaration_on_a_diverged_node_ends_with_the_outage(tmp_path):
+    async with MemberCluster(tmp_path, 5) as cluster:
+        await cluster.kill(0, 1, 2, 3, 4)
+        (cluster.get_etcd_path(0) / "diverged").write_text("a test")
+        cluster.start(0, 1, 2, 3)
+        await cluster.wait_for_status(1, "nodes [4] do not answer and may")
+
+        await cluster.supervisors[0].declare_lost([4])
+
+        await cluster.wait_until_serving(1, 2, 3)
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while (await cluster.supervisors[0].handlers[GET_STATUS](Empty())).lost_nodes:
+                await cluster.write_receipts(1, count=1)
+        await cluster.kill(1)
+        cluster.start(1)
+        await cluster.wait_for_status(1, "nodes [4] do not answer and may")
+
+
+async def test_joining_node_refuses_a_declaration(tmp_path):
+    async with GrowingCluster(tmp_path) as cluster:
+        registry = cluster.registries[0]
+        await cluster.kill(0)
+        await registry.adopt_list(registry.node_list.add_node(cluster.nodes[1]))
+        await cluster.start_with_list_of(1, 0)
+        await cluster.wait_for_status(1, "contacting the other nodes")
+
+        with pytest.raises(ConflictError, match="on another node"):
+            await cluster.supervisors[1].declare_lost([0])

@@ -76,8 +76,8 @@ async def test_node_keeps_commits_that_the_cluster_lacks(tmp_path):
     async with MemberCluster(tmp_path, 3) as cluster:
         await cluster.leave_receipts_on_first_of_three_nodes()
         cluster.start(1, 2)
-        await cluster.wait_for_status(1, "declare-lost")
-        cluster.supervisors[1].declare_lost([0])
+        await cluster.wait_for_status(1, "nodes [0] do not answer and may")
+        await cluster.supervisors[1].declare_lost([0])
         await cluster.wait_until_serving()
         member_path = cluster.get_etcd_path(0) / "member"
         files = {path: path.stat().st_mtime_ns for path in member_path.rglob("*")}

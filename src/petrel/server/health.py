@@ -168,7 +168,11 @@ class NodeHealth:
             pending_upgrade = describe_pending_upgrade(self._peers.protocol_versions)
             return pending_upgrade or self._supervisor.get_status().format_message()
         if self._quorum_error:
-            return f"{self._quorum_error} {self._supervisor.get_status().format_message()}"
+            message = self._supervisor.get_status().format_message()
+            # The read also fails if the member reaches its quorum, but cannot sync.
+            if self._supervisor.has_failed_disk:
+                return message
+            return f"{self._quorum_error} {message}"
         copy_count = self.get_membership().copy_count
         if len(self._peers.statuses) < copy_count:
             return f"The node reaches fewer than {copy_count} nodes."

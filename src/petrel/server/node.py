@@ -166,8 +166,7 @@ def register_peer_methods(services: Services) -> None:
     peers, supervisor = services.peers, services.supervisor
 
     async def declare_lost(node_indices: list[int]) -> str:
-        supervisor.declare_lost(node_indices)
-        await supervisor.require_possible_recovery()
+        await supervisor.declare_lost(node_indices)
         names = ", ".join(map(str, node_indices))
         return f"Declared lost: node {names}. `petrel status --wait 300` waits for the recovery."
 

@@ -55,6 +55,7 @@ class LocalMember:
         self.recovery_count = 0
         self.lost_nodes: set[int] = set()
         self.refusal: MemberStatus | None = None
+        self._declaration_generation: int | None = None
         self._options = options
         self._binary = binary
         self._lock_descriptor = lock_descriptor
@@ -87,6 +88,14 @@ class LocalMember:
     def record_damage(self, cause: str) -> None:
         logger.warning("etcd data unusable", cause=cause)
         self.corruption_reason = cause
+
+    def record_declaration(self, node_indices: set[int]) -> None:
+        self.lost_nodes |= node_indices
+        self._declaration_generation = self.gate.generation
+
+    def has_new_declaration(self) -> bool:
+        """Return whether nodes were declared lost after the member's last start or recovery."""
+        return bool(self.lost_nodes) and self._declaration_generation == self.gate.generation
 
     def end_outage(self) -> None:
         self.recovery_count = self.failed_start_count = self.uncommitted_start_count = 0

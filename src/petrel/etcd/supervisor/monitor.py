@@ -175,7 +175,8 @@ class MemberMonitor:
                 self.status = MemberStatus(MemberState.LEADERLESS)
             elif self.is_serving:
                 self.status = MemberStatus(MemberState.SERVING)
-                self._member.end_outage()
+                if not self._member.has_new_declaration():
+                    self._member.end_outage()
             elif self.is_verified:
                 self.status = MemberStatus(MemberState.COMPARING_HISTORY)
             if not self.is_serving:

@@ -12,6 +12,7 @@ from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.branches import BLANK_LOG, select_current_logs
 from petrel.etcd.supervisor.cluster_ids import draw_cluster_id
+from petrel.etcd.supervisor.declarations import select_current_nodes
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import (
@@ -70,7 +71,7 @@ def get_blocking_reason(
     vote_count = log_count + len(lost_nodes.intersection(empty_nodes)) if log_count else 0
     quorum_size = get_quorum_size(len(voters))
     if vote_count >= quorum_size and not unreachable_nodes:
-        current_nodes = {i for i, s in statuses.items() if s.has_log and not s.is_outdated}
+        current_nodes = select_current_nodes(statuses)
         undeclared_nodes = {i for i, s in statuses.items() if s.is_outdated} - lost_nodes
         # Without a declaration, only the logs show whether a current one covers the copies.
         is_rollback = lost_nodes - current_nodes and has_quorum_without(node_list, current_nodes)

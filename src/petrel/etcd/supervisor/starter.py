@@ -7,6 +7,7 @@ from dataclasses import replace
 from petrel.etcd.client import EtcdError
 from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.branches import is_branch
+from petrel.etcd.supervisor.declarations import select_current_nodes
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.local_member import LocalMember
 from petrel.etcd.supervisor.messages import SupervisorStatus
@@ -53,7 +54,7 @@ class MemberStarter:
         # A barrier counts only if the member was stopped, at this generation, before it began.
         generation, node_list = member.gate.generation, self._peers.registry.node_list
         statuses, peer_index = await self._select_peer(lambda status: status.has_leader)
-        member.lost_nodes -= {i for i, s in statuses.items() if s.has_log and not s.is_outdated}
+        member.lost_nodes -= select_current_nodes(statuses)
         if not member.gate.is_barrier_valid(generation) or member.is_running:
             return
         if peer_index is not None:

@@ -13,6 +13,11 @@ import structlog
 from petrel.etcd.client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdError
 from petrel.etcd.supervisor import messages
 from petrel.etcd.supervisor.cluster_marker import check_owner, mark_owner
+from petrel.etcd.supervisor.declarations import (
+    describe_refusal,
+    is_recovery_needed,
+    select_current_nodes,
+)
 from petrel.etcd.supervisor.disk_stamp import STAMP_FILE, WITNESS_FILE, DiskStamp
 from petrel.etcd.supervisor.etcd_admin import EtcdAdmin
 from petrel.etcd.supervisor.etcd_binary import find_etcd_binary
@@ -37,6 +42,7 @@ from petrel.rpc.methods import Empty, Method
 from petrel.rpc.node_list import NodeList, NodeRegistry
 
 POLL_INTERVAL_SECONDS = 0.1
+DECLARATION_POLL_INTERVAL_SECONDS = 0.5
 MAX_RESTART_DELAY_SECONDS = 5.0
 
 logger = structlog.get_logger()
@@ -97,8 +103,7 @@ class MemberSupervisor:
         self._client: EtcdClient
         self._member: LocalMember | None = None
         self._last_declaration: frozenset[int] = frozenset()
-        self._last_declared_indices: frozenset[int] = frozenset()
-        """Those of the last request alone."""
+        self._declaration_event = asyncio.Event()
         self._monitor: MemberMonitor | None = None
         self._starter: MemberStarter | None = None
         self._restart_delay_seconds = 0.0
@@ -120,6 +125,10 @@ class MemberSupervisor:
     def has_slow_disk(self) -> bool:
         """Whether a quorum of other nodes syncs several times faster than this one."""
         return self._slow_disk.is_slow
+
+    @property
+    def has_failed_disk(self) -> bool:
+        return self._describe_disk_failure() is not None
 
     @property
     def is_diverged(self) -> bool:
@@ -163,64 +172,35 @@ class MemberSupervisor:
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         raise EtcdError("the other members did not confirm the keys")
 
-    def declare_lost(self, node_indices: list[int]) -> None:
+    async def declare_lost(self, node_indices: list[int]) -> None:
         """Let the pending recovery go ahead without these nodes. Raises ApiError.
 
-        The declaration ends with the outage, and has no effect on a node that answers with a log,
-        unless that is from a copy. It can be repeated, also after the recovery that it has allowed.
+        After an error, none of `node_indices` is recorded, unless the error says so. The
+        declaration ends with the outage. It can be repeated, also after its recovery.
         """
-        # A declaration that was not enough at first takes effect once further nodes answer.
-        if self.has_leader and node_indices and self._last_declaration.issuperset(node_indices):
-            return
-        if cause := self._describe_disk_failure():
-            raise ConflictError(f"this node's disk has failed ({cause}); run this on another node")
-        member = self._member
-        is_intact = member is None or (member.has_usable_log() and not member.has_outdated_log())
-        candidates = self._peers.other_indices if is_intact else sorted(self._peers.voters)
-        if not node_indices or not set(node_indices) <= {*candidates, *self._last_declaration}:
-            raise InvalidInputError(
-                f"node_indices is {node_indices}; expected some of {candidates}"
-            )
-        if self._member is None:
-            raise UnavailableError(self._status.format_message())
-        if self.has_leader:
-            raise ConflictError(
-                "etcd has a quorum, so no recovery is waiting. If another node asks for a "
-                "declaration, stop the nodes that it names and repeat this command"
-            )
-        logger.warning("nodes declared lost", node_indices=node_indices)
-        self._member.lost_nodes |= set(node_indices)
-        self._last_declaration = frozenset(self._member.lost_nodes)
-        self._last_declared_indices = frozenset(node_indices)
-
-    async def require_possible_recovery(self) -> None:
-        """Raise ConflictError if too few nodes have data or are declared lost for a quorum."""
-        node_list = self._peers.registry.node_list
+        node_list, declared_nodes = self._peers.registry.node_list, set(node_indices)
+        # Any peer may act on a recorded declaration at once, so every check comes first.
         statuses = await self._peers.collect_replies(node_list.voters, messages.GET_STATUS, Empty())
-        # A recovery that has already begun may have cleared the members' declarations.
-        lost_nodes = collect_lost_nodes(statuses) | (self._last_declaration - statuses.keys())
+        is_needed = is_recovery_needed(node_list.voters, self._peers.node_index, statuses)
+        refusal = describe_refusal(declared_nodes, statuses)
+        is_repeated = bool(declared_nodes) and declared_nodes <= self._last_declaration
+        if is_repeated and (not is_needed or (refusal and self.has_leader)):
+            return
+        member = self._validate_declaration(node_indices)
+        if not is_needed:
+            raise ConflictError("etcd has a quorum, so no recovery is waiting")
+        member.lost_nodes -= select_current_nodes(statuses)
+        lost_nodes = collect_lost_nodes(statuses) | declared_nodes
         reason = get_blocking_reason(node_list, statuses, lost_nodes)
         if reason and reason.state is MemberState.WAITING_FOR_FIRST_START:
             raise ConflictError(f"a declaration has no effect. {reason.format_message()}")
-        for index in self._last_declaration & statuses.keys():
-            if statuses[index].failed_start_count and not statuses[index].is_outdated:
-                self._withdraw_declaration({index})
-                raise ConflictError(
-                    f"node {index} answers, but its etcd member cannot start. Repair that node, or "
-                    "stop it and repeat this command"
-                )
-        ignored_indices = sorted(
-            index
-            for index in self._last_declared_indices & statuses.keys()
-            if statuses[index].has_log and not statuses[index].is_outdated
-        )
-        if ignored_indices and not self.has_leader:
-            self._withdraw_declaration(set(ignored_indices))
-            raise ConflictError(
-                f"nodes {ignored_indices} answer with their data, so the declaration has no effect "
-                "on them. If the cluster stays down, stop those nodes and repeat this command"
-            )
-        if reason and not self.has_leader:
+        if refusal:
+            raise ConflictError(f"the declaration has no effect, because {refusal}")
+        logger.warning("nodes declared lost", node_indices=node_indices)
+        member.record_declaration(declared_nodes)
+        self._last_declaration = frozenset(member.lost_nodes)
+        self._declaration_event.set()
+        if reason:
             raise ConflictError(
                 f"the declaration is recorded, but not enough. {reason.format_message()}"
             )
@@ -250,7 +230,8 @@ class MemberSupervisor:
             try:
                 async with asyncio.TaskGroup() as group:
                     probe = partial(self._slow_disk.run, self._get_admin(self._peers.node_index))
-                    helpers = retry_after_resource_errors(probe), self._changer.run()
+                    loops = probe, partial(self._expire_declarations, member)
+                    helpers = *map(retry_after_resource_errors, loops), self._changer.run()
                     tasks = list(map(group.create_task, helpers))
                     await retry_after_resource_errors(partial(self._supervise, member))
                     for task in tasks:
@@ -368,10 +349,34 @@ class MemberSupervisor:
             failed_start_count=0 if member.is_running else member.failed_start_count,
         )
 
-    def _withdraw_declaration(self, node_indices: set[int]) -> None:
-        self._last_declaration -= node_indices
-        if self._member:
-            self._member.lost_nodes -= node_indices
+    def _validate_declaration(self, node_indices: list[int]) -> LocalMember:
+        """Return the member that would record the declaration. Raises ApiError."""
+        if cause := self._describe_disk_failure():
+            raise ConflictError(f"this node's disk has failed ({cause}); run this on another node")
+        member = self._member
+        is_intact = member is None or (member.has_usable_log() and not member.has_outdated_log())
+        candidates = self._peers.other_indices if is_intact else sorted(self._peers.voters)
+        if not node_indices or not set(node_indices) <= {*candidates, *self._last_declaration}:
+            raise InvalidInputError(
+                f"node_indices is {node_indices}; expected some of {candidates}"
+            )
+        if member is None:
+            raise UnavailableError(self._status.format_message())
+        if self._peers.node_index not in self._peers.voters:
+            raise ConflictError("this node takes no part in a recovery; run this on another node")
+        return member
+
+    async def _expire_declarations(self, member: LocalMember) -> None:
+        """End each declaration with its outage, also if this member does not start again."""
+        peers = self._peers
+        while await self._declaration_event.wait():
+            self._declaration_event.clear()
+            while lost_nodes := set(member.lost_nodes):
+                statuses = await peers.collect_replies(peers.voters, messages.GET_STATUS, Empty())
+                is_serving = any(each.is_serving and each.has_leader for each in statuses.values())
+                if is_serving and not is_recovery_needed(peers.voters, peers.node_index, statuses):
+                    member.lost_nodes -= lost_nodes
+                await asyncio.sleep(DECLARATION_POLL_INTERVAL_SECONDS)
 
     def _describe_disk_failure(self) -> str | None:
         read_error = self._member.read_error if self._member else None
