@@ -29,14 +29,14 @@ Votes of the released SDKs lack the information, so the server cannot restore th
 - A narrow range has 7 to 9 levels instead of 10 to 12. One site's rounding error rises from 0.15 to between 0.19 and 0.22 of its deviation. The error of the mean over all phases, weighted by p (1 - p), goes from 0.032 to 0.037 logits for scores of -4 ± 1.6 logits, and from 0.068 to 0.038 at -7 ± 1.6.
 - The fixed levels have no rounding phase, so unanimous rare scores keep an error of up to 1.25 logits, and their labels end near 0.99.
 - The rounding bias at -4 ± 1.6 rose from -0.007 to -0.009 logits. The alignment's constants follow it.
-- **While 45% of the sites or more use a released SDK, a rare finding's clear positives are withheld.** Those sites must upgrade, or upload `.npy` bodies. Two gaps have their own entries: [the return of such labels](bug-saturated-label-returns-early.md), and [votes on another proxy set](bug-converted-votes-lose-saturation.md).
+- **While a third of the sites or more use a released SDK, a rare finding's clear positives are withheld.** Those sites must upgrade, or upload `.npy` bodies. Two gaps have their own entries: [the return of such labels](bug-saturated-label-returns-early.md), and [votes on another proxy set](bug-converted-votes-lose-saturation.md).
 
 Now that a saturated vote no longer pulls inward, labels above 0.95 are published with 40% such sites. The lower ones are withheld as a precaution: without the withholding, 15 colluders made none of 40 wrong at 40%, 12 at 60% and 22 at 70%. By calculation, the other votes lose the margin that a first release needs at about 45%.
 
-The threshold was 35% at first, and is now 45%. With 12 to 200 sites, of which 40% or 44% had saturated votes and 15% pushed up or down, 35% withheld 4,836 of 7,680 rare scores' labels. With 45%, none is withheld, and 2 were wrong in one of three versions. A cell with few votes keeps the old threshold unless its unsaturated votes exceed 3.67 fault budgets, as they do at 45% of a full network.
+A threshold of 45% instead of 35% was built, and undone. With 12 to 200 sites, of which 40% or 44% had saturated votes and 15% colluded, it published all 7,680 labels of rare scores, of which 35% withholds 4,836. But a score just above the threshold gets a level that is over 2 logits too high, and such votes and the colluders are then a majority: 38 of 270 attacked labels became wrong within 12 rounds, against none. Keeping 35% only for centers near that level removed those, but still withheld 3,041 labels, and left 2 wrong ones that 35% does not have.
 
 ## Test
 
 `test_rare_positives_keep_their_value_in_the_votes_of_released_sdks` demands the withheld labels, and is an expected failure: those votes lack the information.
 
-`test_unanimous_rare_scores_keep_their_value` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0, and `test_saturated_votes_of_released_sdks_give_no_wrong_label` without the withholding. `test_saturated_votes_do_not_help_colluders_to_lower_a_label` fails with the threshold of 35%. `tests/upgrade/test_vote_upgrade.py` upgrades a cluster of that release with an open round and an unresolved upload.
+`test_unanimous_rare_scores_keep_their_value` in `tests/aggregation/test_raw_predictions.py` fails on release 0.3.0, and `test_saturated_votes_of_released_sdks_give_no_wrong_label` without the withholding. `test_saturated_votes_do_not_help_colluders_to_raise_a_label_to_their_level` fails with a threshold of 45%. `tests/upgrade/test_vote_upgrade.py` upgrades a cluster of that release with an open round and an unresolved upload.

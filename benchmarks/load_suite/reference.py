@@ -99,8 +99,6 @@ class ReferenceFinding:
             saturated_counts = is_saturated.sum(axis=0)
             is_unknown = saturated_counts > self.fault_budget
             is_unknown &= was_saturated | (2 * (saturated_counts + self.fault_budget) >= counts)
-            limits = np.maximum(55 * counts, 367 * self.fault_budget)
-            is_unknown &= was_saturated | (100 * (counts - saturated_counts) <= limits)
             is_unknown &= sign * (rounded * 18 / 254 - 12) < 3
             tiers[is_unknown], converged_counts[is_unknown] = SATURATED, 0
         state = np.where(

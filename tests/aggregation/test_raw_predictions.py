@@ -378,11 +378,24 @@ def test_colluders_do_not_make_a_saturated_label_return_early():
         assert find_wrong_labels(labels, votes).sum() == 0
 
 
-@pytest.mark.parametrize("released_sdk_count", [33, 44])
-def test_saturated_votes_do_not_help_colluders_to_lower_a_label(rng, released_sdk_count):
-    for labels, votes in upgrade_sites(rng, [released_sdk_count] * 3, 15):
+def test_saturated_votes_do_not_help_colluders_to_lower_a_label(rng):
+    for labels, votes in upgrade_sites(rng, [33] * 3, 15):
         assert np.isfinite(labels).all()
         assert find_wrong_labels(labels, votes).sum() == 0
+
+
+def test_saturated_votes_do_not_help_colluders_to_raise_a_label_to_their_level(rng):
+    """Scores from logit -3.6 up get the saturated vote, whose level is -1.2."""
+    truth = rng.normal(-9, 0.2, 8000)
+    truth[::200] = rng.uniform(-3.6, -3, 40)
+    votes = expit(rng.normal(truth, 0.1, (100, 8000)))
+    votes[85:, ::200] = 1
+    aggregator = Aggregator(100, 8000, 1, secret=SECRET, settings={"enable_audit": False})
+    aggregator.vote_versions = dict.fromkeys(range(44), 1)
+
+    for _ in range(6):
+        labels = aggregator.combine_round(dict(enumerate(votes[..., None])))[::200, 0]
+        assert find_wrong_labels(labels, votes[:85, ::200]).sum() == 0
 
 
 @expect_failure("vote version 1 has the same bytes for a score of 0.05 and one of 0.996")

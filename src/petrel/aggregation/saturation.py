@@ -29,8 +29,6 @@ from petrel.protocol.split_rows import RANGE_VOTES, SECOND_RANGE_VOTE, TAIL_LOGI
 from petrel.protocol.votes import ABSTENTION
 
 MAX_CONVERGED_SHIFT = 4 << CENTER_BITS
-MIN_UNSATURATED_PERCENT, MIN_UNSATURATED_BUDGET_PERCENT = 55, 367
-"""Of a cell's votes, and of the fault budget. More unsaturated votes than both can find a label."""
 
 
 def _list_capped_ranges(levels: Floats) -> Iterator[tuple[int, range, Mask]]:
@@ -99,9 +97,8 @@ def select_unknown_cells(
     """Return the cells [finding, image] whose center saturates more voters than the fault budget.
 
     Unless a cell `was_saturated`, those and the faulty sites must also be half of its
-    `vote_counts`, and the unsaturated votes must be few. Otherwise those keep a center in place,
-    but pull too weakly to show that it has reached them. `levels` and `tables` are
-    [site, finding, 16].
+    `vote_counts`. With fewer, the other votes keep a center in place, but pull too weakly to show
+    that it has reached them. `levels` and `tables` are [site, finding, 16].
     """
     budgets, is_unknown = np.array(inputs.fault_budgets), np.zeros(state.shape, np.bool_)
     if levels is None:
@@ -116,10 +113,6 @@ def select_unknown_cells(
             )
             site_counts = sums.vote_counts - (sums.above_counts if sign > 0 else sums.below_counts)
             is_withheld = 2 * (site_counts + budgets[index]) >= vote_counts[index]
-            is_withheld &= 100 * (vote_counts[index] - site_counts) <= np.maximum(
-                MIN_UNSATURATED_PERCENT * vote_counts[index],
-                MIN_UNSATURATED_BUDGET_PERCENT * budgets[index],
-            )
             is_withheld |= was_saturated[index]
             is_withheld &= site_counts > budgets[index]
             is_withheld &= sign * (codes / CODES_PER_LOGIT + MIN_LOGIT) < TAIL_LOGIT
