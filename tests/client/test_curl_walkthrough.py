@@ -6,7 +6,9 @@ import shutil
 import numpy as np
 import pytest
 
-from tests.client.network import create_predictions, wait_for_process
+from tests.admin.operator_support import wait_until
+from tests.client.network import SiteShell, create_predictions, wait_for_process
+from tests.client.ordered_network import start_ordered_network
 from tests.shell_blocks import read_shell_blocks
 
 
@@ -22,3 +24,22 @@ def test_site_takes_part_with_curl_alone(network, credentials, shell, tmp_path):
     assert json.loads((tmp_path / "receipt.json").read_text())["round"] == expected.round
     assert (tmp_path / "image-ids.txt").read_text().split() == expected.image_ids
     assert np.array_equal(np.load(tmp_path / "labels.npy"), expected.labels, equal_nan=True)
+
+
+@pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
+def test_curl_site_gets_no_labels_in_the_order_of_another_proxy_set(tmp_path):
+    with start_ordered_network(tmp_path) as ordered:
+        site = ordered.add_site()
+        proxy_set = ordered.call_client(site, 0, "get_proxy_set")
+        np.save(tmp_path / "predictions.npy", ordered.create_scores(proxy_set, 0).copy())
+        process = SiteShell(tmp_path, site).start("sh", "-c", read_shell_blocks("http-api.md"))
+        try:
+            wait_until((tmp_path / "receipt.json").exists)
+            ordered.update_proxy_set()
+            ordered.abandon_round()
+            ordered.network.publish_round()
+            result = wait_for_process(process)
+        finally:
+            process.kill()
+    assert result.returncode == 1 and "another proxy set" in result.stderr
+    assert not (tmp_path / "labels.npy").exists()

@@ -1,14 +1,19 @@
 """A client follows only a newer list that the cluster signed."""
 
+import io
+
 import msgspec
 import pytest
 from msgspec.structs import replace
+from urllib3 import HTTPResponse
 
-from petrel.client.endpoint import Response
-from petrel.client.errors import TransportError
+from petrel.client.endpoint import Endpoint, Response
+from petrel.client.errors import ProblemError, TransportError
 from petrel.client.state import StateDirectory
+from petrel.client.teacher_wait import ManifestWaiter
 from petrel.client.transport import Transport
 from petrel.protocol.credentials import Credentials
+from petrel.protocol.errors import ErrorCode
 from petrel.protocol.node_messages import EndpointList
 from petrel.protocol.signatures import sign_document
 from petrel.provisioning.certificates import Authority
@@ -47,7 +52,7 @@ def list_urls(transport):
 def test_list_replaces_retired_endpoints_and_outlives_the_process(create_transport):
     transport = create_transport()
     transport.announce_list(MOVED, KEYS)
-    assert list_urls(transport)[2:] == [OLD]
+    assert sorted(list_urls(transport)) == [NEW, RELAY]
     transport.announce_list(replace(MOVED, version=2, retired_endpoints=[RELAY]), KEYS)
     assert sorted(list_urls(create_transport())) == [NEW, RELAY]
 
@@ -88,3 +93,28 @@ def test_retired_endpoint_is_asked_for_a_newer_list_once_no_other_answers(create
     transport.send_request("GET", "/v1/site", retry_seconds=0)
 
     assert requests == [("/v1/endpoints", False), ("/v1/site", True)]
+
+
+@pytest.mark.parametrize("call", ["request", "wait"])
+def test_endpoint_that_is_retired_during_a_call_gets_the_token_no_more(tmp_path, monkeypatch, call):
+    transport = Transport(replace(CREDENTIALS, endpoints=[OLD]), state=StateDirectory(tmp_path))
+    document = msgspec.json.encode(sign_document(MOVED, KEYS.private_key))
+    urls = []
+
+    def open_response(endpoint, method, path, **options):
+        if path == "/v1/endpoints":
+            return HTTPResponse(io.BytesIO(document), status=200, preload_content=False)
+        urls.append(endpoint.url)
+        if len(urls) == 1:
+            endpoint.list_version = MOVED.version
+            raise ProblemError(ErrorCode.UNAVAILABLE, "this node is removed", 503, {})
+        raise TransportError("refused", is_permanent=len(urls) > 3)
+
+    monkeypatch.setattr(Endpoint, "open_response", open_response)
+    with pytest.raises(TransportError, match="refused"):
+        if call == "request":
+            transport.send_request("GET", "/v1/site", retry_seconds=120)
+        else:
+            ManifestWaiter(transport, 1, bool, bool).wait_for_manifest(120)
+
+    assert urls == [OLD, NEW, NEW, NEW]

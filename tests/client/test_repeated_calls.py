@@ -12,6 +12,7 @@ import pytest
 
 from petrel import Client, HistoryForkError, NotSavedError, OutcomeUnknownError, PetrelError
 from petrel.client.upload_transfer import UploadRecord
+from petrel.protocol.errors import Problem
 from petrel.protocol.messages import Manifest
 from tests.admin.operator_support import wait_until
 from tests.admin.small_network import start_small_network
@@ -394,3 +395,24 @@ def test_download_names_why_a_finding_has_no_labels(tmp_path):
         assert shell.run_petrel("proxy-set", "accept").returncode == 0
         output = shell.run_petrel("download", "--output", "teacher.npy").stdout
         assert "Edema: not in the proxy set" in output and "too few" not in output
+
+
+@pytest.mark.parametrize("event", ["rotation", "outage"])
+def test_refusal_of_a_proxys_second_copy_does_not_mean_not_saved(ordered, site, event):
+    def repeat_last_chunk(exchange):
+        if exchange.command != "PATCH":
+            return exchange.relay()
+        assert exchange.forward().status == 201
+        if event == "outage":
+            problem = Problem(
+                title="Unavailable", status=503, detail="no quorum", code="unavailable"
+            )
+            return exchange.reply(503, msgspec.json.encode(problem))
+        ordered.operator.rotate_site_token(site.name)
+        return exchange.relay()
+
+    with ordered.create_client(site, retry_seconds=0) as client:
+        scores = ordered.create_scores(client.get_proxy_set(), 0)
+        expected = pytest.raises(OutcomeUnknownError, match=r"\((unavailable|invalid_token)\)")
+        with ordered.intercept_requests(repeat_last_chunk), expected:
+            client.upload_predictions(scores)
