@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from petrel import PetrelError, PredictionError
-from petrel.client.errors import ProblemError
+from petrel.client.errors import ArrayOrderError, ProblemError
 from tests.client.ordered_network import FINDINGS, IMAGE_IDS, start_ordered_network
 
 
@@ -252,6 +252,50 @@ def test_lost_acceptance_is_recognized_after_a_later_update(ordered, lost_accept
             ordered.check_upload(site, 0, accepted)
     ordered.call_client(site, 0, "accept_proxy_set", accepted.id)
     ordered.check_upload(site, 0, accepted)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_update_lost", [False, True])
+def test_labels_without_ids_are_refused_while_an_acceptance_may_be_lost(
+    ordered, tmp_path, is_update_lost
+):
+    def save_teacher(site, name="labels.npy", call="get_latest_teacher"):
+        ordered.call_client(site, 0, call).save(tmp_path / name)
+
+    (site, template), (other_site, _) = enrol_site(ordered), enrol_site(ordered)
+    backup = ordered.create_backup() if is_update_lost else None
+    set_id = ordered.update_proxy_set(table := ordered.create_table())
+    backup = backup or ordered.create_backup()
+    accepted = ordered.call_client(site, 1, "accept_proxy_set", set_id)
+    ordered.restore_backup(backup)
+    if is_update_lost:
+        ordered.update_proxy_set(table)
+
+    for call in ("get_latest_teacher", "get_cached_teacher"):
+        with pytest.raises(ArrayOrderError, match="may have lost"):
+            save_teacher(site, call=call)
+    assert not (tmp_path / "labels.npy").exists()
+    save_teacher(site, "labels.csv")
+
+    ordered.call_client(site, 1, "get_proxy_set")
+    ordered.check_download(site, 0, accepted)
+    ordered.call_client(other_site, 1, "accept_proxy_set", template.id)
+    ordered.abandon_round()
+    ordered.update_proxy_set()
+    for each in (site, other_site):
+        save_teacher(each)
+
+
+@pytest.mark.slow
+def test_later_update_needs_no_action_of_a_restored_site(ordered, tmp_path):
+    ordered.abandon_round()
+    site, _ = enrol_site(ordered)
+    ordered.restore_backup(ordered.create_backup())
+    ordered.network.publish_round()
+    ordered.update_proxy_set()
+    teacher = ordered.call_client(site, 0, "get_latest_teacher")
+    teacher.save(tmp_path / "labels.npy")
+    assert np.array_equal(np.load(tmp_path / "labels.npy"), teacher.labels)
 
 
 @pytest.mark.slow

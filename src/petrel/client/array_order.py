@@ -33,6 +33,8 @@ class Enrolment(msgspec.Struct, frozen=True):
     """Another set that the cluster reports for the site, although the site did not accept it."""
     has_lost_history: bool = False
     """Whether the cluster may have lost an acceptance that this state directory never saw."""
+    may_have_lost_acceptance: bool = False
+    """Whether, besides, that history had a later set, and the site has selected none since."""
 
     def list_warnings(self) -> list[str]:
         if self.proxy_set.successor is None or self.site is None:
@@ -80,6 +82,7 @@ def merge_enrolments(stored: Enrolment | None, reported: Enrolment) -> Enrolment
         proxy_set=replace(kept, successor=None if newest_id == kept.id else newest_id),
         current_id=None if current_id == kept.id else current_id,
         order=order,
+        may_have_lost_acceptance=False,
         conflicting_id=None if is_lost else reported.proxy_set.id,
     )
 

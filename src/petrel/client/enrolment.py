@@ -266,4 +266,5 @@ class EnrolmentReader:
             status.array_order,
             later_ids,
             has_lost_history=status.has_lost_history,
+            may_have_lost_acceptance=status.may_have_lost_acceptance,
         )

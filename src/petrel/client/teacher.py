@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from petrel.client.errors import ArrayOrderError
 from petrel.client.paths import resolve_output_path
 from petrel.client.proxy_set import ProxySet
 from petrel.files.atomic_writes import replace_atomically
@@ -68,6 +69,8 @@ class Teacher:
     """Set only if `codes` has provisional labels too."""
     retraction: Retraction | None = None
     """Set if the version was retracted when it was fetched, which the latest one never is."""
+    may_have_lost_acceptance: bool = field(default=False, repr=False)
+    """Whether the site may expect the order of a later set than `proxy_set`."""
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Pickling and `deepcopy` make arrays writable."""
@@ -127,6 +130,16 @@ class Teacher:
         codes = self.codes[self.proxy_set.get_row_indices(image_ids)]
         return decode_codes(codes).astype(np.float32), codes != NAN_CODE
 
+    def _require_certain_order(self) -> None:
+        self.proxy_set.require_unchanged_image_ids()
+        if self.may_have_lost_acceptance:
+            raise ArrayOrderError(
+                "a .npy file has no image IDs, and a restore or a fork may have lost this site's "
+                f"acceptance of a later proxy set than {self.proxy_set.id}. Select the set that "
+                "the site uses with `petrel proxy-set accept --id ID` and download again, or "
+                "write a .csv or .parquet file"
+            )
+
     def save(
         self, path: str | os.PathLike[str], rename_guard: AbstractContextManager[None] | None = None
     ) -> None:
@@ -143,7 +156,7 @@ class Teacher:
 
                     write_teacher_table(self, file, is_csv=path.suffix.lower() == ".csv")
                     return
-                self.proxy_set.require_unchanged_image_ids()
+                self._require_certain_order()
                 header = build_labels_header(*self.codes.shape)
                 file.write(header)
                 digest = hashlib.sha256(header)

@@ -223,4 +223,10 @@ class TeacherReader:
             tiers = [mapping.convert_cells(tier, NAN_CODE) for tier in tiers]
         for tier in tiers:
             tier.flags.writeable = False
-        return Teacher(manifest, proxy_set, tiers[0], tiers[1] if len(tiers) > 1 else None)
+        return Teacher(
+            manifest,
+            proxy_set,
+            tiers[0],
+            tiers[1] if len(tiers) > 1 else None,
+            may_have_lost_acceptance=bool(enrolment and enrolment.may_have_lost_acceptance),
+        )

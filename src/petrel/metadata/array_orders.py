@@ -39,6 +39,25 @@ def get_array_order(
     return ArrayOrder(proxy_sets[stored.proxy_set_number].id, stored.is_accepted, stored.timestamp)
 
 
+def may_have_lost_acceptance(
+    snapshot: Snapshot, proxy_sets: Sequence[ProxySet], site_name: str
+) -> bool:
+    """Whether the site could accept a later set in a lost history, and has selected none since.
+
+    Such a set precedes the recovery, or the operator repeated its update in the first new round.
+    """
+    histories = snapshot.get_all(records.LOST_HISTORIES).values()
+    last_lost_round = max((each.last_round for each in histories), default=0)
+    order = get_stored_order(snapshot, site_name)
+    is_new_site = snapshot.get_all(records.SITES)[site_name].first_round > last_lost_round
+    if is_new_site or (order.is_accepted and order.write_round > last_lost_round):
+        return False
+    own_set, *later_sets = proxy_sets[order.proxy_set_number :]
+    return any(
+        each.id != own_set.id and each.first_round <= last_lost_round + 2 for each in later_sets
+    )
+
+
 def create_initial_order(snapshot: Snapshot, first_round: int, now: datetime) -> SiteArrayOrder:
     number = find_round_set_number(snapshot, first_round)
     return SiteArrayOrder(number, is_accepted=False, timestamp=_get_timestamp(now))

@@ -94,6 +94,7 @@ class SiteStatus(SiteInfo, frozen=True):
     accepted_proxy_set: ProxySetInfo | None = None
     has_departed: bool = False
     has_lost_history: bool = False
+    may_have_lost_acceptance: bool = False
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

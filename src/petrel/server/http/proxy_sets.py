@@ -126,6 +126,9 @@ class ProxySetHandlers:
             accepted_proxy_set=self.proxy_sets.describe_set(accepted),
             has_departed=get_site_state(site, round_number) == "departed",
             has_lost_history=any(map(self.store.snapshot.count_records, LOST_HISTORY_TABLES)),
+            may_have_lost_acceptance=array_orders.may_have_lost_acceptance(
+                self.store.snapshot, proxy_sets, caller.name
+            ),
         )
 
     def _select_current_set(self, request: web.Request, caller: Caller) -> ProxySet:
